@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws docs/pictures/scaling.png from the measured runs in scaling.csv."""
+"""Draws journal/scaling-of-0.1.0.png from the measured runs in scaling.csv."""
 
 import csv
 from pathlib import Path
@@ -22,4 +22,4 @@ axes.set_xticks(sizes, map(str, sizes))
 axes.minorticks_off()
 axes.set_title("Measured on cloud machines; each point is one run")
 axes.legend(loc="lower right")
-figure.savefig(HERE.parent / "docs/pictures/scaling.png", dpi=100)
+figure.savefig(HERE.parent / "journal/scaling-of-0.1.0.png", dpi=100)

@@ -13,7 +13,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)
 - [Sums that no order can change](sums-in-any-order.md)
 - [Each step is in a grid once, by marks that cancel](each-step-once.md)
-- [The target job takes about 21 minutes, which is the time to read its files](the-target.md)
+- [The target job takes about 21 minutes, which is the time to read its files](the-target.md), and [its figures](the-target-as-simulated.md)
 
 **Speed**
 - [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)
@@ -82,6 +82,11 @@ Bugs have [an index of their own](bugs/README.md).
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
+
+**Older figures, and what we read and tried first**
+- [The figures of 0.4.0](figures-of-0.4.0.md)
+- [Scaling of 0.1.0 on real machines](scaling-of-0.1.0.md)
+- [The literature](research/literature.md), [users and their tools](research/users.md), and [trials of dependencies](research/dependencies.md)
 
 **What users see**
 - [Near a pole, only the step changes coordinates](the-poles.md)

@@ -3,7 +3,7 @@
 ## The problem
 
 [Blocks that follow the work](blocks-follow-the-work.md) were tuned on the fleet job and the synthetic flows alone. So we wrote fifteen small jobs,
-each awkward in one way (`bench/varied`), and ran them beside 0.3.0. [Performance](../docs/performance.md#awkward-jobs) has the table.
+each awkward in one way (`bench/varied`), and ran them beside 0.3.0. [Performance](figures-of-0.4.0.md#awkward-jobs) has the table.
 All figures here are single runs on 8 nodes, on a machine that was busy with other work. Differences under a fifth mean little.
 
 Profiles were flat, and told us nothing. What found each cause was to count a node's idle time by its reason:

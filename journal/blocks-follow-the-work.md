@@ -13,7 +13,7 @@ had little to do. So in a plume nearly every particle changed node in every wind
 - An idle node steals.
 - Only [records, checkpoints and endings go home](one-rule-for-lost-work.md).
 
-Crews, crowds, thrift, moving borders and the third stop went in `c40baf2`. [Performance](../docs/performance.md) has the final figures.
+Crews, crowds, thrift, moving borders and the third stop went in `c40baf2`. [Performance](figures-of-0.4.0.md) has the final figures.
 Those below are single runs, taken while tuning.
 
 ## When to cut
@@ -92,4 +92,4 @@ With bricks [chosen from the seeds](awkward-jobs.md), the uneven job makes three
 
 1. Divide a shared brick's particles by position, and not at random, so that each node's stay together and need fewer bricks.
 2. On 1,000 local nodes the jet's particles pile up on one node between cuts, and nobody steals until a cut has settled.
-3. Take records into their legs off the event loop, which is what bounds [a repeat of the target job](../docs/target.md).
+3. Take records into their legs off the event loop, which is what bounds [a repeat of the target job](the-target-as-simulated.md).

@@ -17,7 +17,7 @@ The records alone are 221,184 bytes. Times are the best of 200, on a machine tha
 **Why.** Leaving out what repeats gets within 2% of the records, and needs no knowledge of the physics: the builder compares
 bytes, and stores what differs. Compression would save another 12%, for about 2 s of processor time in each job. That time
 is taken from stepping, while writing overlaps with it. The jet's records are far apart, so they are nearly noise.
-Smoother records shrink much more (`docs/research/dependencies.md`); a tag bit is free if that comes to matter.
+Smoother records shrink much more (`journal/research/dependencies.md`); a tag bit is free if that comes to matter.
 
 **Slices** are about 8 KiB and are cut by trajectory number, not by size. So they fall in the same places in every leg, and a
 client can ask for them knowing only the job. The size rests on reasoning: two pages, for 12 bytes of checksum and index.

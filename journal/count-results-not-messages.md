@@ -5,7 +5,7 @@
 **Problem.** Each particle must yield exactly one trajectory through crashes, pauses and partitions, and we must know when the job is over
 without a barrier.
 
-**Options.** These were weighed on the literature (`docs/research/literature.md`, parts 3 and 4), and only the last was built.
+**Options.** These were weighed on the literature (`journal/research/literature.md`, parts 3 and 4), and only the last was built.
 
 | Option | What it costs |
 |---|---|

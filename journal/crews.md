@@ -33,7 +33,7 @@ The prices in that rule are round guesses from profiles; we did not search them.
 | | Four of 64 | 20.3 | 17.6 |
 | | **Ten of 25** | **12.8** | 19.7 |
 
-The whole jet now takes 20.8 s on 928 nodes, 1.6 times the ideal, and took 31.4 to 31.7 s on 976 slower ones. [scaling.md](../docs/scaling.md) has the rest.
+The whole jet now takes 20.8 s on 928 nodes, 1.6 times the ideal, and took 31.4 to 31.7 s on 976 slower ones. [scaling-of-0.1.0.md](scaling-of-0.1.0.md) has the rest.
 
 **Dealt in turn.** Node *i* is in crew *i* mod *crews*. Neighbours would share machines, and so save messages. But machines differ twofold in speed,
 nothing balances one crew against another, and the slowest decides. Dealt in turn, each crew has a node of many machines, and a lost machine takes one node from each of a few crews.

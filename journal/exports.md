@@ -8,7 +8,7 @@ must never pass for a whole one.
 ## The layout
 
 CF allows ragged arrays and padded ones. trajan takes a ragged file only under narrow conditions
-(`docs/research/users.md`), and the interface that we were given asks for `(trajectory, obs)`. So rows are padded.
+(`journal/research/users.md`), and the interface that we were given asks for `(trajectory, obs)`. So rows are padded.
 
 A row could start at the job's start or at the particle's release. With the first, a column is one moment. But a
 release or an ending between two recording times then has no column. So rows start at release, and `time` has both

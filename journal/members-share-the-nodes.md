@@ -42,4 +42,4 @@ For that, planes avoid the x axis, since files are read by rows. Jobs that run t
 ## Left
 
 Homes do not follow the work: the long members' results all go to the nodes that they began on.
-[Performance](../docs/performance.md) has the final figures.
+[Performance](figures-of-0.4.0.md) has the final figures.

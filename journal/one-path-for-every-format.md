@@ -21,7 +21,7 @@ GRIB is held back by its index, which this benchmark makes for one file at a tim
 **A whole node gains much less than its decoder.** Two nodes of four threads, a member each, 2.5 GB of floats each, alternately: 0.3.0 took 6.1 and 6.0 s, and this
 1.6 and 2.1 s, with the same digest. When they share one member, inflating is under a fifth of their processor time. The rest is encrypting, copying and fresh pages.
 
-[reading.md](../docs/reading.md#measured) has the times of `submit`. Our first GRIB files flattered us, since their headers differed only in the date, and ecCodes saw each once.
+[reading.md](figures-of-0.4.0.md#reading-winds) has the times of `submit`. Our first GRIB files flattered us, since their headers differed only in the date, and ecCodes saw each once.
 A forecast's differ in their step and member, and take 14 times as long. We could mask those two as we do the date, but that is more parsing of our own, for a cost that is paid once.
 The target as GRIB has 29 million messages, which would take over an hour at that rate.
 

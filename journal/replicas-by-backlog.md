@@ -47,7 +47,7 @@ then), so it is 5.
 
 On a contended host, nodes really are uneven from moment to moment, and the jet loaded the field 2.7-3.0 times. Halos alone account for 1.4.
 So each frame also says how much its sender has loaded, and beyond 1.9 times (now 2.1) all prices rise, up to eightfold.
-[performance.md](../docs/performance.md) has the result.
+[figures-of-0.4.0.md](figures-of-0.4.0.md) has the result.
 
 ## Order of work within a node
 
@@ -82,7 +82,7 @@ The plume (6.6 s and 6.5) and the vortices (7.3 and 7.4) did not care. Twice as 
 | Instead: prices fall while little has been loaded | 13.9 (12.5-16.1) | 2.27 |
 | Instead: a batch delay of 7 ms, not 4.8 | 13.4 (12.5-15.4) | 2.23 |
 
-Each step is small beside the spread, and we chose the best of many, so the last figure flatters. [performance.md](../docs/performance.md) has fresh runs.
+Each step is small beside the spread, and we chose the best of many, so the last figure flatters. [figures-of-0.4.0.md](figures-of-0.4.0.md) has fresh runs.
 Thrift begins at 2.1, to keep clear of the limit of 2.5.
 
 **Thrift can starve a team.** Four crews of 64 nodes each loaded the field 2.5 times, at which prices are near their ceiling. The jet to time 15 took

@@ -21,4 +21,4 @@ made the store's tests fail; so did dropping the sync, and saying "done" at one 
 **A mistake.** At first an unmarked chunk was skipped for good if the disk would not take it at start. Now it is tried again.
 
 **The price.** There is no index on disk, so a start reads everything, in the background and newest file first. At the target that is
-[about 17 GB](../docs/target.md#load) for each job that a node holds, or 34 s. Its copies do not count until their file has been read.
+[about 17 GB](the-target-as-simulated.md#load) for each job that a node holds, or 34 s. Its copies do not count until their file has been read.

@@ -79,7 +79,7 @@ Each pair ran one after the other, once, on a machine that others loaded three t
 Those two runs came out at 0.87 and 0.93 of their floors, which means nothing: the load had slowed the floors more than the job.
 
 On a quiet AMD machine 4b30377 took 15.3 to 17.1 s (1.54 to 1.80 of its floors), and the code of the middle column 15.0 and 17.0 s (1.65 and 1.49): **no clear gain there.**
-Later code was not timed there in this work; [docs/performance.md](../docs/performance.md) has the figure that counts.
+Later code was not timed there in this work; [figures-of-0.4.0.md](figures-of-0.4.0.md) has the figure that counts.
 
 [A second attempt](the-main-job-again.md) followed.
 

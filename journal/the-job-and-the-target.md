@@ -2,7 +2,7 @@
 
 **Problem.** The brief asks for many things. One number had to lead.
 
-**Evidence** (`docs/research/users.md` and `literature.md`).
+**Evidence** (`journal/research/users.md` and `literature.md`).
 - Users' three commonest complaints are fields that exhaust memory, lopsided parallel runs, and runs that cannot resume.
 - Of the tracers read, only Viskores and an experimental mode of MPTRAC split the field. None survives a lost node, and none keys its
   random numbers by particle: dropping one of 300 parcels from an MPTRAC run moved the other 299 by a median 1.5 km.

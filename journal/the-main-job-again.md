@@ -84,4 +84,4 @@ A quiet AMD machine, four runs each, in turn. The later code has loans, but not 
 | Later | 10.76, 10.83, 10.97, 10.83 | 3.9-4.6 | 1.33, 1.24, 1.32, 1.20 |
 
 **The median is 1.28, so that code missed the target.** The ratio now varies with the floor more than with the job.
-[docs/performance.md](../docs/performance.md) has the figure for the last commit.
+[figures-of-0.4.0.md](figures-of-0.4.0.md) has the figure for the last commit.

@@ -1,6 +1,8 @@
 # The target job takes about 21 minutes, which is the time to read its files
 
-[docs/target.md](../docs/target.md) has the figures. This is how we got them, and what we changed. All times are simulated.
+**No longer holds.** On 102 real machines a true member was five times slower than these simulations say, once the files were not the limit: see [the target](../docs/performance.md#the-target).
+
+[the-target-as-simulated.md](the-target-as-simulated.md) has the figures. This is how we got them, and what we changed. All times are simulated.
 
 ## On 0.4.0
 

@@ -3,7 +3,7 @@
 **Problem.** Every port needs TLS 1.3, in the benchmarks too. A thousand nodes on one machine hold tens of thousands
 of connections, each node has 64 MiB, and time spent in the network is taken from stepping.
 
-**Authentication.** The trials in `docs/research/dependencies.md` gave 1.5-1.9 ms of CPU on each side for a handshake
+**Authentication.** The trials in `journal/research/dependencies.md` gave 1.5-1.9 ms of CPU on each side for a handshake
 with certificates, and 0.4-0.5 ms with a pre-shared key. All holders of the credentials are equally trusted, so
 certificates would say nothing more. We took the key. It has a second merit: the first packet proves it. So a
 listener can tell peers from strangers at once, and a flood of strangers can only push out other strangers.

@@ -2,7 +2,7 @@
 
 **The problem.** A job of ten seconds may lose at most four to a killed or paused node, so the verdict must come
 within about one. Yet 31 nodes may share a core, and at 1,000 nodes nobody may handle more than a few times √N
-messages a second. etcd's leases were out: a paused leader revokes them wholesale (`docs/research/dependencies.md`).
+messages a second. etcd's leases were out: a paused leader revokes them wholesale (`journal/research/dependencies.md`).
 
 **Options.**
 

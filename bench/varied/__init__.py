@@ -1,4 +1,4 @@
-"""Small jobs on the fleet's winds, each awkward in one way. docs/performance.md has the figures."""
+"""Small jobs on the fleet's winds, each awkward in one way. journal/figures-of-0.4.0.md has figures."""
 
 import fleet
 

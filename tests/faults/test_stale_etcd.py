@@ -1,6 +1,6 @@
 """A submitted job is never forgotten, though a member of etcd forgets it.
 
-The trap, from docs/research/dependencies.md: with C down, A and B acknowledge a job. A stops, and B
+The trap, from journal/research/dependencies.md: with C down, A and B acknowledge a job. A stops, and B
 returns with an empty or old disk. If B votes, B and C elect a leader that has never heard of the job.
 """
 

@@ -1,6 +1,8 @@
-# The target job on 4,096 machines
+# The target job, as simulated with 0.4.0
 
-Nothing here was measured on such a cluster. [The simulator](simulator.md#scale) ran 0.4.0 on slices of the job, and the rest is arithmetic.
+**No longer holds: this estimate was about five times too hopeful.** It gives 5.4 minutes for a repeat, and a true member on 102 real machines ran at a rate of 26. [Performance](../docs/performance.md#the-target) has today's estimate.
+
+Nothing here was measured on such a cluster. [The simulator](../docs/simulator.md#scale) ran 0.4.0 on slices of the job, and the rest is arithmetic.
 
 | | Aim | Parcels everywhere | From four regions |
 |---|---|---|---|
@@ -29,7 +31,7 @@ for 30 days. So we also ran an **eighth** of a member on 13 nodes: each has the 
 | Member, even; the first job's files are 20 times as fast | 1.125 | | | | 13.0 | 0 |
 | Member, uneven | 3 | 122 | 45.0 | 0.352 | 18.5 | 0.001 |
 
-All but the sixth row are from before [requests were gathered](../journal/the-target.md#on-040), which took a fifth off a member's time once files were not the limit.
+All but the sixth row are from before [requests were gathered](the-target.md#on-040), which took a fifth off a member's time once files were not the limit.
 
 **Arithmetic.** A member's repeat settles at 10.8 s a day, or 5.4 minutes, where the eighth takes 4: a hundred readers mean more frames. The uneven repeat
 takes three quarters of the even one on the eighth. This flow spreads the parcels everywhere within days, and then they need all the wind.
@@ -50,7 +52,7 @@ For the eighth, which takes 25 minutes of a core and 4 GB, the last line is:
 
 ## Against real machines
 
-The same simulator, with the size of [the fleet job](performance.md#the-fleet-job-on-102-machines) and its measured 59 ns a step. Nothing else was fitted.
+The same simulator, with the size of [the fleet job](figures-of-0.4.0.md#the-fleet-job-on-102-machines) and its measured 59 ns a step. Nothing else was fitted.
 The flow is synthetic, and the machines are equal.
 
 | 102 machines | Simulated, s | Measured, s | Error | Simulated, GB sent | Measured |

@@ -1,8 +1,10 @@
-# Scaling on real machines
+# Scaling of 0.1.0 on real machines
+
+**No longer holds:** this design was replaced in 0.4.0. [Performance](../docs/performance.md) has today's figures.
 
 Every figure here was **measured with 0.1.0**, on up to 122 cloud machines; those of wind files with 0.2.0, and their later runs with 0.3.0. None has been taken again.
-Those versions split a large cluster into *crews*, each with its own copy of a synthetic field. 0.4.0 has no crews: it [cuts blocks by work](architecture.md#blocks-follow-the-work).
-So these figures do not say how fast later versions are. [performance.md](performance.md) has those of 0.4.0, and [target.md](target.md) the **simulated** ones for 4,096 machines.
+Those versions split a large cluster into *crews*, each with its own copy of a synthetic field. 0.4.0 has no crews: it [cuts blocks by work](blocks-follow-the-work.md).
+So these figures do not say how fast later versions are. [performance.md](figures-of-0.4.0.md) has those of 0.4.0, and [target.md](the-target-as-simulated.md) the **simulated** ones for 4,096 machines.
 
 At about 1,000 nodes and 12 million particles the jet took **1.6 times the ideal**, and the vortices **1.4 to 1.5**. The target was 2.5.
 
@@ -10,9 +12,9 @@ At about 1,000 nodes and 12 million particles the jet took **1.6 times the ideal
 
 - No run had quite 1,000 nodes. Three of 125 machines came up with broken links, which left 976; the last commit ran on 928, once for each flow.
 - The 976 had slow hosts, and their yardstick was half as slow again as the others'. Against the others' ideal, those runs would be 2.2 to 2.5 times.
-- The speed was bought with loading. The [crews](../journal/crews.md) loaded the field 72 to 89 times over at the largest sizes, which winds in files cannot afford.
+- The speed was bought with loading. The [crews](crews.md) loaded the field 72 to 89 times over at the largest sizes, which winds in files cannot afford.
   Forced to be one crew, 256 nodes took 18.4 s for half the jet, against 12.8.
-- Three runs of the earlier commit were stopped unfinished, at 99%, because of links that stayed cut. [That is fixed](../journal/going-round-a-cut.md).
+- Three runs of the earlier commit were stopped unfinished, at 99%, because of links that stayed cut. [That is fixed](going-round-a-cut.md).
 - Wind files and ensembles were run on [only 8 machines](#wind-files-on-8-machines).
 
 No answer was wrong. After each finished run in the tables below, four random ranges of 8 trajectories matched `reference` byte for byte, and `verify` passed.
@@ -34,7 +36,7 @@ on each machine, between the jobs.
 
 ## Times
 
-![Time over the ideal, by the number of nodes](pictures/scaling.png)
+![Time over the ideal, by the number of nodes](scaling-of-0.1.0.png)
 
 Commit be5aa15, but 2937090 for 976 nodes. The clusters of 16 and 64 ran side by side, on different machines. The last column is 90e6de9, before crews, on other machines.
 
@@ -98,7 +100,7 @@ No step was repeated.
 ## Wind files on 8 machines
 
 `marrowfield` with four members of 600,000 particles, on 64 nodes. Each machine had its own copy of the files. Blocks were balanced by an early form of
-[moving borders](../journal/moving-borders.md), which 0.4.0 no longer has.
+[moving borders](moving-borders.md), which 0.4.0 no longer has.
 
 | | Seconds | Field loaded, times | Steps repeated |
 |---|---|---|---|
@@ -106,11 +108,11 @@ No step was repeated.
 | A machine loses power after about 8 s, one run | 18.7 | 3.4 | 3% |
 
 A run with the fault, one without, and one of the code before gave one digest, and were checked as above. The others were only timed. The machine was half of one member's nodes, and that member finished last.
-[Later runs](../journal/sharing-nodes.md) on 8 other machines took 9.1-9.8 s, and 13.1-16.2 s when the nodes of one were killed.
+[Later runs](sharing-nodes.md) on 8 other machines took 9.1-9.8 s, and 13.1-16.2 s when the nodes of one were killed.
 
 ## To repeat it
 
-Copy `make bundle`'s folder and the cluster file to each machine, as in [cluster.md](cluster.md).
+Copy `make bundle`'s folder and the cluster file to each machine, as in [cluster.md](../docs/cluster.md).
 
 ```sh
 tidewright init --cluster cluster.toml --etcd a:7000,b:7000,c:7000      # once
