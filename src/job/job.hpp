@@ -103,6 +103,7 @@ struct Physics {
   std::vector<std::string> keywords;  // the program's, to which a seed file may give starting values
   std::map<std::string, std::string> keyword_units;  // where known; it is never stored or sent
   std::vector<std::string> methods;  // see program::methods_in_doubt(); it is never stored or sent
+  field::Decisions decisions;        // for `describe`; they are never stored or sent
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
@@ -250,6 +251,9 @@ using SharedJob = std::shared_ptr<const Job>;
 struct Submission {
   Job job;
   std::vector<Seed> seeds;  // a seed file's rows, or an earlier job's particles, member by member
+  // Of an earlier job's variables, those that the physics is not declared to take up in their units. They
+  // have the units as recorded, or none. physics::prepare() checks them.
+  std::map<std::string, std::string> undeclared_units;
 
   // The rows of these trajectories; none unless seeding.listed. A release's particle has one that says
   // nothing.
