@@ -27,9 +27,11 @@ from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
 _OCEAN = ["land", "steady", "mesh", "coordinates", "staggering", "wind_along"]
+_SERIES = ["time_coordinate", "longest_interval", "pair_members"]
 # The arguments that are keys of a job file, by their section.
 _KEYS = {
-    "field": "source wind scalars units calendar radius top_and_bottom projection".split() + _VERTICAL + _OCEAN,
+    "field": "source wind scalars units calendar radius top_and_bottom projection".split()
+    + [*_VERTICAL, *_OCEAN, *_SERIES],
     "time": "start end runtime step record_every".split(),
     "particles": "count region release height uniform seed outside".split(),
 }

@@ -13,6 +13,7 @@
 #include "job/levels.hpp"
 #include "job/ocean.hpp"
 #include "job/seeds.hpp"
+#include "job/series.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -144,11 +145,14 @@ void read_patterns(const Section& field, dataset::Request& request) {
 
 void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
                 Job& job) {
-  field.allow_only(
-      {"source",           "files",       "wind",           "scalars",    "units",  "calendar",
-       "radius",           "members",     "top_and_bottom", "projection", "levels", "half_levels",
-       "surface_pressure", "temperature", "land",           "steady",     "mesh",   "coordinates",
-       "staggering",       "wind_along"});
+  field.allow_only({"source",           "files",       "wind",
+                    "scalars",          "units",       "calendar",
+                    "radius",           "members",     "top_and_bottom",
+                    "projection",       "levels",      "half_levels",
+                    "surface_pressure", "temperature", "land",
+                    "steady",           "mesh",        "coordinates",
+                    "staggering",       "wind_along",  "time_coordinate",
+                    "longest_interval", "pair_members"});
   dataset::Request request{.folder = folder,
                            .wind = field.texts("wind", R"(["u", "v", "w"])"),
                            .start = date_in(time, "start"),
@@ -158,6 +162,7 @@ void read_files(const Section& field, const Section& time, field::Format format,
   read_patterns(field, request);
   read_levels(field, request);
   read_ocean_keys(field, request);
+  read_series_keys(field, request);
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
   if (request.wind.size() != 2 && request.wind.size() != 3) {
     field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");

@@ -85,6 +85,8 @@ double duration_in(const Section& section, std::string_view key, const field::De
   return read_duration(section, key, has_dates(field));
 }
 
+double seconds_in(const Section& section, std::string_view key) { return read_duration(section, key, true); }
+
 Step steps_in(const Section& section, std::string_view key, const Job& job) {
   const double interval = duration_in(section, key, job.field), step = job.timeline.dt;
   const std::optional<Step> steps = whole_steps(interval, step);

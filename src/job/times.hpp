@@ -21,6 +21,8 @@ std::string moment_text(double time, const field::Description& field);
 
 // A duration other than 0, in the field's unit of time.
 double duration_in(const Section& section, std::string_view key, const field::Description& field);
+// The same on files, in seconds.
+double seconds_in(const Section& section, std::string_view key);
 // A duration that is a whole number of the job's steps.
 Step steps_in(const Section& section, std::string_view key, const Job& job);
 

@@ -112,6 +112,8 @@ def write_job(folder, winds, start_h=0, end_h=8, physics=None, **field_keys):
 
     np.savetxt(folder / "seeds.csv", winds.seeds, "%.17g", ",", header="x,y,z", comments="")
     wind = [name for name in "uvw" if name in winds.values]
+    if len(intervals := set(np.diff(next(iter(winds.axes.values()))))) > 1:
+        field_keys = {"longest_interval": f"{max(intervals)}s"} | field_keys
     job = {
         "name": "files",
         "field": {"source": "netcdf", "files": ["*.nc"], "wind": wind} | field_keys,

@@ -38,6 +38,10 @@ struct Request {
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;
 
+  std::vector<std::string> time_coordinate;  // none, the valid times, or a forecast's start and its step
+  std::optional<double> longest_interval;    // in seconds; without it, the run's snapshots must be even
+  bool members_by_place = false;             // whatever their numbers or labels
+
   bool steady = false;                // a variable's only snapshot holds at all times
   std::optional<bool> land_is_still;  // these three overrule what is usual, or what the files say
   std::optional<Staggering> staggering;
