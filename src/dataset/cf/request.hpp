@@ -33,6 +33,9 @@ struct Request {
   bool levels_as_labelled = false;            // they are pressures or heights, whatever hints at hybrid ones
   bool levels_are_hybrid = false;             // whether or not anything hints at that
   HalfLevels half_levels;                     // if not empty, overrules the files
+  std::string level_one;                      // of numbered levels: "top", "ground", or empty
+  std::string z_positive;                     // "up" or "down" overrules the files
+  bool shared_levels = false;                 // the field may lose levels that only a scalar lacks
   std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
