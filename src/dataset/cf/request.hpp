@@ -49,6 +49,7 @@ struct Request {
   std::optional<bool> land_is_still;  // these three overrule what is usual, or what the files say
   std::optional<Staggering> staggering;
   std::optional<bool> along_grid;
+  std::optional<bool> w_is_upward;
   std::string projection;                // a PROJ string or WKT, which overrules the files
   std::string mesh;                      // a file that has the grid
   std::vector<std::string> coordinates;  // none, or the two arrays that give its points or corners
