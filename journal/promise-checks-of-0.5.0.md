@@ -1,6 +1,6 @@
 # The promise checks of 0.5.0
 
-[The list](../docs/promise-list.md) has the 119 promises of 0.4.0, and is frozen. [Its check](../tests/promises/README.md) runs each node as a process with its own
+[The list](../docs/promises.md) begins with the 119 promises of 0.4.0, which are frozen. [Its check](../tests/promises/README.md) runs each node as a process with its own
 network and disk, records what clients send and get back under load and faults, and holds that record against the list.
 Each run here was made by an independent review, which wrote none of the code, with fresh seeds. A seed fixes the jobs and the nodes, but not the timing.
 The list's last column says what the check leaves out, and a run says nothing about that. [Earlier checks](the-promise-check.md) used `tests/faults`.

@@ -1,4 +1,4 @@
-"""Holds a history against the promises of docs/promise-list.md. It knows only the events and the saved answers.
+"""Holds a history against the promises of docs/promises.md. It knows only the events and the saved answers.
 
 Events come in the order in which they ended. A request has `began` and `t`. What a client learnt from one
 that ended binds every request that began later.

@@ -21,7 +21,7 @@ from harness import BINARY, PATIENCE_S, ROOT, tidewright
 WALKTHROUGHS = ["README.md", "docs/tutorial.md", "docs/python.md", "docs/python-physics.md", "docs/from-parcels.md"]
 DOCUMENTS = [
     str(path.relative_to(ROOT))
-    for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md")
+    for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md", "tests/README.md")
     for path in sorted(ROOT.glob(pattern))
 ]
 JOURNAL = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("journal/**/*.md"))]
