@@ -7,7 +7,7 @@ import pytest
 import wind_files
 from harness import WORKLOADS, Reference, tidewright, write_job
 
-VERSION = "0.8.0"
+VERSION = "0.9.0"
 DIGESTS = {
     "gyre": "80fbf82978b84ab052f33cf60f629023",
     "jet": "38a3738abc45f192f806e9a9112251a5",
