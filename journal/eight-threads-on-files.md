@@ -1,5 +1,7 @@
 # Eight threads on files waited for stragglers, and for the ends of legs
 
+*Particles no longer go home at the end of each leg: see [one-rule-for-lost-work](one-rule-for-lost-work.md). Lingering and bundles remain.*
+
 **The problem.** On `marrowfield`, 4 nodes of 8 threads took 1.05 of 32 nodes of one, though no wind crosses a socket there.
 We [blamed the event loop](the-main-job-again.md), which was 80% busy. And 32 nodes met their target by less than the noise.
 

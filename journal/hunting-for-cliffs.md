@@ -1,5 +1,7 @@
 # Hunting for cliffs
 
+*These runs are older than 0.4.0, which replaced the placement that they had: see [blocks-follow-the-work](blocks-follow-the-work.md).*
+
 **The problem.** We had timed only our own benchmarks. So we ran about 60 other jobs, and looked for any that is many times
 slower than its steps and bytes justify, or loads its field more than 2.5 times.
 

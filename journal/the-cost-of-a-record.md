@@ -1,5 +1,7 @@
 # The main job's time goes in a thousand small costs
 
+*These runs are older than 0.4.0, which replaced the placement that they had: see [blocks-follow-the-work](blocks-follow-the-work.md).*
+
 **The problem.** `bench/run marrowfield` took 1.5 to 1.8 times the sum of its floors, against 1.25. A visit there is 20 steps and ends with
 a record, so whatever is done once a visit counts. The job is bound by the processor: a node is busy for nine tenths of it.
 

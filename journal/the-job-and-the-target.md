@@ -1,5 +1,7 @@
 # The job and the target
 
+*The aims have since tightened, and the benchmark is now `bench/member`: see [the target](../docs/performance.md#the-target).*
+
 **Problem.** The brief asks for many things. One number had to lead.
 
 **Evidence** (`journal/research/users.md` and `literature.md`).
