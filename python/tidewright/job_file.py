@@ -131,8 +131,42 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
     message = re.sub(seeds, "seeds", message)
+    message = _with_keywords(message, arguments) if arguments else message
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key
     return re.sub(spelt, lambda m: arguments.get(".".join(filter(None, m.groups())), m[0]), message)
+
+
+def _with_keywords(message: str, arguments: Mapping[str, str]) -> str:
+    """The lines of TOML that it advises, as Python spells them."""
+    text = r'"(?:[^"\\]|\\.)*"'
+    value = rf"{text}|\[(?:{text}|[^]\"])*\]|\{{(?:{text}|[^}}\"])*\}}|true\b|false\b|-?\d+(?:\.\d+)?(?:e[-+]?\d+)?"
+    pair = rf"(?:[\w-]+|{text}) = (?:{value})"
+
+    def spelt(key: str, toml: str, unchanged: str) -> str:
+        with contextlib.suppress(tomllib.TOMLDecodeError):
+            given = _literal(tomllib.loads(f"value = {toml}")["value"])
+            return f"{arguments[key].partition('=')[0]}={given}" if key in arguments else f'changes={{"{key}": {given}}}'
+        return unchanged
+
+    def table(found: re.Match[str]) -> str:
+        return "as in " + spelt(found[1], f"{{{found[2]}}}", found[0])
+
+    def line(found: re.Match[str]) -> str:
+        section, name = found[1] or found[2], found[3]
+        keys = [f"{section}.{name}"] if section else [key for key in arguments if key.partition(".")[2] == name]
+        return spelt(keys[0], found[4], found[0]) if keys else found[0]
+
+    message = re.sub(rf"under \[(\w+\.\w+)\], such as ({pair}(?:, {pair})*)", table, message)
+    sections = "field|time|particles"
+    return re.sub(rf"(?:\[({sections})\] |(?<![\w.])(?:({sections})\.)?)(\w+) = ({value})", line, message)
+
+
+def _literal(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{_literal(key)}: {_literal(each)}" for key, each in value.items()) + "}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(_literal, value))}]"
+    return json.dumps(value, ensure_ascii=False) if isinstance(value, str) else repr(value)
 
 
 def _load(path: Path) -> dict[str, Any]:

@@ -3,7 +3,6 @@
 xarray does not apply them, and keeps them through unpacking and arithmetic. So they may no longer describe the values.
 """
 
-import contextlib
 import itertools
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -14,14 +13,12 @@ import xarray as xr
 from netCDF4 import default_fillvals
 
 from .command import BadInput
-from .fills import FILLS, PACKING, numbers_in, scale_and_offset
+from .headers import FILLS, LIMITS, PACKING, packing_of
 from .netcdf import open_raw
-from .origins import Origin, is_all_of
+from .origins import Origin, decoded, has_limits_of, is_packed, scale_and_offset, unreadable_ignored
 
-_KEYS = ("valid_range", "valid_min", "valid_max")
 _MARK, _MARKS_MAX = r"99+(\.9+)?|888+|777+|3276[678]", 4
 _USUAL_FILL = r"-999+(\.9+)?|-3276[78]|-(1|9\.99+)e\+\d+|(1|9\.99+)e\+(15|20)|-?[\d.]+e\+3\d"  # as :g writes them
-_HEAP_MIN = 8  # points
 
 
 class _File(NamedTuple):
@@ -30,22 +27,17 @@ class _File(NamedTuple):
     encoding: dict[Any, Any]
     outside: Any  # the variable's values beyond the limits, as the file means those
     invalid: Any  # those of them that the file has too
-    is_all_of_it: bool  # a Dataset that was joined from several remembers only the first
+    extremes: tuple[float, float]  # of all its values
 
 
-def settle_limits(
-    name: str, variable: xr.Variable, is_sampled: bool, sources: Sequence[str], labels: Mapping[Any, Any]
-) -> None:
-    """Takes them away, and puts NaN for the values that they certainly mark as missing. Refuses if it cannot tell.
-
-    `sources` are the files that its Dataset came from, and `labels` are that Dataset's indexes.
-    """
-    given = _limits_of(variable.attrs, variable.encoding.get("dtype", "f8"))
+def settle_limits(name: str, variable: xr.Variable, origins: Sequence[Origin], is_sampled: bool, is_wind: bool) -> None:
+    """Takes them away, and puts NaN for the values that they certainly mark as missing. Refuses if it cannot tell."""
+    given = {key: variable.attrs[key] for key in LIMITS if key in variable.attrs}
     if not given or variable.attrs.keys() & PACKING:
         return  # it was never decoded
-    if any(each.dtype.kind not in "iuf" or each.size == 0 for each in given.values()) and variable.dtype.kind in "iuf":
-        return  # the program judges these as it does a file's
-    variable.attrs = {key: value for key, value in variable.attrs.items() if key not in _KEYS}
+    if is_sampled and variable.dtype.kind in "iuf" and not packing_of(given):
+        return  # the program says what is wrong with them
+    variable.attrs = {key: value for key, value in variable.attrs.items() if key not in LIMITS}
     if not is_sampled or variable.dtype.kind not in "iuf":
         return
     if variable.chunks is None:
@@ -53,24 +45,25 @@ def settle_limits(
     encoding, file = variable.encoding, None
     outside = _beyond(variable, *_bounds(given, encoding))
     if len(outside) or "dtype" not in encoding:  # without that, it may have forgotten how it was packed
-        file = next(filter(None, (_look_into(source, name, variable, given, labels) for source in sources)), None)
+        file = _look_into([origin for origin in origins if has_limits_of(given, origin.stored)], variable, given)
     if file and len(file.invalid) == len(file.outside):  # then no change has made them
         return _blank(variable, file.invalid)
-    if file and "dtype" not in encoding and _is_packed(file.encoding):
+    if file and "dtype" not in encoding and is_packed(file.encoding):
         encoding, outside = file.encoding, file.outside
     _blank(variable, marks := _marks_among(outside))
     outside, (low, high) = np.setdiff1d(outside, marks), _bounds(given, encoding)
     if not len(outside) or not ((variable >= low) & (variable <= high)).any():
         return
-    if not _is_packed(encoding):
-        if variable.dtype.kind == "f" and all(each.itemsize <= 2 for each in given.values()):
-            return  # they speak of packed values, and nothing tells how those were packed
-    elif not (file and np.isin(outside, file.invalid).any()):
-        if file and file.is_all_of_it or not _can_be_stored(outside, encoding):
-            return  # a change has made them
-        are_few = encoding is variable.encoding and len(outside) <= _MARKS_MAX  # a change would have made more
-        if are_few and _stand_apart(outside, variable, low, high):
-            return _blank(variable, outside)
+    if is_packed(encoding):
+        is_changed = not np.isin(outside, file.invalid).any() if file else not _can_be_stored(outside, encoding)
+        if is_changed:
+            return
+    elif variable.dtype.kind == "f" and all(np.ravel(each).itemsize <= 2 for each in given.values()):
+        return  # they speak of packed values, and nothing tells how those were packed
+    elif is_wind and file and np.allclose(file.extremes, (low, high), rtol=3e-6, atol=0):
+        # They only record that file's extremes, as HYCOM's do. Values far beyond are still in doubt.
+        if 2 * low - high <= outside[0] and outside[-1] <= 2 * high - low:
+            return
     key = "valid_max" if "valid_max" in given and outside[0] > high else next(iter(given))
     raise BadInput(
         f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change, "
@@ -103,49 +96,6 @@ def check_plain_marks(name: str, variable: xr.Variable) -> None:
         )
 
 
-def check_other_packings(name: str, wind: xr.Variable, origins: Sequence[Origin]) -> None:
-    """Files that were joined may each be packed in their own way, and only the first one's marks can be unpacked.
-
-    But wind thins out towards its extremes, so a heap of one value at an extreme may be another file's mark.
-    """
-    if not origins or wind.attrs.keys() & PACKING or wind.dtype.kind != "f":
-        return
-    if any(each.is_all_of_it or not _is_packed(each.stored) for each in origins):
-        return
-    if all("_FillValue" in each.stored and each.stored.keys().isdisjoint(_KEYS) for each in origins):
-        return  # xarray has masked all that is missing
-    known = np.hstack([[0], *(wind.attrs.get(key, []) for key in FILLS)])
-    for part in wind if wind.ndim > 2 else [wind]:
-        values, counts = np.unique(part.values, return_counts=True)
-        is_unknown = np.isfinite(values) & ~np.isin(values, known)
-        values, counts = values[is_unknown], counts[is_unknown]
-        for end, inwards in [(0, counts), (-1, counts[::-1])] if len(values) else []:
-            is_heap = inwards[0] >= max(_HEAP_MIN, 4 * inwards[1:2].sum())
-            others = np.delete(values, end) if len(values) > 1 else values  # a heap alone may be the user's own
-            if is_heap and not any(_can_be_stored(others, each.stored) for each in origins):
-                raise BadInput(
-                    f"field: `{name}` is {values[end]:g} at many points. That may mark what is missing in a file which "
-                    "is packed otherwise than the first that it was joined with. Give the files' paths. Or if those "
-                    "values are missing, make them NaN with .where()"
-                )
-
-
-def check_joined_codes(name: str, variable: xr.Variable, origins: Sequence[Origin]) -> None:
-    """Files that are joined before they are unpacked leave only the first one's packing, or none."""
-    is_as_stored = variable.dtype.kind in "iu" and "dtype" in variable.encoding and not _is_packed(variable.encoding)
-    if not origins or not (_is_packed(variable.attrs) or is_as_stored):
-        return
-    if all(each.is_outgrown and scale_and_offset(each.stored) != (1, 0) for each in origins):
-        raise BadInput(
-            f"field: `{name}` is still packed, and seems to be joined from files that may each have their own "
-            "scale_factor and add_offset. Give the files' paths, or open them with mask_and_scale=True before they are joined"
-        )
-
-
-def _limits_of(attributes: Mapping[Any, Any], stored: Any) -> dict[str, Any]:
-    return {key: numbers_in(attributes[key], stored) for key in _KEYS if key in attributes}
-
-
 def _can_be_stored(values: Any, encoding: dict[Any, Any]) -> bool:
     """Whether all are numbers that unpacking gives."""
     ends, (scale, offset) = _ends_of(encoding), scale_and_offset(encoding)
@@ -153,21 +103,6 @@ def _can_be_stored(values: Any, encoding: dict[Any, Any]) -> bool:
         return True
     codes = np.clip(np.round((values.astype(float) - offset) / scale), ends[0], ends[1])
     return bool(np.all(np.abs(codes * scale + offset - values) <= 3e-7 * (np.abs(codes * scale) + abs(offset))))
-
-
-def _stand_apart(outside: Any, variable: xr.Variable, low: float, high: float) -> bool:
-    """Whether they cannot be the good values of a file with wider limits, which was joined to the first.
-
-    Marks lie at an end of the packed type, or far from all valid values. Limits that those reach may be mere extremes.
-    """
-    valid = xr.DataArray(variable).where((variable >= low) & (variable <= high))
-    least, most = float(valid.min()), float(valid.max())
-    scale, offset = scale_and_offset(variable.encoding)
-    is_apart = (outside > 2 * most - least) & (most < high - abs(scale))
-    is_apart |= (outside < 2 * least - most) & (least > low + abs(scale))
-    for end in _ends_of(variable.encoding):
-        is_apart |= np.abs(outside - (end * scale + offset)) < (_MARKS_MAX + 0.5) * abs(scale)
-    return bool(is_apart.all())
 
 
 def _ends_of(encoding: dict[Any, Any]) -> tuple[int, ...]:
@@ -179,23 +114,11 @@ def _ends_of(encoding: dict[Any, Any]) -> tuple[int, ...]:
     return ends.min, ends.max
 
 
-def _is_packed(encoding: dict[Any, Any]) -> bool:
-    return "scale_factor" in encoding or "add_offset" in encoding
-
-
-def _bounds(given: dict[str, Any], encoding: dict[Any, Any]) -> tuple[float, float]:
-    """In the units of the values. Limits that are whole numbers, or of the stored type, are packed as those were."""
-    low, high = -np.inf, np.inf
-    for key, numbers in given.items():
-        if numbers.dtype.kind == "i" and str(encoding.get("_Unsigned")).lower() == "true":
-            numbers = numbers.view(f"u{numbers.itemsize}")
-        low = low if key == "valid_max" else float(numbers[0])
-        high = high if key == "valid_min" else float(numbers[-1])
-    scale, offset = scale_and_offset(encoding)
-    stores_reals = np.dtype(encoding.get("dtype", "f8")).kind == "f"
-    if numbers.dtype.kind != "f" or stores_reals:
-        low, high = sorted((low * scale + offset, high * scale + offset))
-    slack = 0 if stores_reals else abs(scale) / 2
+def _bounds(given: Mapping[str, Any], encoding: Mapping[Any, Any]) -> tuple[float, float]:
+    """In the units of the values, with room for their rounding."""
+    packing = packing_of({**encoding, **given})
+    low, high = (packing.low, packing.high) if packing else (-np.inf, np.inf)
+    slack = 0 if np.dtype(encoding.get("dtype", "f8")).kind == "f" else abs(scale_and_offset(encoding)[0]) / 2
     return low - max(slack, 1e-6 * abs(low)), high + max(slack, 1e-6 * abs(high))
 
 
@@ -225,24 +148,19 @@ def _marks_among(values: Any, is_mark: Callable[[float], object] = _is_mark) -> 
     return marks if 0 < len(marks) <= _MARKS_MAX and abs(marks[-1]) > 10 * abs(other) else []
 
 
-def _look_into(
-    source: str, name: str, variable: xr.Variable, given: dict[str, Any], labels: Mapping[Any, Any]
-) -> _File | None:
-    """The file's variable with the same limits. It may have been renamed: then its values must tell which it is."""
-    with contextlib.suppress(OSError, ValueError), open_raw(source) as raw:
-        found = []
-        for other in sorted(raw.data_vars, key=lambda other: other != name):
-            limits = _limits_of(raw[other].attrs, raw[other].dtype)
-            if not all(np.array_equal(limits.get(key, []), given[key]) for key in given):
-                continue
-            stored = xr.decode_cf(raw[[other]], decode_times=False, decode_timedelta=False)[other].variable
-            left = outside = _beyond(variable, *_bounds({key: limits[key] for key in given}, stored.encoding))
+def _look_into(origins: Sequence[Origin], variable: xr.Variable, given: Mapping[str, Any]) -> _File | None:
+    """If it has been renamed, its values must tell which of them it is."""
+    found = []
+    for origin in origins:
+        with unreadable_ignored(), open_raw(origin.source) as raw:
+            stored, least, most = decoded(raw, origin.name), np.inf, -np.inf
+            left = outside = _beyond(variable, *_bounds(given, stored.encoding))
             for part in stored if stored.ndim > 2 else [stored]:
                 if len(left):
-                    left = left[~np.isin(left, part.values.astype(left.dtype))]
-            is_all_of_it = is_all_of(variable, raw[other], labels)
-            found.append(_File(stored.encoding, outside, np.setdiff1d(outside, left), is_all_of_it))
-            if other == name or len(outside) and not len(left):
+                    values = part.values.ravel()
+                    left = left[~np.isin(left, values.astype(left.dtype))]
+                    least, most = np.fmin(least, np.fmin.reduce(values)), np.fmax(most, np.fmax.reduce(values))
+            found.append(_File(stored.encoding, outside, np.setdiff1d(outside, left), (least, most)))
+            if len(outside) and not len(left):
                 return found[-1]
-        return found[0] if found else None
-    return None
+    return found[0] if found else None

@@ -1,5 +1,6 @@
 """This package's only way to the netCDF library, which is not thread-safe."""
 
+import contextlib
 import threading
 from collections.abc import Mapping
 from pathlib import Path
@@ -79,3 +80,17 @@ def write(dataset: xr.Dataset, path: Path, encoding: Mapping[str, Any] | None = 
     finally:
         with LOCK:
             store.close()
+
+
+def add_headers(variables: Mapping[Any, xr.Variable], path: Path) -> None:
+    """Their names, shapes and texts. Their values are not fetched, and take no room."""
+    if not variables:
+        return
+    with LOCK, netCDF4.Dataset(path, "a") as file:
+        for name, variable in variables.items():
+            with contextlib.suppress(RuntimeError, AttributeError):  # a name that no file can have tells nothing
+                for axis, length in variable.sizes.items():
+                    if str(axis) not in file.dimensions:
+                        file.createDimension(str(axis), length)
+                header = file.createVariable(str(name), "f4", tuple(map(str, variable.dims)))
+                header.setncatts({key: text for key, text in variable.attrs.items() if isinstance(text, str)})

@@ -3,21 +3,30 @@
 import contextlib
 import os
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import xarray as xr
 
+from .headers import LIMITS
 from .netcdf import open_raw, own_fill
 
 _DESCRIPTIONS = ("standard_name", "long_name", "units")
 
 
 class Origin(NamedTuple):
+    source: str
+    name: str
     stored: dict[Any, Any]  # as in an encoding: the attributes, the `dtype`, and the format's own `fill_value`
-    is_all_of_it: bool  # a Dataset that was joined from several files remembers only the first
     is_guess: bool  # it has another name, so the variable may as well be the user's own
-    is_outgrown: bool  # the variable has more values, or is longer along a dimension
+
+
+@contextlib.contextmanager
+def unreadable_ignored() -> Iterator[None]:
+    """A file may have gone or changed since the user opened it, and had its warnings."""
+    with contextlib.suppress(OSError, ValueError, KeyError, RuntimeError), warnings.catch_warnings(action="ignore"):
+        yield
 
 
 def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[Origin]:
@@ -27,30 +36,40 @@ def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[O
 
     def origin(source: str, stored: xr.DataArray) -> Origin:
         fill = stored.encoding.get("fill_value") if os.path.isdir(source) else own_fill(source, str(stored.name))
-        kept = stored.attrs | {"dtype": stored.dtype, "fill_value": fill}
-        is_longer = any(variable.sizes.get(axis, 0) > length for axis, length in stored.sizes.items())
-        is_outgrown = is_longer or variable.size > stored.size
-        return Origin(kept, is_all_of(variable, stored, dataset.indexes), stored.name != name, is_outgrown)
+        return Origin(source, str(stored.name), stored.attrs | {"dtype": stored.dtype, "fill_value": fill}, stored.name != name)
 
     for source in sources:
-        with (
-            contextlib.suppress(OSError, ValueError, KeyError, RuntimeError),
-            warnings.catch_warnings(action="ignore"),  # the user has had them when the file was opened
-            open_raw(source) as raw,
-        ):
+        with unreadable_ignored(), open_raw(source) as raw:
             if name in raw:
                 return [origin(source, raw[name])]
             for other, stored in raw.data_vars.items():
                 is_alike = all(str(stored.attrs.get(key)) == said[key] for key in said)
-                if is_alike and other not in dataset and stored.ndim >= variable.ndim:
+                is_alike = is_alike and other not in dataset and stored.ndim >= variable.ndim
+                if is_alike or has_limits_of(variable.attrs, stored.attrs):
                     others.append(origin(source, stored))
     return others
 
 
-def is_all_of(variable: xr.Variable, stored: xr.DataArray, labels: Mapping[Any, Any]) -> bool:
-    """Whether the file's variable has room for it, and has the labels of its Dataset."""
-    if variable.size <= stored.size:
-        with contextlib.suppress(ValueError, TypeError):
-            its = xr.decode_cf(stored.coords.to_dataset()).indexes
-            return all(labels[axis].isin(its[axis]).all() for axis in its.keys() & labels.keys())
-    return False
+def has_limits_of(attributes: Mapping[Any, Any], stored: Mapping[Any, Any]) -> bool:
+    keys = attributes.keys() & LIMITS
+    return bool(keys) and all(np.array_equal(np.ravel(attributes[key]), np.ravel(stored.get(key, []))) for key in keys)
+
+
+def ways_of(variable: xr.Variable, origins: Sequence[Origin]) -> list[dict[Any, Any]]:
+    """In which its numbers may have been stored. What it remembers comes first."""
+    ways = [origin.stored for origin in origins]
+    if "dtype" in variable.encoding:
+        ways = [{"fill_value": way["fill_value"]} | variable.encoding for way in ways] or [variable.encoding]
+    return [way for way in ways if np.dtype(way["dtype"]).kind in "iuf"]
+
+
+def decoded(raw: xr.Dataset, name: str) -> xr.Variable:
+    return xr.decode_cf(raw[[name]], decode_times=False, decode_timedelta=False)[name].variable
+
+
+def is_packed(stored: Mapping[Any, Any]) -> bool:
+    return "scale_factor" in stored or "add_offset" in stored
+
+
+def scale_and_offset(stored: Mapping[Any, Any]) -> tuple[float, float]:
+    return float(np.ravel(stored.get("scale_factor", 1))[0]), float(np.ravel(stored.get("add_offset", 0))[0])

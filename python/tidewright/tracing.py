@@ -18,28 +18,15 @@ from .cluster import Cluster, Job, progress_bar
 from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import LargeInteger, load_dataset, open_dataset, write_last_records
 from .fields import field_section, holds_datasets
+from .headers import field_keys
 from .job_file import changed, in_own_words, starting_values, take_physics, write_job
 from .language.physics import Physics, load
 from .language.plain import Conversation
-from .language.program import compile_physics, operations_in, variables_in
+from .language.program import compile_physics, variables_in
 from .seeds import ALIASES, Columns, columns_of, floats_in
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
-_OCEAN = ["land", "steady", "mesh", "coordinates", "staggering", "wind_along"]
-_SERIES = ["time_coordinate", "longest_interval", "pair_members"]
-# The arguments that are keys of a job file, by their section.
-_KEYS = {
-    "field": "source wind scalars units calendar radius top_and_bottom projection".split()
-    + [*_VERTICAL, *_OCEAN, *_SERIES],
-    "time": "start end runtime step record_every".split(),
-    "particles": "count region release height uniform seed outside".split(),
-}
-_ARGUMENTS = {
-    **{f"{section}.{key}": key for section, keys in _KEYS.items() for key in keys},
-    **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
-    **{"physics.parameters": "parameters", "particles.from": "continue_from"},
-}
 _ATMOSPHERES_VARIABLES = ("boundary_layer", "cape", "cloud_top")  # the parameters that name what it reads
 _GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
 _LOADED_BYTES_MAX = 2 << 30
@@ -112,7 +99,7 @@ def trace(
         path = Path(name, "job.toml").absolute()
         program = _program(python, parameters or {}, columns, plain) if python else None
         whole = _without_printing(python, parameters or {}) if plain and python else program
-        read, operations = (variables_in(whole), operations_in(whole)) if whole else ([], set())
+        read = variables_in(whole) if whole else []
         if str(given["physics"].get("name")) == "atmosphere":
             read = [each for key in _ATMOSPHERES_VARIABLES if isinstance(each := (parameters or {}).get(key), str)]
         earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
@@ -120,9 +107,11 @@ def trace(
         if holds_datasets(field):  # its times are written by their units
             units = {key.removeprefix("field."): changes[key] for key in changes if key.startswith("field.units.")}
             options = changed(options, units) if units else options
+        with _in_own_words(path):
+            section = field_section(field, options, read, path.parent)
         job: dict[str, Any] = {
             "name": python.__name__ if python else Path(source or given["physics"].get("name", "job")).stem,
-            "field": field_section(field, options, read, operations, path.parent),
+            "field": section,
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
             "particles": sections["particles"]
             | given.get("particles", {})
@@ -148,6 +137,25 @@ def trace(
                 dataset = dataset.rename(seed=name)
             dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
     return dataset
+
+
+def _keys() -> dict[str, list[str]]:
+    """The arguments that are keys of a job file, by their section. Any other key goes into `changes`."""
+    taken = {"files", "members", *ALIASES, *trace.__annotations__}
+    return {
+        "field": [key for key in field_keys() if key not in taken],
+        "time": "start end runtime step record_every".split(),
+        "particles": "count region release height uniform seed outside".split(),
+    }
+
+
+def _arguments() -> dict[str, str]:
+    """By the key that each stands for."""
+    return {
+        **{f"{section}.{key}": key for section, keys in _keys().items() for key in keys},
+        **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
+        **{"physics.parameters": "parameters", "particles.from": "continue_from"},
+    }
 
 
 def _earlier(given: StrPath | Job | xr.Dataset | None, cluster: Cluster | None, file: Path) -> tuple[Any, list[str]]:
@@ -176,7 +184,7 @@ def _is_negative(duration: Any) -> bool:
 
 def _comes_first(key: str) -> bool:
     section, _, name = key.partition(".")
-    return section == "physics" or section == "field" and name in _KEYS["field"] or key == "particles.values"
+    return section == "physics" or section == "field" and name in _keys()["field"] or key == "particles.values"
 
 
 def _physics_section(physics: Any, parameters: Mapping[str, Any] | None) -> dict[str, Any]:
@@ -188,10 +196,10 @@ def _sorted(
     more: Mapping[str, Any], declared: Collection[str], has_seeds: bool
 ) -> tuple[dict[str, dict[str, Any]], Columns]:
     """The job's keys by their section, and the seeds' columns."""
-    sections: dict[str, dict[str, Any]] = {section: {} for section in _KEYS}
+    sections: dict[str, dict[str, Any]] = {section: {} for section in _keys()}
     values, keywords = {}, declared if has_seeds else ()
     for name, value in more.items():
-        section = next((section for section, keys in _KEYS.items() if name in keys), None)
+        section = next((section for section, keys in _keys().items() if name in keys), None)
         if value is None:
             continue
         if name in keywords and name in _VERTICAL and not isinstance(value, str):  # those keys name variables
@@ -211,7 +219,7 @@ def _sorted(
         elif name in keywords or name in ALIASES:
             values[name] = value
         else:
-            known = [*keywords, *ALIASES, *(key for keys in _KEYS.values() for key in keys), *trace.__annotations__]
+            known = [*keywords, *ALIASES, *(key for keys in _keys().values() for key in keys), *trace.__annotations__]
             near = [each for each in known if each.endswith(f"_{name}")] or difflib.get_close_matches(name, known, 1)
             hint = f"did you mean `{near[0]}`?" if near else f"for a starting value, declare @tw.physics({name}=0.0)"
             raise BadInput(f"tw.trace takes no `{name}`; {hint}")
@@ -241,7 +249,7 @@ def _in_own_words(job: Path) -> Iterator[None]:
         yield
     except TidewrightError as error:
         message = re.sub(rf"{re.escape(str(job.parent))}/field-(\d+)\.nc", _dataset_name, str(error))
-        message = in_own_words(message.replace(f"{job.with_name('earlier.nc')}: ", ""), job, _ARGUMENTS)
+        message = in_own_words(message.replace(f"{job.with_name('earlier.nc')}: ", ""), job, _arguments())
         for key, flag in _GRID_OPTIONS.items():
             message = re.sub(rf"{flag}\b", f"the grid's {key}", message)
         if "is also in" in message:

@@ -26,6 +26,7 @@ void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);
 void add_describe(CLI::App& app, Action& action);
+void add_headers(CLI::App& app, Action& action);
 void add_run(CLI::App& app, Action& action);
 void add_submit(CLI::App& app, Action& action);
 void add_wait(CLI::App& app, Action& action);

@@ -1,8 +1,6 @@
 // Shows what was understood of a job's field.
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "field/grids/grid.hpp"
@@ -70,17 +68,6 @@ void show_field(const Description& field) {
     show("decided", fmt::format("{}: {}, by {}", subject, choice, evidence));
 }
 
-void show_listing(const dataset::Listing& listing) {
-  nlohmann::json all = {{"is_whole", listing.is_whole}, {"variables", nlohmann::json::object()}};
-  for (const auto& [name, array] : listing.variables) {
-    nlohmann::json& variable = all["variables"][name];
-    for (const char* key : {"standard_name", "long_name", "units"}) variable["attrs"][key] = array.text(key);
-    variable["sizes"] = nlohmann::json::object();
-    for (const dataset::Dimension& along : array.dimensions) variable["sizes"][along.name] = along.length;
-  }
-  fmt::print("{}\n", all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
-}
-
 }  // namespace
 
 void add_describe(CLI::App& app, Action& action) {
@@ -90,12 +77,7 @@ void add_describe(CLI::App& app, Action& action) {
       *app.add_subcommand("describe", "Show what is understood of a job's field, and trace nothing");
   add_job_options(command, *job_file, *settings);
   command.footer("Example:\n  tidewright describe job.toml");
-  const auto lists = std::make_shared<bool>();
-  command.add_flag("--variables", *lists)->group("");  // for Python, which finds the wind among them
-  when_chosen(command, action, [=] {
-    return *lists ? job::read_listing(*job_file, *settings).map(show_listing)
-                  : job::read_field(*job_file, *settings).map(show_field);
-  });
+  when_chosen(command, action, [=] { return job::read_field(*job_file, *settings).map(show_field); });
 }
 
 }  // namespace tidewright::cli

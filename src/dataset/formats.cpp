@@ -37,6 +37,17 @@ auto wrong_format(const std::string& path, const char* what, const char* source)
 
 }  // namespace
 
+Format format_of(platform::Objects& objects, const std::string& path) {
+  const auto object = objects.stat(path);
+  const Signature signature =
+      object && *object ? signature_of(objects, **object).value_or(Signature::none) : Signature::none;
+  if (signature == Signature::classic || signature == Signature::hdf5) return Format::netcdf;
+  // A web server's page for a store may well mention GRIB.
+  if (zarr::is_store(objects, path.substr(0, path.find_last_not_of('/') + 1)).value_or(false))
+    return Format::zarr;
+  return signature == Signature::grib ? Format::grib : Format::netcdf;
+}
+
 Result<field::File> find_file(platform::Objects& objects, Format format, const std::string& path) {
   const std::string bare = path.substr(0, path.find_last_not_of('/') + 1);
   if (format == Format::zarr) {

@@ -1,42 +1,80 @@
 #include "dataset/listing.hpp"
 
-#include <mutex>
-
+#include "dataset/cf/variable.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
+namespace {
+
+constexpr std::size_t threads = 16, files_at_once = 512;
+
+bool has_levels(const cf::Variable& variable) {
+  // GRIB files that each have one level are read as one.
+  const std::string kind = variable.array().text("GRIB_typeOfLevel");
+  if (variable.request().format == field::Format::grib && cf::is_any_of(kind, {"isobaricinhpa", "hybrid"}))
+    return true;
+  return std::ranges::count_if(variable.array().dimensions, [&](const Dimension& along) {
+           const cf::Role role = variable.role_of(along);
+           return along.length > 1 && role != cf::time && role != cf::member;
+         }) >= 3;
+}
+
+Result<Listing> list_file(platform::Objects& objects, const Request& request, const std::string& path) {
+  Buffered buffered(objects);
+  const Result<field::File> file = find_file(buffered, request.format, path);
+  TW_TRY(file);
+  const OpenContainer container =
+      open_container(buffered, request.format, *file, {.with_others = true, .with_attributes = true});
+  TW_TRY(container);
+  Pages pages;
+  return list_variables({buffered, pages}, **container, request);
+}
+
+}  // namespace
+
+void Listing::add(const Listing& later) {
+  is_whole &= later.is_whole;
+  for (const auto& [name, variable] : later.variables)
+    variables.try_emplace(name, variable).first->second.has_levels |= variable.has_levels;
+}
+
+Listing list_variables(Means means, const Container& container, const Request& request) {
+  const std::string path;
+  Listing listing{.is_whole = container.is_listed()};
+  for (const Array& array : container.arrays()) {
+    if (array.dimensions.size() < 2 && array.refusal.empty()) continue;
+    const cf::Variable variable(means, container, array, path, request);
+    listing.variables[array.name] = {array, variable.units_of(array), has_levels(variable),
+                                     cf::producers_of(container, array)};
+  }
+  return listing;
+}
 
 Result<Listing> list_variables(platform::Objects& objects, const Request& request) {
-  constexpr std::size_t threads = 16;
   const Result<Matches> matches = match_patterns(objects, request);
   TW_TRY(matches);
   std::vector<std::string> paths;
   for (const Match& match : *matches)
     for (const Paths& file : match.files) paths.push_back(file.front());
   Listing listing;
-  std::map<std::string, std::size_t> last_files;  // so that the threads' order does not matter
-  std::mutex mutex;
-  const auto list = [&](std::size_t i) -> Result<> {
-    Buffered buffered(objects);
-    const Result<field::File> file = find_file(buffered, request.format, paths[i]);
-    TW_TRY(file);
-    const OpenContainer container = open_container(buffered, request.format, *file, {.with_others = true});
-    TW_TRY(container);
-    const std::lock_guard lock(mutex);
-    listing.is_whole &= (*container)->is_listed();
-    for (const Array& array : (*container)->arrays()) {
-      if ((array.dimensions.size() < 2 && array.refusal.empty()) || last_files[array.name] > i) continue;
-      last_files[array.name] = i;
-      listing.variables[array.name] = array;
+  for (std::size_t first = 0; first < paths.size(); first += files_at_once) {
+    std::vector<Result<Listing>> some(std::min(files_at_once, paths.size() - first));
+    in_parallel(some.size(), threads,
+                [&](std::size_t i) { some[i] = list_file(objects, request, paths[first + i]); });
+    for (const Result<Listing>& one : some) {
+      TW_TRY(one);
+      listing.add(*one);
     }
-    return {};
-  };
-  std::vector<Result<>> outcomes(paths.size());
-  in_parallel(paths.size(), threads, [&](std::size_t i) { outcomes[i] = list(i); });
-  for (const Result<>& outcome : outcomes) TW_TRY(outcome);
+  }
   return listing;
+}
+
+Result<field::Format> detect_format(platform::Objects& objects, const Request& request) {
+  const Result<Matches> matches = match_patterns(objects, request);
+  TW_TRY(matches);
+  return format_of(objects, matches->front().files.front().front());
 }
 
 }  // namespace tidewright::dataset

@@ -1,18 +1,31 @@
-// The variables that some files hold, for a client that cannot look into them itself.
+// The variables that a field's files hold, as their headers tell.
 #pragma once
 
-#include "dataset/array.hpp"
+#include "dataset/cf/producers.hpp"
 #include "dataset/cf/request.hpp"
 #include "platform/objects.hpp"
 
 namespace tidewright::dataset {
 
 struct Listing {
-  std::map<std::string, Array> variables;  // those that may be fields
-  bool is_whole = true;                    // if not, a store would not list its arrays
+  struct Variable : Array {
+    std::string units;  // the job's, or else its own
+    bool has_levels = false;
+    std::vector<cf::Recognised> producers;
+  };
+  std::map<std::string, Variable> variables;  // those that may be fields, each as its first file has it
+  bool is_whole = true;                       // if not, a store would not list its arrays
+
+  void add(const Listing& later);
 };
 
-// Of the request, only the format and the patterns count. It reads every file's header.
+// It reads no values.
+Listing list_variables(Means means, const Container& container, const Request& request);
+
+// Of the request, only the format, the patterns and the units count. It reads every file's header.
 Result<Listing> list_variables(platform::Objects& objects, const Request& request);
+
+// That of the first file, which the others must share.
+Result<field::Format> detect_format(platform::Objects& objects, const Request& request);
 
 }  // namespace tidewright::dataset

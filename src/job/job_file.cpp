@@ -1,6 +1,7 @@
 #include "job/job_file.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <fstream>
@@ -8,6 +9,7 @@
 
 #include "dataset/describe.hpp"
 #include "dataset/formula/flows.hpp"
+#include "dataset/wind_choice.hpp"
 #include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "job/levels.hpp"
@@ -143,30 +145,38 @@ void read_patterns(const Section& field, dataset::Request& request) {
   }
 }
 
-void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
-                Job& job) {
-  field.allow_only({"source",           "files",       "wind",
-                    "scalars",          "units",       "calendar",
-                    "radius",           "members",     "top_and_bottom",
-                    "projection",       "levels",      "half_levels",
-                    "surface_pressure", "temperature", "land",
-                    "steady",           "mesh",        "coordinates",
-                    "staggering",       "wind_along",  "time_coordinate",
-                    "longest_interval", "pair_members"});
+template <class T>
+T or_mistake(Result<T> result) {
+  if (!result) throw Mistake{result.error().message};
+  return std::move(*result);
+}
+
+// Gives the request its wind, which the files may tell if the job does not.
+field::Decision read_wind(const Section& field, platform::Objects& objects, dataset::Request& request) {
+  if (field.has("wind")) {
+    request.wind = field.texts("wind", R"(["u", "v", "w"])");
+    if (request.wind.size() != 2 && request.wind.size() != 3)
+      field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
+    return {"wind", fmt::format("{}", fmt::join(request.wind, ", ")), "[field] wind"};
+  }
+  std::vector<std::string> others = request.scalars;
+  others.push_back(request.temperature);
+  const dataset::WindChoice choice =
+      or_mistake(dataset::choose_wind(or_mistake(dataset::list_variables(objects, request)), others));
+  request.wind = choice.names;
+  for (const std::string& name : request.wind) std::erase(request.scalars, name);
+  return choice.decision;
+}
+
+void read_files(const Section& field, const Section& time, std::optional<field::Format> format,
+                const fs::path& folder, Job& job) {
+  field.allow_only(field_keys());
   dataset::Request request{.folder = folder,
-                           .wind = field.texts("wind", R"(["u", "v", "w"])"),
                            .start = date_in(time, "start"),
                            .end = date_in(time, "end"),
-                           .format = format,
                            .runtime = time.keys().empty() ? 0 : runtime_in(time, true)};
   read_patterns(field, request);
-  read_levels(field, request);
-  read_ocean_keys(field, request);
-  read_series_keys(field, request);
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
-  if (request.wind.size() != 2 && request.wind.size() != 3) {
-    field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
-  }
   if (field.has("scalars")) request.scalars = field.texts("scalars", R"(["temperature"])");
   add_variables_of(job.physics, request.scalars);
   request.methods = job.physics.methods;
@@ -174,10 +184,16 @@ void read_files(const Section& field, const Section& time, field::Format format,
   if (field.has("calendar")) request.calendar = field.text("calendar", "\"noleap\"");
   const Section units = field.section("units");
   for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
+  read_levels(field, request);
 
-  Result<field::Description> described = dataset::describe(*platform::make_objects(), request);
-  if (!described) throw Mistake{described.error().message};
-  job.field = std::move(*described);
+  const auto objects = platform::make_objects();
+  request.format = format ? *format : or_mistake(dataset::detect_format(*objects, request));
+  const field::Decision wind = read_wind(field, *objects, request);
+  read_ocean_keys(field, request);
+  read_series_keys(field, request);
+
+  job.field = or_mistake(dataset::describe(*objects, request));
+  job.field.decisions.insert(job.field.decisions.begin(), wind);
   if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
     field.refuse("members",
                  fmt::format("differs from the {} in field.files; leave it out", job.field.members));
@@ -200,9 +216,10 @@ void read_any_field(const Section& field, const Section& time, const fs::path& f
   static const std::map<std::string, field::Flow> flows = {{"double-gyre", field::Flow::double_gyre},
                                                            {"jet", field::Flow::jet},
                                                            {"vortices", field::Flow::vortices}};
-  const std::string source = field.text("source", "\"netcdf\"");
-  if (const std::optional<field::Format> format = format_named(source)) {
-    read_files(field, time, *format, folder, job);
+  const std::string source =
+      field.has("files") && !field.has("source") ? "" : field.text("source", "\"netcdf\"");
+  if (source.empty() || format_named(source)) {
+    read_files(field, time, format_named(source), folder, job);
   } else if (flows.contains(source)) {
     read_synthetic(field, time, flows.at(source), job);
   } else {
@@ -332,6 +349,18 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
 
 }  // namespace
 
+std::vector<std::string_view> field_keys() {
+  return {"source",           "files",        "wind",
+          "scalars",          "units",        "calendar",
+          "radius",           "members",      "top_and_bottom",
+          "projection",       "levels",       "half_levels",
+          "surface_pressure", "temperature",  "land",
+          "steady",           "mesh",         "coordinates",
+          "staggering",       "wind_along",   "time_coordinate",
+          "longest_interval", "pair_members", "w_positive",
+          "level_one",        "z_positive",   "shared_levels"};
+}
+
 Result<Submission> parse_job(std::string_view text, const fs::path& file,
                              const std::vector<std::string>& settings, const OnPhysics& on_physics,
                              const JobReader& read_job) {
@@ -351,21 +380,6 @@ Result<field::Description> read_field(const fs::path& file, const std::vector<st
     Job job;
     read_any_field(root.section("field"), root.section("time"), fs::absolute(file).parent_path(), job);
     return job.field;
-  });
-}
-
-Result<dataset::Listing> read_listing(const fs::path& file, const std::vector<std::string>& settings) {
-  const Result<std::string> text = read_text(file);
-  TW_TRY(text);
-  return parsed(*text, file, settings, [&](const toml::table& table) {
-    const Section root(table), field = root.section("field");
-    const std::optional<field::Format> format = format_named(field.text("source", "\"netcdf\""));
-    if (!format) field.refuse("source", R"(must be "netcdf", "zarr" or "grib")");
-    dataset::Request request{.folder = fs::absolute(file).parent_path(), .format = *format};
-    read_patterns(field, request);
-    Result<dataset::Listing> listing = dataset::list_variables(*platform::make_objects(), request);
-    if (!listing) throw Mistake{listing.error().message};
-    return std::move(*listing);
   });
 }
 

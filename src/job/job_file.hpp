@@ -7,7 +7,6 @@
 #include <filesystem>
 #include <functional>
 
-#include "dataset/listing.hpp"
 #include "job/track.hpp"
 
 namespace tidewright::job {
@@ -30,8 +29,7 @@ Result<Submission> parse_job(std::string_view text, const std::filesystem::path&
 Result<field::Description> read_field(const std::filesystem::path& file,
                                       const std::vector<std::string>& settings);
 
-// What the field's files hold. Only its `source` and `files` are read.
-Result<dataset::Listing> read_listing(const std::filesystem::path& file,
-                                      const std::vector<std::string>& settings);
+// Those of [field], if the field is in files.
+std::vector<std::string_view> field_keys();
 
 }  // namespace tidewright::job

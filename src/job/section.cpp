@@ -44,7 +44,7 @@ std::vector<std::string> Section::keys() const {
   return keys;
 }
 
-void Section::allow_only(std::initializer_list<std::string_view> allowed) const {
+void Section::allow_only(const std::vector<std::string_view>& allowed) const {
   for (const std::string& key : keys()) {
     if (std::ranges::find(allowed, key) != allowed.end()) continue;
     refuse(key, fmt::format("unknown key; remove it, or use one of {}", fmt::join(allowed, ", ")));

@@ -23,7 +23,7 @@ class Section {
 
   Section section(std::string_view key) const;                // empty if it is not there
   std::vector<Section> sections(std::string_view key) const;  // of [[key]]
-  void allow_only(std::initializer_list<std::string_view> keys) const;
+  void allow_only(const std::vector<std::string_view>& keys) const;
   std::vector<std::string> keys() const;
   bool has(std::string_view key) const { return table_->contains(key); }
 

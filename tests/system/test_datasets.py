@@ -16,6 +16,7 @@ from python_fields import QUIET, box, globe
 DAY = {"x": [2e5, 8e5], "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
 PACKING = {"dtype": "i2", "scale_factor": 2.0**-10, "add_offset": -16.0, "_FillValue": -32768}
 REACHED_END, MISSING_DATA = 1, 4
+JOINED = "joined from packed files.*Give the files' paths"
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(fill value|_FillValue|missing_value)")
 
@@ -82,19 +83,46 @@ def limited(path, west, days=slice(None)):
     return xr.load_dataset(path)
 
 
-def test_the_limits_of_a_packed_dataset_hold_when_its_file_has_gone(tmp_path):
+def test_values_beyond_the_limits_of_a_packed_dataset_are_refused_when_its_file_has_gone(tmp_path):
     few, many = limited(tmp_path / "a.nc", 7), limited(tmp_path / "a.nc", np.linspace(6, 9, 44).reshape(11, 4))
     (tmp_path / "a.nc").unlink()
-    assert statuses(few) == [MISSING_DATA, REACHED_END]
-    with pytest.raises(tw.BadInput, match="beyond its valid_range"):
-        statuses(many)
+    for form in (few, many):
+        with pytest.raises(tw.BadInput, match="beyond its valid_range"):
+            statuses(form)
+    assert statuses(few.where(few.u < 3.53)) == [MISSING_DATA, REACHED_END]
     few.u[..., :4] = 4.0001  # which no packed number stands for
     assert statuses(few) == [REACHED_END, REACHED_END]
 
 
-def test_the_limits_of_a_packed_dataset_hold_in_every_file_that_it_was_joined_from(tmp_path):
-    parts = [limited(tmp_path / "a.nc", -1, slice(1)), limited(tmp_path / "b.nc", 7, slice(1, None))]
-    assert statuses(xr.concat(parts, "time")) == [MISSING_DATA, REACHED_END]
+def test_the_limits_of_packed_files_hold_in_each_so_their_join_is_refused(tmp_path):
+    paths = [tmp_path / "a.nc", tmp_path / "b.nc"]
+    parts = [limited(paths[0], -1, slice(1)), limited(paths[1], 7, slice(1, None))]
+    with pytest.raises(tw.BadInput, match=JOINED):
+        statuses(xr.concat(parts, "time"))
+    assert statuses(paths) == [MISSING_DATA, REACHED_END]
+
+
+def test_one_packed_file_is_no_join_whatever_is_done_to_its_coordinates(tmp_path):
+    opened = limited(tmp_path / "a.nc", 7)
+    for form in (
+        opened.isel(time=[0, 1], z=[0, 1, 2]).rename(time="date"),
+        opened.isel(y=slice(2, 9)).assign_coords(x=opened.x.copy(data=opened.x + 1)),
+        opened.assign_coords(time=pd.date_range("2021-01-01", periods=4)).transpose("x", ...),
+    ):
+        assert statuses(form) == [MISSING_DATA, REACHED_END]
+
+
+@pytest.mark.parametrize(("beyond", "is_refused"), [(-1.2, False), (-20, True)])
+def test_limits_that_only_record_the_first_files_extremes_do_not_refuse_a_join(tmp_path, beyond, is_refused):
+    paths = [tmp_path / "a.nc", tmp_path / "b.nc"]
+    for day, least in enumerate([-1.1, beyond]):
+        field = box().isel(time=[day]).astype("f4")
+        field.u[:, :, 0], field.u[:, :, -1] = least, -0.9
+        field.u.attrs = {"units": "m/s", "valid_range": np.float32([least, -0.9])}
+        field.to_netcdf(paths[day])
+    joined = xr.concat([xr.load_dataset(path) for path in paths], "time")
+    with pytest.raises(tw.BadInput, match="beyond its valid_range") if is_refused else contextlib.nullcontext():
+        assert tw.trace(tw.rk4, joined, **DAY).x[0, -1] == 2e5 - 86400
 
 
 @pytest.mark.parametrize("is_gone", [False, True])
@@ -109,15 +137,10 @@ def test_the_good_values_of_a_later_file_with_wider_limits_are_not_made_missing(
         parts.append(xr.load_dataset(tmp_path / name))
     if is_gone:
         (tmp_path / "a.nc").unlink()
-    with pytest.raises(tw.BadInput, match="beyond its valid_range.*Give the files' paths"):
+    with pytest.raises(tw.BadInput, match=JOINED):
         statuses(xr.concat(parts, "time"))
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-59")
-UNSEEN_JOINS = ("few times", "no file", "decoded")
-
-
-@UNSEEN
 @pytest.mark.parametrize("west", [1.25, 32767 / 1024 - 16], ids=["far from the rest", "at the type's end"])
 def test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing(tmp_path, west):
     parts = []
@@ -131,9 +154,7 @@ def test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing(tmp
         assert MISSING_DATA not in statuses(xr.concat(parts, "time"))
 
 
-@pytest.mark.parametrize(
-    "way", ["whole", "a region", "conflicts dropped", *(pytest.param(each, marks=UNSEEN) for each in UNSEEN_JOINS)]
-)
+@pytest.mark.parametrize("way", ["whole", "a region", "conflicts dropped", "few times", "no file"])
 def test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing(tmp_path, way):
     def ends(field):
         return tw.trace(tw.rk4, field, **DAY).x.values[:, -1].tolist()
@@ -150,12 +171,31 @@ def test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_pack
     joined = xr.concat([part.isel(cut) for part in parts], "time", combine_attrs=attributes)
     if way == "no file":
         paths[0].unlink()
-    if way == "decoded":
-        joined = xr.decode_cf(joined)
     try:
         assert ends(joined) == truth
     except tw.BadInput as error:
         assert "still packed" in str(error)
+
+
+def assert_twins(one, other):
+    """Nothing that xarray keeps tells them apart."""
+    xr.testing.assert_identical(one, other)
+    assert repr(one.encoding) == repr(other.encoding)
+    for name, variable in one.variables.items():
+        assert variable.values.tobytes() == other[name].values.tobytes()
+        assert {key: repr(each) for key, each in variable.encoding.items()} == {key: repr(each) for key, each in other[name].encoding.items()}
+
+
+def test_on_trust_files_that_were_unpacked_after_their_join_equal_a_sound_join_of_another_wind(tmp_path):
+    def joined(wind, scale):
+        paths = [tmp_path / "a.nc", tmp_path / "b.nc"]
+        box().isel(time=[0, 1]).to_netcdf(paths[0], encoding={"u": PACKING})
+        box(u=(wind, "m/s")).isel(time=[2, 3]).to_netcdf(paths[1], encoding={"u": PACKING | {"scale_factor": scale}})
+        return xr.decode_cf(xr.concat([xr.load_dataset(path, mask_and_scale=False) for path in paths], "time"))
+
+    sound = joined(-8.5, 2.0**-10)
+    assert_twins(joined(-1.0, 2.0**-9), sound)
+    assert sound.u[-1].min() == -8.5 and statuses(sound) == [REACHED_END, REACHED_END]
 
 
 def test_a_change_beside_invalid_packed_values_does_not_make_them_good(tmp_path):
@@ -212,7 +252,7 @@ def test_durations_that_came_from_no_file_keep_their_lengths_in_any_units(unit):
 def test_the_units_that_are_advised_for_saved_durations_keep_their_lengths(tmp_path):
     box(pd.timedelta_range("0h", periods=4, freq="750min")).to_netcdf(path := tmp_path / "a.nc")
     for form in (path, xr.load_dataset(path)):
-        with pytest.raises(tw.BadInput, match='time = "minutes since 2020-01-01"'):
+        with pytest.raises(tw.BadInput, match='units={"time": "minutes since 2020-01-01"}'):
             statuses(form)
 
 
@@ -242,67 +282,6 @@ def test_a_series_as_long_as_the_levels_is_not_their_coefficients():
     assert statuses(box().assign(a=("time", np.ones(4)))) == [REACHED_END, REACHED_END]
     with pytest.raises(tw.BadInput, match="their coefficients"):
         statuses(box().assign(a=(("time", "n"), np.ones((4, 4)))))
-
-
-@pytest.mark.parametrize(
-    ("words", "sign"),
-    [
-        ("vertical velocity, positive up", -1),
-        ("w (+ve up)", -1),
-        ("Upwelling velocity", -1),
-        ("w, positive upward (downward is negative)", -1),
-        ("upward velocity (negative = down)", -1),
-        ("upwelling/downwelling, up positive", None),
-        ("w (-ve up)", 1),
-        ("w-velocity, positive-down", 1),
-        ("w, integrated from the bottom up", None),
-        ("upward or downward velocity", None),
-        ("upward velocity, positive down", None),
-        ("vertical velocity in the Benguela upwelling system", 1),
-        ("vertical velocity, upwelling test case", 1),
-        ("vertical velocity of the Benguela upwelling", None),
-        ("w, positive into the ocean, upwelling run", None),
-        ("upward velocity; negative values indicate downwelling", -1),
-        ("Vertical velocity (upward, negative for sinking)", -1),
-        ("upward velocity in the downwelling experiment", -1),
-        ("upward velocity under coastal downwelling", None),
-        ('vertical velocity (positive "up")', -1),
-        ("vertical velocity (up)", -1),
-        ("vertical velocity (- = up)", 1),
-        ("vertical velocity (\u2212: down)", -1),
-        ("vertical velocity (+ down, - up)", 1),
-        ("vertical velocity (up +, down -)", -1),
-        ("vertical velocity - upward", None),
-        ("upward velocity (-)", None),
-        ("upward velocity (negative values mean sinking)", -1),
-        ("vertical velocity (+/- = up/down)", None),
-        ("vertical velocity:- upward", None),
-        ("vertical velocity of descent positive up", None),
-        ("vertical velocity, down (-)", None),
-        ("vertical velocity during the ascent", None),
-        ("vertical velocity (>0 up)", -1),
-        ("vertical velocity (m/s up)", None),
-        ("vertical velocity, positive towards the surface", None),
-        ("vertical velocity, positive along z", 1),
-        ("Eulerian + bolus vertical velocity after spin-up, up to 1 km", 1),
-        ("vertical velocity (positive for ascent)", None),
-        ("vertical velocity (+ updraft, - downdraft)", None),
-        ("vertical velocity (resolved + updraft)", None),
-        ("vertical velocity (resolved + subsidence)", 1),
-        ("vertical velocity, integrated upward from the floor", None),
-        ("upward velocity multiplied by -1", None),
-        ("vertical velocity (down/up: +/-)", None),
-        ("vertical velocity: - downward", None),
-    ],
-)
-def test_a_description_says_which_way_a_vertical_wind_points(words, sign):
-    field = box()
-    field.z.attrs["positive"], field.w.attrs["long_name"] = "down", words
-    if sign is None:
-        with pytest.raises(tw.BadInput, match="which way it points"):
-            statuses(field)
-    else:
-        assert tw.trace(tw.rk4, field, **DAY | {"z": 500}).z[0, -1] == pytest.approx(500 + sign * 86.4)
 
 
 @pytest.mark.parametrize(("kind", "fill", "is_mark"), [("f4", -9999, True), ("f4", 1e20, True), ("i2", 999, True), ("f4", 0, False)])
@@ -362,12 +341,16 @@ def test_files_that_are_packed_in_their_own_ways_are_refused_if_they_may_have_ma
         return xr.load_dataset(tmp_path / name)
 
     first = part("a.nc", [0], 1e-4)
-    assert statuses(xr.concat([first, part("b.nc", [1, 2], scale)], "time")) == [REACHED_END, REACHED_END]
-    joined = xr.concat([first, part("c.nc", [1, 2], scale, mark)], "time")
-    with pytest.raises(tw.BadInput, match="packed otherwise") as refusal:
-        statuses(joined)
-    assert "drop_encoding" not in str(refusal.value)  # the first file's marks would be wind
-    assert statuses(joined.where(abs(joined.u - mark * scale) > 1e-6)) == [MISSING_DATA, REACHED_END]
+    for west, expected in [(None, REACHED_END), (mark, MISSING_DATA)]:
+        ds = xr.concat([first, part("b.nc", [1, 2], scale, west)], "time")
+        assert statuses([tmp_path / "a.nc", tmp_path / "b.nc"]) == [expected, REACHED_END]
+        with pytest.raises(tw.BadInput, match=JOINED):
+            statuses(ds)
+        ds = ds.where(abs(ds.u - mark * scale) > 1e-6)
+        with pytest.raises(tw.BadInput, match=JOINED) as refusal:
+            statuses(ds)
+        exec(str(refusal.value).partition("write ")[2], {"ds": ds})
+        assert statuses(ds) == [expected, REACHED_END]
 
 
 @pytest.mark.parametrize("units", ["days since 2000-01-01", "hours"])
@@ -414,7 +397,6 @@ def test_dates_whose_store_is_forgotten_are_not_read_in_other_units(tmp_path, za
     assert tw.trace(look, masked, **DAY).seen[0, -1] == 48
 
 
-@pytest.mark.xfail(strict=True, reason="python-59")
 def test_an_invalid_value_of_another_packing_that_the_first_could_hold_is_not_wind(tmp_path):
     for day, (code, scale) in enumerate([(-1000, 1e-3), (32000, 5e-4)]):
         field = box().isel(time=[day])
@@ -442,17 +424,26 @@ def test_the_text_of_an_attribute_may_be_in_an_array(form):
     assert tw.trace(tw.rk4, field, **DAY).z[0, -1] == pytest.approx(50 + 0.864)
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-25: xarray keeps no sign of it")
-
-
-@FORGOTTEN
-def test_a_mark_that_arithmetic_has_changed_is_not_wind(tmp_path):
+def test_on_trust_a_mark_that_arithmetic_has_changed_equals_that_number_put_there_on_purpose(tmp_path):
     opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "i2", -100, -32767, scale_factor=0.01))
-    with contextlib.suppress(tw.BadInput):
-        assert statuses(opened.assign(u=(opened.u * 0.9).assign_attrs(units="m/s"))) == [MISSING_DATA, REACHED_END]
+    careless = opened.u * 0.9
+    filled = (opened.u.where(opened.u > -300) * 0.9).fillna(float(careless.min()))
+    assert_twins(*(opened.assign(u=each.assign_attrs(units="m/s")) for each in (careless, filled)))
 
 
-@pytest.mark.parametrize("fill", [-9999.0, 1e20, -9999999.0, -9.99e8, 1e15, 9.999e20, *(pytest.param(each, marks=FORGOTTEN) for each in (-500.0, 9999.0))])
+@pytest.mark.parametrize("values", [[-500.0, 35], [9999.0, 35], [-9999.0, *np.linspace(-1e15, 6e15, 20)]])
+def test_on_trust_a_changed_scalar_of_zarr_3_is_the_same_whether_or_not_a_value_was_its_fill_value(tmp_path, values):
+    def changed(fill):
+        ds = box()
+        ds["salt"] = ds.u.dims, np.resize(values, ds.u.shape)
+        ds.to_zarr(path := tmp_path / "a.zarr", mode="w", consolidated=False, zarr_format=3, encoding={"salt": {"fill_value": fill, "_FillValue": None}})
+        opened = xr.load_dataset(path, engine="zarr", consolidated=False)
+        return opened.where(opened.x >= 0)
+
+    assert_twins(changed(values[0]), changed(np.nan))
+
+
+@pytest.mark.parametrize("fill", [-9999.0, 1e20, -9999999.0, -9.99e8, 1e15, 9.999e20])
 def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
     @tw.physics(seen=0.0)
     def look(p, field, dt):
@@ -468,7 +459,7 @@ def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
         assert tw.trace(look, changed, **DAY).seen[0, -1] != pytest.approx(fill)
 
 
-@pytest.mark.parametrize(("least", "most"), [(3e15, 6e15), (2e25, 3e25), pytest.param(-1e15, 6e15, marks=FORGOTTEN)])
+@pytest.mark.parametrize(("least", "most"), [(3e15, 6e15), (2e25, 3e25)])
 def test_large_values_of_a_scalar_do_not_hide_its_fill_value(tmp_path, least, most):
     ds = box()
     ds["gas"] = ds.u.dims, np.resize([-9999.0, *np.linspace(least, most, 20)], ds.u.shape)

@@ -153,6 +153,25 @@ bool Packing::range_suits_type() const {
   return suits(valid_min_) && suits(valid_max_);
 }
 
+std::vector<double> Packing::marks() const {
+  const double span = std::ldexp(1, 8 * static_cast<int>(size_of(type_)));
+  const double least = is_signed(type_) ? -span / 2 : 0;
+  std::vector<double> marks;
+  for (const double mark : missing_) {
+    const bool is_code = mark == std::round(mark) && mark >= least && mark < least + span;
+    if (is_real(type_) ? std::isfinite(mark) : is_code) marks.push_back(mark);
+    // Of the doubles that round to a float, writers use its short form.
+    if (missing_is_float_ && std::isfinite(static_cast<float>(mark)))
+      marks.push_back(std::strtod(fmt::format("{}", static_cast<float>(mark)).c_str(), nullptr));
+  }
+  return marks;
+}
+
+std::array<double, 2> Packing::limits() const {
+  const double a = valid_min_ * scale_ + offset_, b = valid_max_ * scale_ + offset_;
+  return {std::min(a, b), std::max(a, b)};
+}
+
 double Packing::unpack(double stored) const {
   const double value = in_own_type(stored);
   // The range of a coordinate is often its own ends, rounded.

@@ -1,6 +1,8 @@
 // From the numbers in a file to values, by CF's attributes: scale, offset, fill values and valid range.
 #pragma once
 
+#include <array>
+
 #include "base/result.hpp"
 #include "dataset/array.hpp"
 
@@ -17,6 +19,10 @@ class Packing {
   double unpack(double stored) const;
   // Whether the stored type can about hold the valid range.
   bool range_suits_type() const;
+  // The stored numbers that stand for what is missing.
+  std::vector<double> marks() const;
+  // The least and the most that an unpacked value may be.
+  std::array<double, 2> limits() const;
 
  private:
   Result<> read_sign(const Array& array);

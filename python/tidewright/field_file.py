@@ -1,0 +1,119 @@
+"""Writes a Dataset as a file that means to the program what the Dataset means to its user."""
+
+import os
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from .command import BadInput
+from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time
+from .fills import note_fills
+from .joins import check_join
+from .limits import blank_plain_marks, check_plain_marks, settle_limits
+from .netcdf import add_headers, write
+from .origins import origins_of
+
+_REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
+
+
+def with_plain_attributes(dataset: xr.Dataset) -> xr.Dataset:
+    """Such as a file can hold. h5py gives texts as bytes, and some in arrays."""
+    copy = dataset.copy()
+    parts: list[Any] = [copy, *copy.variables.values()]
+    for each in parts:
+        each.attrs = {key: value if key == "_FillValue" else _plain(value) for key, value in each.attrs.items()}
+    return copy
+
+
+def _plain(value: Any) -> Any:
+    value = _as_text(value)
+    try:
+        return value if np.asarray(value).dtype.kind in "iufSU" and np.ndim(value) < 2 else str(value)
+    except ValueError:  # lists of unequal lengths
+        return str(value)
+
+
+def _as_text(value: Any) -> Any:
+    """Unchanged unless it is made of text. An array may hold one text, its letters, or several texts."""
+    if isinstance(value, bytes | bytearray):
+        return value.decode(errors="replace")
+    parts = value.ravel().tolist() if isinstance(value, np.ndarray) else value
+    if not isinstance(parts, list | tuple) or not parts or not all(isinstance(each, str | bytes) for each in parts):
+        return value
+    if getattr(value, "dtype", None) == np.dtype("S1"):
+        return _as_text(b"".join(parts))
+    return _as_text(parts[0]) if len(parts) == 1 else [_as_text(each) for each in parts]
+
+
+def write_field(
+    dataset: xr.Dataset,
+    wind: Sequence[str],
+    scalars: Collection[str],
+    others: Collection[str],
+    options: Mapping[str, Any],
+    path: Path,
+) -> None:
+    """Its values are written, and never the files that it came from, since it may have been changed.
+
+    The program may read the `others` too. Of large variables that it does not read, it gets only the headers.
+    """
+    for name in [*wind, *scalars]:
+        if name not in dataset.data_vars:
+            who = "wind" if name in wind else "the physics or `scalars`"
+            raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
+    sampled = {*wind, *scalars, *others, *_named_by(dataset, ["formula_terms"])}
+    used, large = sampled | _named_by(dataset, _REFERENCES), max(4, dataset[wind[0]].ndim)
+    unused = {name: each.variable for name, each in dataset.items() if each.ndim >= large and name not in used}
+    encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
+    # Coordinates remember them when changed values do not.
+    sources = dict.fromkeys(str(each["source"]) for each in encodings if "source" in each)
+    is_from_zarr = any("fill_value" in each for each in encodings)  # they do not remember where a store is
+    has_store = any(each.keys() & {"compressor", "compressors"} for each in encodings)  # of Zarr 2 as well
+    has_lost_file = has_store and not any(map(os.path.isdir, sources)) or not all(map(os.path.exists, sources))
+    copy = dataset.drop_vars(list(unused)).copy()
+    copy.encoding = {}
+    counted = {}
+    for key, variable in copy.variables.items():
+        name = str(key)
+        if isinstance(variable.dtype, pd.DatetimeTZDtype):
+            raise BadInput(f"field: `{key}` has a time zone; give it in UTC without one, as pandas' tz_convert(None) does")
+        is_sampled = key in copy.data_vars and key in sampled
+        own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
+        origins = origins_of(name, dataset, own_first) if is_sampled else []
+        if is_sampled:
+            check_join(dataset[key], origins)
+        note_fills(variable, origins)
+        settle_limits(name, variable, origins, is_sampled, key in wind)
+        if is_sampled and is_from_zarr and not origins and "dtype" not in variable.encoding:
+            if key in wind:
+                blank_plain_marks(variable)
+            check_plain_marks(name, variable)
+        if is_sampled:
+            recall_units_of_time(name, variable, origins, has_lost_file)
+        encoding = encoding_of_times(name, variable, is_sampled, options)
+        _forget_packing(variable)
+        if encoding is None:
+            counted[key] = counted_in(str(options["calendar"]), name, variable)
+        else:
+            variable.encoding |= encoding
+    copy.update(counted)
+    write(copy, path)
+    add_headers(unused, path)
+
+
+def _named_by(dataset: xr.Dataset, attributes: Sequence[str]) -> set[str]:
+    texts = [(each.encoding | each.attrs).get(key, "") for each in dataset.variables.values() for key in attributes]
+    return {word for text in texts for word in str(text).split()}
+
+
+def _forget_packing(variable: xr.Variable) -> None:
+    """Packed again, values that were changed could overflow."""
+    variable.encoding = {key: variable.encoding[key] for key in _REFERENCES if key in variable.encoding}
+    if variable.dtype.kind == "f" and "_FillValue" not in variable.attrs:
+        variable.encoding["_FillValue"] = None  # xarray's NaN would take the place of the library's default
+    if calendar_of(variable):
+        variable.attrs = {key: value for key, value in variable.attrs.items() if key not in ("units", "calendar")}
