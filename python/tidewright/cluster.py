@@ -36,7 +36,7 @@ def _ids(ids: range | None) -> str | None:
     return None if ids is None else f"{ids.start}:{ids.stop}"
 
 
-def _grid(command: list[object], name: str, quantity: str, molar_mass: float | None, **only: int | None) -> xr.Dataset:
+def _grid(command: list[object], name: str, quantity: str, molar_mass: float | None, **only: int | str | None) -> xr.Dataset:
     with tempfile.TemporaryDirectory() as folder:
         out = Path(folder, "grid.nc")
         run(*command, "-o", out, "--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only))
@@ -173,10 +173,16 @@ class Job:
         )
 
     def grid(
-        self, name: str, quantity: str = "sum", *, molar_mass: float | None = None, member: int | None = None
+        self,
+        name: str,
+        quantity: str = "sum",
+        *,
+        molar_mass: float | None = None,
+        member: int | None = None,
+        weight_is: str | None = None,
     ) -> xr.Dataset:
         """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint."""
-        return _grid(self._command("export"), name, quantity, molar_mass, member=member)
+        return _grid(self._command("export"), name, quantity, molar_mass, member=member, weight_is=weight_is)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.

@@ -36,6 +36,16 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
   command.add_option("--molar-mass", request.molar_mass, "In g/mol, for a mixing ratio in ppm")
       ->check(CLI::PositiveNumber)
       ->needs(grid);
+  command
+      .add_option_function<std::string>(
+          "--weight-is",
+          [&](const std::string& kind) {
+            request.weight_is =
+                kind == "factor" ? job::Grid::WeightKind::factor : job::Grid::WeightKind::amount;
+          },
+          "What a footprint's weight is, in place of the grid's weight_is")
+      ->check(CLI::IsMember({"factor", "amount"}))
+      ->needs(grid);
   command.add_option("--member", request.only_member, "Only this member of the grid")->needs(grid);
   command.add_option("--class", request.only_class, "Only this class of the grid")->needs(grid);
   // Makes the file smaller by all the members' own grids; by how much was not measured. Off, since an export

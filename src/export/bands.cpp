@@ -12,14 +12,18 @@ void put(Bytes& array, std::uint64_t place, T value) {
   std::memcpy(array.data() + place * sizeof value, &value, sizeof value);
 }
 
-// Copies one column out of a track's records, and pads the row.
+// Copies one column out of a track's records, and pads the row. Says whether a record looks like padding.
 template <class Word>
-void gather(const std::byte* from, std::size_t stride, std::size_t records, const Variable& variable,
+bool gather(const std::byte* from, std::size_t stride, std::size_t records, const Variable& variable,
             std::uint64_t obs, std::uint64_t row, Bytes& array) {
   const Word fill = load<Word>(variable.fill_value().data());
+  std::size_t fills = 0;
   for (std::size_t i = 0; i < obs; ++i) {
-    put(array, row * obs + i, i < records ? load<Word>(from + i * stride) : fill);
+    const Word word = i < records ? load<Word>(from + i * stride) : fill;
+    put(array, row * obs + i, word);
+    fills += word == fill;
   }
+  return fills > obs - records;
 }
 
 class Filler {
@@ -36,6 +40,7 @@ class Filler {
     }
     filling_.index = bands.first;
     full_ = filling_;
+    tally_.has_nan.resize(job.physics.columns.size());
   }
 
   Result<> add(const job::Track& track) {
@@ -52,10 +57,10 @@ class Filler {
     return {};
   }
 
-  Result<job::Digest> finish() {
+  Result<Tally> finish() {
     TW_TRY(wait_for_sink());
     if (missing_.size() > 0) return failure(fmt::format("trajectory {} never arrived", missing_.first));
-    return digest_;
+    return tally_;
   }
 
  private:
@@ -87,14 +92,16 @@ class Filler {
       const double time = i < records ? job_.timeline.time_at(track.steps[i]) : no_time;
       put(arrays[Layout::time], row * obs + i, time);
       if (i < records)
-        digest_.add(track.trajectory, time, ByteView(track.values).subspan(i * stride, stride));
+        tally_.digest.add(track.trajectory, time, ByteView(track.values).subspan(i * stride, stride));
     }
 
     std::size_t offset = 0;
     for (std::size_t v = Layout::first_column; v < arrays.size(); ++v) {
       const Variable& variable = layout_.variables[v];
       const auto copy = variable.value_bytes() == 8 ? gather<std::uint64_t> : gather<std::uint32_t>;
-      copy(track.values.data() + (records > 0 ? offset : 0), stride, records, variable, obs, row, arrays[v]);
+      if (copy(track.values.data() + (records > 0 ? offset : 0), stride, records, variable, obs, row,
+               arrays[v]))
+        tally_.has_nan[v - Layout::first_column] = 1;
       offset += variable.value_bytes();
     }
   }
@@ -104,15 +111,23 @@ class Filler {
   const bool partial_;
   const BandSink& sink_;
   job::TrajectoryRange missing_;
-  job::Digest digest_;
+  Tally tally_;
   Band filling_, full_;
   std::future<Result<>> writing_;  // of full_; last, so that it is waited for before the bands go
 };
 
 }  // namespace
 
-Result<job::Digest> for_each_band(const job::Job& job, const Layout& layout, const job::TrackSource& source,
-                                  BandRange bands, bool partial, const BandSink& sink) {
+Tally& Tally::operator+=(const Tally& other) {
+  digest += other.digest;
+  has_nan.resize(std::max(has_nan.size(), other.has_nan.size()));
+  for (std::size_t column = 0; column < other.has_nan.size(); ++column)
+    has_nan[column] |= other.has_nan[column];
+  return *this;
+}
+
+Result<Tally> for_each_band(const job::Job& job, const Layout& layout, const job::TrackSource& source,
+                            BandRange bands, bool partial, const BandSink& sink) {
   Filler filler(job, layout, bands, partial, sink);
   const job::TrackSink fill = [&](std::span<const job::Track> tracks) -> Result<> {
     for (const job::Track& track : tracks) TW_TRY(filler.add(track));

@@ -22,10 +22,19 @@ struct BandRange {
   void serialize(auto& archive) { archive(first, end); }
 };
 
-// Gives the sink each of the bands in order, and returns the digest of their records. The sink runs
+// What is known of some bands once all their records have been seen.
+struct Tally {
+  job::Digest digest;
+  std::vector<std::uint8_t> has_nan;  // by column: whether a record has the value that pads it
+
+  Tally& operator+=(const Tally& other);
+  void serialize(auto& archive) { archive(digest, has_nan); }
+};
+
+// Gives the sink each of the bands in order, and returns their tally. The sink runs
 // on another thread while the next band fills. Fails if the source skips or repeats a trajectory,
 // or gives a prefix when `partial` is false.
-Result<job::Digest> for_each_band(const job::Job& job, const Layout& layout, const job::TrackSource& source,
-                                  BandRange bands, bool partial, const BandSink& sink);
+Result<Tally> for_each_band(const job::Job& job, const Layout& layout, const job::TrackSource& source,
+                            BandRange bands, bool partial, const BandSink& sink);
 
 }  // namespace tidewright::exports

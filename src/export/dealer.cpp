@@ -37,7 +37,7 @@ class Dealer final : private platform::Network::Receiver {
 
   ~Dealer() override { scribes_.network.stop_listening(platform::Channel::exports); }
 
-  Result<job::Digest> run() {
+  Result<Tally> run() {
     while (!undealt_.empty() || !last_dealt_.empty()) {
       if (std::ranges::none_of(writers_, [&](const Writer& writer) { return is_hopeful(writer); })) {
         return unavailable(last_complaint_);
@@ -48,7 +48,7 @@ class Dealer final : private platform::Network::Receiver {
       }
       scribes_.run_for(poll_interval);
     }
-    return digest_;
+    return tally_;
   }
 
  private:
@@ -104,7 +104,7 @@ class Dealer final : private platform::Network::Receiver {
           fmt::format("no node can write the export; from {}: {}", writer->address, error->message);
       if (wanted) undealt_.push_back(part);
     } else if (wanted) {
-      digest_ += std::get<job::Digest>(outcome->result);
+      tally_ += std::get<Tally>(outcome->result);
       const Duration took = writer->heard - writer->dealt;
       quickest_ = quickest_ == 0s ? took : std::min(quickest_, took);
     }
@@ -117,15 +117,14 @@ class Dealer final : private platform::Network::Receiver {
   std::deque<BandRange> undealt_;
   std::map<BandRange, Instant> last_dealt_;  // the parts that are out
   Duration quickest_ = 0s;
-  job::Digest digest_;
+  Tally tally_;
   std::string last_complaint_ = "no node answers, so none can write the export";
   std::mt19937_64 tickets_{std::random_device()()};
 };
 
 }  // namespace
 
-Result<job::Digest> deal_bands(const Scribes& scribes, const Layout& layout,
-                               const std::filesystem::path& store) {
+Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const std::filesystem::path& store) {
   return Dealer(scribes, layout, store).run();
 }
 

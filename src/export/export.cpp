@@ -21,7 +21,18 @@ Result<Format> check(const job::Job& job, const Request& request) {
   return format_of_destination(request.out);
 }
 
-// `fill` writes every band, and returns their digest.
+// By this a job that goes on knows when a copy has lost values.
+std::string names_without_nan(const Layout& layout, const Tally& tally) {
+  std::vector<std::string_view> names;
+  for (std::size_t v = Layout::first_column; v < layout.variables.size(); ++v) {
+    const std::size_t column = v - Layout::first_column;
+    if (column < tally.has_nan.size() && tally.has_nan[column] == 0)
+      names.push_back(layout.variables[v].name);
+  }
+  return fmt::format("{}", fmt::join(names, " "));
+}
+
+// `fill` writes every band, and returns their tally.
 template <class Writer>
 Result<job::Digest> write_as(const job::Job& job, const Request& request, const auto& fill) {
   const auto draft = Draft::begin(request.out);
@@ -29,13 +40,16 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   const Layout layout(job, request.range);
   Writer writer((*draft)->content(), layout);
   TW_TRY(writer.create());
-  const Result<job::Digest> digest = fill(writer, layout, (*draft)->content());
-  TW_TRY(digest);
-  if (request.digest && *request.digest != *digest) {
+  const Result<Tally> tally = fill(writer, layout, (*draft)->content());
+  TW_TRY(tally);
+  const job::Digest& digest = tally->digest;
+  if (request.digest && *request.digest != digest) {
     return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
-                               digest->hex(), request.digest->hex()));
+                               digest.hex(), request.digest->hex()));
   }
-  TW_TRY(writer.finish(provenance(job, request.range, *digest, request.partial)));
+  Attributes global = provenance(job, request.range, digest, request.partial);
+  global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
+  TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish());
   return digest;
 }

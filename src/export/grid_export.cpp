@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "export/draft.hpp"
+#include "export/footprint.hpp"
 #include "export/netcdf_file.hpp"
 #include "export/zarr_store.hpp"
 #include "job/grids.hpp"
@@ -242,12 +243,20 @@ class GridWriter {
   job::Digest digest_;
 };
 
+// The job has a grid of that name.
+job::Grid as_requested(const job::Job& job, const GridRequest& request) {
+  job::Grid grid = job.grids[*job::grid_named(job, request.grid)];
+  if (request.weight_is) grid.weight_is = request.weight_is;
+  return grid;
+}
+
 }  // namespace
 
 Result<> check(const job::Job& job, const GridRequest& request) {
-  const Result<std::uint32_t> index = job::grid_named(job, request.grid);
-  TW_TRY(index);
-  const job::Grid& grid = job.grids[*index];
+  TW_TRY(job::grid_named(job, request.grid));
+  const job::Grid grid = as_requested(job, request);
+  if (request.weight_is && (request.quantity != Quantity::footprint || grid.weight.empty()))
+    return bad_input("--weight-is is only for --as footprint of a grid that has a weight");
   if (request.only_member >= job.field.members)
     return bad_input(fmt::format("--member must be from 0 to {}", job.field.members - 1));
   if (request.only_class >= grid.classes)
@@ -260,14 +269,13 @@ Result<> check(const job::Job& job, const GridRequest& request) {
 }
 
 bool needs_tracks(const job::Job& job, const GridRequest& request) {
-  return request.quantity == Quantity::footprint &&
-         !job.grids[*job::grid_named(job, request.grid)].weight.empty();
+  return request.quantity == Quantity::footprint && needs_first_weights(job, as_requested(job, request));
 }
 
 job::TrackSink track_checker(const job::Job& job, const GridRequest& request) {
-  return [&](std::span<const job::Track> tracks) -> Result<> {
-    if (!needs_tracks(job, request)) return {};
-    return check_first_weights(job, job.grids[*job::grid_named(job, request.grid)], tracks);
+  return [&job, grid = as_requested(job, request),
+          checks = needs_tracks(job, request)](std::span<const job::Track> tracks) {
+    return checks ? check_first_weights(job, grid, tracks) : Result<>();
   };
 }
 
@@ -280,7 +288,7 @@ Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& sou
                                const GridRequest& request) {
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
-  const Scaling scaling = *scaling_of(job, job.grids[grid], request.quantity, request.molar_mass);
+  const Scaling scaling = *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass);
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
   const Result<job::Digest> digest =

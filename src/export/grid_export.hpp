@@ -17,6 +17,7 @@ struct GridRequest {
   std::string grid;
   Quantity quantity = Quantity::sum;
   double molar_mass = 0;
+  std::optional<job::Grid::WeightKind> weight_is;  // overrules the grid's
   // Each of these takes a dimension away, which CDO needs.
   std::optional<std::uint32_t> only_member, only_class;
   bool summary = false;  // only the mean and the spread
@@ -25,8 +26,8 @@ struct GridRequest {
 // Whether it could be met. For commands that would otherwise find out after a long run.
 Result<> check(const job::Job& job, const GridRequest& request);
 
-// For a request that has passed check(). A weighted footprint is right only if its trajectories pass through
-// the sink too, which refers to both arguments.
+// For a request that has passed check(). A footprint of an amount is right only if its trajectories pass
+// through the sink too, which refers to the job.
 bool needs_tracks(const job::Job& job, const GridRequest& request);
 job::TrackSink track_checker(const job::Job& job, const GridRequest& request);
 job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request);

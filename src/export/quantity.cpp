@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "export/footprint.hpp"
 #include "field/air.hpp"
 #include "job/grids.hpp"
 
@@ -21,11 +22,6 @@ std::string product(std::string_view a, std::string_view b) {
 
 std::string inverse(std::string_view units) {
   return units.empty() || units == "1" ? "" : fmt::format("({})-1", units);
-}
-
-std::string weight_units(const job::Job& job, const job::Grid& grid) {
-  const auto column = std::ranges::find(job.physics.columns, grid.weight, &job::Column::name);
-  return column == job.physics.columns.end() ? "" : column->units;
 }
 
 std::vector<double> per_layer(const job::Grid& grid, auto measure_between) {
@@ -86,59 +82,10 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
   return {};
 }
 
-// The weight that the receptor let go, in one member.
-double released(const job::Job& job, const job::Grid& grid, std::uint32_t of_class) {
-  const std::vector<job::Release>& releases = job.seeding.releases;
-  if (releases.empty()) return static_cast<double>(job.seeding.count);
-  const bool by_source = grid.class_column == "source" && of_class < releases.size();
-  double weight = 0;
-  for (const job::Release& release : by_source ? std::span(releases).subspan(of_class, 1) : releases)
-    weight += grid.weight == "mass" ? release.mass : static_cast<double>(release.count);
-  return weight;
-}
-
 }  // namespace
 
-Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::span<const job::Track> tracks) {
-  const job::Seeding& seeding = job.seeding;
-  const auto column = std::ranges::find(job.physics.columns, grid.weight, &job::Column::name);
-  std::size_t offset = 0;
-  for (auto before = job.physics.columns.begin(); before != column; ++before) offset += before->bytes();
-  const bool is_shared_out = grid.weight == "mass" && !seeding.releases.empty();
-  // Any other may be a switch, such as "in the boundary layer", or a rate that only a step sets.
-  const bool is_amount = grid.weight == "mass" ||
-                         (seeding.continued == 0 && std::ranges::count(seeding.columns, grid.weight) > 0);
-  std::vector<std::uint64_t> ends;  // of each release's ids
-  for (const job::Release& release : seeding.releases)
-    ends.push_back((ends.empty() ? 0 : ends.back()) + release.count);
-  const auto greatest = [&](const job::Track& track) {
-    double most = 0;
-    for (std::size_t at = offset; at < track.values.size(); at += job.record_bytes())
-      most = std::max(most, column->number_at(&track.values[at]));
-    return most;
-  };
-  for (const job::Track& track : tracks) {
-    if (track.steps.size() < 2) continue;  // it took no step
-    double share = 1;
-    if (is_shared_out) {
-      const auto nth = std::ranges::upper_bound(ends, track.trajectory % seeding.count) - ends.begin();
-      share = seeding.releases[nth].mass / static_cast<double>(seeding.releases[nth].count);
-    }
-    const double first = column->number_at(&track.values[offset]);
-    if (std::abs(first - share) <= 1e-6 * share || (!is_amount && !(std::abs(first) > 0))) continue;
-    if (seeding.continued > 0 && first >= 0 && first <= 1) continue;  // it has faded in the earlier job
-    if (is_shared_out && first == 0 && greatest(track) <= (1 + 1e-6) * share) continue;  // switched on later
-    return bad_input(
-        fmt::format("--as footprint takes each particle's \"{}\" to start at {}, but trajectory {} starts at "
-                    "{}; record a "
-                    "weight that starts at 1, or a [[release]]'s own mass as \"mass\", or export the sums",
-                    grid.weight, share, track.trajectory, first));
-  }
-  return {};
-}
-
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass) {
-  const std::string weight = weight_units(job, grid);
+  const std::string weight = job::weight_units(job, grid);
   const std::string what = grid.weight.empty() ? "particles" : grid.weight;
   const Step steps = job.timeline.steps;
   Scaling scaling{.by_bin = std::vector(divide_up(steps, grid.every), std::abs(job.timeline.dt)),
@@ -178,18 +125,7 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
       scaling.units = molar_mass != 0 ? "ppm" : product(weight, "kg-1");
       break;
     case Quantity::footprint:
-      if (job.timeline.dt > 0)
-        return bad_input(
-            "--as footprint needs a job that is traced backward; put time.end before time.start");
-      if (job.seeding.continued > 0 &&
-          (grid.weight == "mass" || !grid.class_column.empty() || !job.seeding.releases.empty()))
-        return bad_input(
-            "--as footprint cannot know what an earlier job released; trace it in one job, or export the "
-            "sums");
-      if (job.seeding.releases.empty() && grid.weight == "mass" &&
-          std::ranges::count(job.seeding.columns, "mass") > 0)
-        return bad_input(
-            "--as footprint cannot know the seed file's mass; use a [[release]], or export the sums");
+      TW_TRY(check_footprint(job, grid));
       TW_TRY(divide_by_air(job, grid, scaling));
       for (std::uint32_t c = 0; c < grid.classes; ++c)
         scaling.by_class[c] = air_molar_mass / released(job, grid, c);

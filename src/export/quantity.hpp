@@ -19,7 +19,4 @@ struct Scaling {
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass);
 
-// Bad input, unless each began with the weight that a footprint takes to have been released with it.
-Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::span<const job::Track> tracks);
-
 }  // namespace tidewright::exports

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t outcomes_kept = 64;
 
-Result<job::Digest> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop) {
+Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop) {
   if (std::error_code ignored; !std::filesystem::is_directory(part.store, ignored)) {
     return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", part.store));
   }
@@ -46,8 +46,8 @@ void Scribe::on_frame(platform::Peer from, ByteView frame) {
   if (known != recent_.end() || in_hand_.valid()) return;
 
   std::packaged_task<Outcome(std::stop_token)> task([this, part](const std::stop_token& stop) {
-    const Result<job::Digest> digest = write_part(open_, *part, stop);
-    return digest ? Outcome{part->ticket, *digest} : Outcome{part->ticket, digest.error()};
+    const Result<Tally> tally = write_part(open_, *part, stop);
+    return tally ? Outcome{part->ticket, *tally} : Outcome{part->ticket, tally.error()};
   });
   in_hand_ = task.get_future();
   thread_ = try_thread(std::move(task));

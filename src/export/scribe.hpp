@@ -28,7 +28,7 @@ struct Outcome {
     void serialize(auto&) {}
   };
   std::uint64_t ticket = 0;
-  std::variant<NotYet, job::Digest, Error> result;
+  std::variant<NotYet, Tally, Error> result;
 
   void serialize(auto& archive) { archive(ticket, result); }
 };

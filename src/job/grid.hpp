@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace tidewright::job {
 struct Grid {
   // A cell has a volume or a mass of air by its shape alone. A second sum gives the other one.
   enum class AirSum : std::uint8_t { none, times_density, over_density };
+  // A footprint divides a factor by the number of particles, and an amount by what was released.
+  enum class WeightKind : std::uint8_t { unstated, factor, amount };
 
   std::string name;
   std::array<std::vector<double>, 3> edges;  // ascending; with none along z, one layer holds everything
@@ -20,6 +23,7 @@ struct Grid {
   // may also be "height" with no such column, and is then the height above the ground.
   std::string weight, vertical, class_column;
   std::uint32_t classes = 1;
+  std::optional<WeightKind> weight_is;  // none without a weight, or if 0.8.0 or earlier stored the job
   // These two are set once the physics' columns are known.
   std::string vertical_units;
   AirSum air_sum = AirSum::none;
@@ -38,6 +42,7 @@ struct Grid {
     visit(7, classes);
     visit(8, vertical_units);
     visit(9, air_sum);
+    visit(10, weight_is);
   }
 };
 

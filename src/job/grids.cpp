@@ -56,8 +56,21 @@ void read_edges(const Section& section, const field::Description& field, Grid& g
                    "must list the layers' edges from the lowest number up, such as [100, 500, 850, 1000]");
 }
 
+void read_weight(const Section& section, Grid& grid) {
+  using enum Grid::WeightKind;
+  if (section.has("weight")) {
+    grid.weight = section.text("weight", "\"mass\"");
+    grid.weight_is = unstated;
+  }
+  if (!section.has("weight_is")) return;
+  if (!section.has("weight")) section.refuse("weight_is", "has no use without a weight; remove it");
+  const std::string kind = section.text("weight_is", "\"factor\"");
+  if (kind != "factor" && kind != "amount") section.refuse("weight_is", R"(must be "factor" or "amount")");
+  grid.weight_is = kind == "factor" ? factor : amount;
+}
+
 Grid grid_in(const Section& section, const Job& job) {
-  section.allow_only({"name", "x", "y", "z", "every", "weight", "vertical", "class", "classes"});
+  section.allow_only({"name", "x", "y", "z", "every", "weight", "weight_is", "vertical", "class", "classes"});
   Grid grid{.name = section.text("name", "\"residence\""), .every = job.timeline.steps};
   if (!is_plain_name(grid.name))
     section.refuse("name", "becomes a variable's; use letters, digits and _, and not a coordinate's name");
@@ -65,7 +78,7 @@ Grid grid_in(const Section& section, const Job& job) {
     section.refuse("name", "is another grid's too; change one");
   read_edges(section, job.field, grid);
   if (section.has("every")) grid.every = std::min(steps_in(section, "every", job), job.timeline.steps);
-  if (section.has("weight")) grid.weight = section.text("weight", "\"mass\"");
+  read_weight(section, grid);
   if (section.has("vertical")) grid.vertical = section.text("vertical", "\"height\"");
   if (section.has("vertical") && !section.has("z"))
     section.refuse("vertical", "has no use without z; give the layers' edges");
@@ -131,6 +144,21 @@ void read_grids(const Section& root, Job& job) {
 
 Result<> complete_grids(Job& job) {
   for (Grid& grid : job.grids) TW_TRY(complete(grid, job));
+  return {};
+}
+
+std::string weight_units(const Job& job, const Grid& grid) {
+  const auto column = std::ranges::find(job.physics.columns, grid.weight, &Column::name);
+  return column == job.physics.columns.end() ? "" : column->units;
+}
+
+WeightMeaning meaning_of_weight(const Job& job, const Grid& grid) {
+  using enum Grid::WeightKind;
+  if (grid.weight.empty()) return {factor, "it has none, so each particle counts 1"};
+  if (grid.weight_is.value_or(unstated) != unstated) return {*grid.weight_is, "weight_is"};
+  if (grid.weight == "mass" && !job.seeding.releases.empty()) return {amount, "it is the releases' own mass"};
+  if (grid.weight == "mass" && job.physics.builtin == "atmosphere")
+    return {amount, R"(it is the mass of "atmosphere")"};
   return {};
 }
 

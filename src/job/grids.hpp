@@ -11,6 +11,13 @@ void read_grids(const Section& root, Job& job);
 // Once the physics' columns are known.
 Result<> complete_grids(Job& job);
 
+struct WeightMeaning {
+  Grid::WeightKind kind = Grid::WeightKind::unstated;
+  std::string_view evidence;
+};
+WeightMeaning meaning_of_weight(const Job& job, const Grid& grid);
+std::string weight_units(const Job& job, const Grid& grid);  // as recorded, or none
+
 // Its place among the job's grids. Bad input, which lists them, if there is none of that name.
 Result<std::uint32_t> grid_named(const Job& job, std::string_view name);
 

@@ -59,12 +59,24 @@ struct Seed {
   static constexpr std::string_view too_long_text =
       "has whole numbers beyond 2^53, which a starting value cannot hold; give it in two parts";
   static bool is_too_long(double value) { return std::bit_cast<std::uint64_t>(value) == too_long_bits; }
-  // Likewise for a variable of an export that has not a value for each record.
-  static constexpr std::uint64_t reshaped_bits = too_long_bits + 1;
-  static constexpr double reshaped = std::bit_cast<double>(reshaped_bits);
-  static constexpr std::string_view reshaped_text =
-      "does not have the dimensions (trajectory, obs) in the export; restore them, or drop the variable";
-  static bool is_reshaped(double value) { return std::bit_cast<std::uint64_t>(value) == reshaped_bits; }
+  // Likewise for a variable of an export that has not a value for each record, and for one that has lost
+  // some.
+  static constexpr std::uint64_t reshaped_bits = too_long_bits + 1, lost_bits = too_long_bits + 2;
+  static constexpr double reshaped = std::bit_cast<double>(reshaped_bits),
+                          lost = std::bit_cast<double>(lost_bits);
+  // Why it may not be taken up; empty if it may.
+  static std::string_view flaw_of(double value) {
+    switch (std::bit_cast<std::uint64_t>(value)) {
+      case too_long_bits: return too_long_text;
+      case reshaped_bits:
+        return "does not have the dimensions (trajectory, obs) in the export; restore them, or drop the "
+               "variable";
+      case lost_bits:
+        return "has missing values, and had none when it was exported; restore them, or if they are meant, "
+               "take its name out of the attribute tidewright_without_nan";
+      default: return {};
+    }
+  }
 
   field::Vec position{};
   Step release = 0;

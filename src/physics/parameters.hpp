@@ -43,30 +43,36 @@ class JobParameters final : public Parameters {
 // What a seed file, a release or an earlier job gives one particle.
 class StartingValues final : public Parameters {
  public:
-  StartingValues(const std::vector<std::string>& names, std::span<const double> values, Complaint& complaint)
+  // It sets `taken`, which has a place for each name, for those whose numbers are asked for.
+  StartingValues(const std::vector<std::string>& names, std::span<const double> values,
+                 std::span<std::uint8_t> taken, Complaint& complaint)
       : names_(std::span(names).first(std::min(names.size(), values.size()))),
         values_(values),
+        taken_(taken),
         complaint_(complaint) {}
 
   bool has(std::string_view name) const override {
-    return std::ranges::count(names_, name) > 0 && !std::isnan(value_of(name));
+    const std::size_t place = place_of(name);
+    return place < names_.size() && !std::isnan(value_at(place));
   }
   double number(std::string_view name) const override {
-    if (std::ranges::count(names_, name) == 0) refuse(name);
-    return value_of(name);
+    const std::size_t place = place_of(name);
+    if (place == names_.size()) refuse(name);
+    taken_[place] = 1;
+    return value_at(place);
   }
   bool flag(std::string_view name) const override { return number(name) != 0; }
   std::span<const double> numbers(std::string_view name) const override { refuse(name); }
   std::string_view text(std::string_view name) const override { refuse(name); }
 
  private:
-  double value_of(std::string_view name) const {
-    const double value = values_[std::ranges::find(names_, name) - names_.begin()];
-    if (job::Seed::is_too_long(value))
-      complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", name, job::Seed::too_long_text));
-    if (job::Seed::is_reshaped(value))
-      complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", name, job::Seed::reshaped_text));
-    return value;
+  std::size_t place_of(std::string_view name) const {
+    return std::ranges::find(names_, name) - names_.begin();
+  }
+  double value_at(std::size_t place) const {
+    if (const std::string_view flaw = job::Seed::flaw_of(values_[place]); !flaw.empty())
+      complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", names_[place], flaw));
+    return values_[place];
   }
   [[noreturn]] void refuse(std::string_view name) const {
     complaint_.misuse(fmt::format(
@@ -77,6 +83,7 @@ class StartingValues final : public Parameters {
 
   std::span<const std::string> names_;
   std::span<const double> values_;
+  std::span<std::uint8_t> taken_;
   Complaint& complaint_;
 };
 

@@ -6,6 +6,7 @@
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
 #include "physics/builtin.hpp"
+#include "physics/carry_over.hpp"
 #include "physics/compiler.hpp"
 #include "physics/local_bricks.hpp"
 #include "physics/program/python.hpp"
@@ -83,27 +84,36 @@ Bytes trial_of(const job::Submission& submission, Confinement confinement, const
   return wire::encode(trial);
 }
 
-Result<Findings> probe(const job::Submission& submission, Confinement confinement,
-                       const field::Bricks& bricks, field::BrickProvider& source) {
+Result<Findings> probe(const job::Submission& submission, Trajectory trajectory, Confinement confinement,
+                       const field::Bricks& bricks, field::BrickProvider& source, bool echoes) {
   const job::Job& job = submission.job;
-  const auto record = [&](Trajectory trajectory) -> Result<Findings> {
-    const std::optional<job::Seed> row = row_of(submission, trajectory);
-    if (is_native(job.physics)) {
-      return ask_worker(job, confinement, worker::ProbeRecord{trajectory, row}, source, trajectory == 0)
-          .and_then(findings_in);
-    }
-    const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job, field::best_instruction_set());
-    TW_TRY(entry);
-    Runner runner(job, bricks, **entry, field::best_instruction_set());
-    TW_TRY(runner.construct());
-    return Probe(job, bricks, runner, source).record(trajectory, row);
-  };
-  Result<Findings> first = record(0);
+  const std::optional<job::Seed> row = row_of(submission, trajectory);
+  if (is_native(job.physics))
+    return ask_worker(job, confinement, worker::ProbeRecord{trajectory, row}, source, echoes)
+        .and_then(findings_in);
+  const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job, field::best_instruction_set());
+  TW_TRY(entry);
+  Runner runner(job, bricks, **entry, field::best_instruction_set());
+  TW_TRY(runner.construct());
+  return Probe(job, bricks, runner, source).record(trajectory, row);
+}
+
+Result<Findings> probe_first(const job::Submission& submission, Confinement confinement,
+                             const field::Bricks& bricks, field::BrickProvider& source) {
+  Result<Findings> first = probe(submission, 0, confinement, bricks, source, true);
   if (first || !first.error().message.starts_with("particle")) return first;
-  for (Trajectory next = 1; next < std::min(tries_max, job.seeding.count); ++next) {
-    if (Result<Findings> findings = record(next)) return findings;
+  for (Trajectory next = 1; next < std::min(tries_max, submission.job.seeding.count); ++next) {
+    if (Result<Findings> findings = probe(submission, next, confinement, bricks, source, false))
+      return findings;
   }
   return first;
+}
+
+Error blamed_on(const job::Physics& physics, const Error& error) {
+  if (error.kind == Error::Kind::unavailable) return error;
+  return {Error::Kind::bad_input,
+          physics.builtin.empty() ? fmt::format("physics.source: {}: {}", physics.path, error.message)
+                                  : fmt::format("physics.name = \"{}\": {}", physics.builtin, error.message)};
 }
 
 // None, unless it is C++.
@@ -132,16 +142,17 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   }
   const field::Bricks bricks(submission.job.field, probe_bricks);
   LocalBricks source(bricks, 16 * MiB);
-  const Result<Findings> findings = probe(submission, confinement, bricks, source);
-  if (!findings) {
-    if (findings.error().kind == Error::Kind::unavailable) return tl::unexpected(findings.error());
-    if (!physics.builtin.empty())
-      return bad_input(fmt::format("physics.name = \"{}\": {}", physics.builtin, findings.error().message));
-    return bad_input(fmt::format("physics.source: {}: {}", physics.path, findings.error().message));
-  }
+  const auto blame = [&](const Error& error) { return blamed_on(physics, error); };
+  const Result<Findings> findings = probe_first(submission, confinement, bricks, source).map_error(blame);
+  TW_TRY(findings);
   TW_TRY(check_releases(submission.job, bricks, source));
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
+  if (!is_native(physics) || findings->seeds_with_start) {
+    TW_TRY(check_carry_over(submission, [&](Trajectory trajectory) {
+      return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
+    }));
+  }
   TW_TRY(job::complete_grids(submission.job));
   for (const auto& [name, value] : physics.parameters) {
     // Python's compiler has taken them, and refuses any that no function names.

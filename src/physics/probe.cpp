@@ -19,19 +19,22 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
   // A built-in record reads the field only for a height.
   if (!job_.physics.builtin.empty() && !job_.field.vertical.surface_pressure) return {};
   const job::Windows windows(job_);
-  return runner_.focus_on(provider_, 0, bricks_.containing(particle->position),
+  return runner_.focus_on(provider_, one_.member, bricks_.containing(particle->position),
                           windows.snapshots(windows.containing(particle->step)));
 }
 
 Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::Seed>& row) {
   runner_.forgive_indices();
   TW_TRY(seed(trajectory, row));
-  TW_TRY(runner_.record(one_, 1));
+  const Result<ByteView> record = runner_.record(one_, 1);
+  TW_TRY(record);
   const std::set<std::string>& asked = runner_.parameters_asked();
   return Findings{static_cast<std::uint32_t>(8 * divide_up(runner_.state_size(), 8)),
                   runner_.columns(),
                   {asked.begin(), asked.end()},
-                  runner_.seeds_with_start()};
+                  runner_.seeds_with_start(),
+                  runner_.values_taken(),
+                  Bytes(record->begin(), record->end())};
 }
 
 // The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.

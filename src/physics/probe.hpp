@@ -12,8 +12,12 @@ struct Findings {
   std::vector<job::Column> columns;
   std::vector<std::string> parameters_asked;
   bool seeds_with_start = false;
+  std::vector<std::uint8_t> values_taken;  // for each starting value, whether seed() has asked `start` for it
+  Bytes record;
 
-  void serialize(auto& archive) { archive(state_bytes, columns, parameters_asked, seeds_with_start); }
+  void serialize(auto& archive) {
+    archive(state_bytes, columns, parameters_asked, seeds_with_start, values_taken, record);
+  }
 };
 
 // One step of particle 0 as the client took it. Each worker takes it too. That catches a physics which

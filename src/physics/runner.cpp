@@ -38,6 +38,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const detail::E
       progress_(of_worker ? *of_worker : own_progress_),
       complaint_(of_worker),
       parameters_(job.physics, complaint_),
+      values_taken_(job.seeding.columns.size()),
       writer_(job, complaint_),
       sampler_(std::in_place, bricks, set, nullptr),
       field_(job.field, *sampler_, complaint_, progress_),
@@ -151,7 +152,7 @@ Result<> Runner::seed(Bunch& bunch) {
     alone_.copy_identity(bunch, 0, 0);
     alone_.copy_outcome(bunch, 0, 0);
   }
-  const StartingValues start(job_.seeding.columns, bunch.starting_values, complaint_);
+  const StartingValues start(job_.seeding.columns, bunch.starting_values, values_taken_, complaint_);
   const auto seed = [&](Bunch& one) {
     announce(Function::seed, one, 0);
     field_.for_seeds();

@@ -63,6 +63,7 @@ class Runner {
   void forgive_indices() { field_.forgive_indices(); }
   const std::vector<job::Column>& columns() const { return writer_.columns(); }
   const std::set<std::string>& parameters_asked() const { return parameters_.asked(); }
+  const std::vector<std::uint8_t>& values_taken() const { return values_taken_; }  // by Seeding::columns
 
  private:
   struct Trouble {
@@ -98,6 +99,7 @@ class Runner {
   Progress& progress_;
   Complaint complaint_;
   JobParameters parameters_;
+  std::vector<std::uint8_t> values_taken_;
   RecordWriter writer_;
   field::BrickProvider* provider_ = nullptr;
   field::BrickIndex brick_ = 0;

@@ -403,12 +403,63 @@ def test_seeds_that_are_kept_are_in_the_air_at_the_times_that_they_then_get(fold
     assert (first.z <= [model.column("ps", 3, 42, time - model.START) + 0.2 for time in first.time]).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-25: xarray leaves out chunks that are all NaN")
-def test_a_copy_of_an_export_that_has_lost_a_variables_chunk_is_refused(folder):
+@pytest.mark.parametrize("lost", ["mass", "source", "lon"])
+def test_a_copy_of_an_export_that_has_lost_a_variables_chunk_is_refused(folder, lost):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", **ALL_CHUNKS)
-    (folder / "0.zarr/mass/0.0").unlink()
-    assert tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=None).returncode == 2
+    (folder / "0.zarr" / lost / "0.0").unlink()
+    message = tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=2).stderr
+    assert f"'{lost}' has missing values" in message
+
+
+def test_nan_that_was_added_to_an_export_is_taken_up_only_if_it_is_said_to_be_meant(folder):
+    (folder / "grams.cpp").write_text(IN_GRAMS.replace("1000 * ", ""))
+    physics = {"source": "grams.cpp"}
+    tidewright("reference", hour_job(folder, 0, physics=physics), "-o", folder / "0.nc")
+    run = xr.load_dataset(folder / "0.nc", decode_times=False)
+    run.mass[5] = np.nan
+    run.to_netcdf(folder / "1.nc")
+    assert "tidewright_without_nan" in tidewright("reference", hour_job(folder, 1, "1.nc", physics=physics), expect=2).stderr
+    tidewright("reference", hour_job(folder, 1, "1.nc"))  # which does not take it up
+    run.assign_attrs(tidewright_without_nan="lon lat z").to_netcdf(folder / "1.nc")
+    assert records(hour_job(folder, 1, "1.nc", physics=physics)).mass.eq(2).all()
+
+
+EVENT = """import math
+import tidewright as tw
+@tw.physics(landed=math.nan, mass=1.0)
+def step(p, field, dt):
+    if p.id == {}:
+        p.landed = 7.0
+"""
+
+
+@pytest.mark.parametrize("how", [["0.nc"], ["0.zarr"], ["0.zarr", "--parallel"]])
+def test_an_export_notes_the_variables_that_have_no_nan(folder, cluster, how):
+    (folder / "p.py").write_text(EVENT.format(3))
+    physics = {"source": "p.py"}
+    cluster("export", cluster.trace(hour_job(folder, 0, physics=physics)), "-o", folder / how[0], *how[1:])
+    assert tw.open_dataset(folder / how[0]).tidewright_without_nan == "lon lat z mass"
+    landed = records(hour_job(folder, 1, how[0], physics=physics)).groupby("trajectory").landed.last()
+    assert landed.dropna().to_dict() == {3: 7}
+
+
+def test_on_trust_a_copy_that_lost_a_chunk_of_a_variable_with_nan_equals_one_that_had_only_nan(folder):
+    def copy(landing):
+        (folder / "p.py").write_text(EVENT.format(landing))
+        tidewright("reference", hour_job(folder, 0, physics={"source": "p.py"}), "-o", folder / "0.nc")
+        run, store = xr.load_dataset(folder / "0.nc", decode_times=False), folder / f"{landing}.zarr"
+        for name in ("history", "tidewright_physics", "tidewright_digest"):  # which no copy is bound by
+            del run.attrs[name]
+        run.to_zarr(store, zarr_format=2)
+        return store
+
+    def files(store):
+        return {path.relative_to(store): path.read_bytes() for path in store.rglob("*") if path.is_file() and path.name != ".zmetadata"}
+
+    damaged, sound = copy(3), copy(-1)
+    (damaged / "landed/0.0").unlink()
+    assert files(damaged) == files(sound)
 
 
 def calm(calendar="standard", positive="down"):
@@ -441,11 +492,13 @@ def test_a_keyword_does_not_go_on_in_other_units(plain):
 @pytest.mark.parametrize("plain", [False, True])
 @pytest.mark.parametrize("units", ["Celsius", "K"])
 def test_units_that_the_export_took_from_the_field_are_not_held_against_a_keyword(units, plain):
-    warm = tw.physics(tw.rk4, temp=(1.0, "degC"))
+    @tw.physics(temp=(1.0, "degC"))
+    def warm(p, field, dt):
+        p.temp += 1
 
     @warm.record
     def _(p, field):
-        return {"temp": p.temp + 1, "sampled": field.scalar("temp", p)}
+        return {"temp": p.temp, "sampled": field.scalar("temp", p)}
 
     field = calm().assign(temp=calm().u.assign_attrs(units=units))
     earlier = a_day(warm, field, plain=plain)
@@ -480,15 +533,87 @@ TIDEWRIGHT_PHYSICS(InGrams)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=ArithmeticError, reason="science-49")
-def test_a_cpp_physics_does_not_go_on_in_other_units(folder):
-    (folder / "grams.cpp").write_text(IN_GRAMS)
-    physics = {"source": "grams.cpp"}
-    tidewright("reference", hour_job(folder, 0, physics=physics), "-o", folder / "0.nc")
-    later = tidewright("reference", hour_job(folder, 1, "0.nc", physics=physics), "-o", folder / "1.nc", expect=None)
-    assert later.returncode in (0, 2)
-    if later.returncode == 0 and xr.load_dataset(folder / "1.nc").mass[0, -1] != 2000:
-        raise ArithmeticError("grams were taken for kg")
+def gone_on(folder, first, second=None, suffix="cpp"):
+    """The job that takes up, with the second physics, what the first has recorded."""
+    (folder / f"first.{suffix}").write_text(first)
+    (folder / f"second.{suffix}").write_text(second or first)
+    tidewright("reference", hour_job(folder, 0, physics={"source": f"first.{suffix}"}), "-o", folder / "0.nc")
+    return hour_job(folder, 1, "0.nc", physics={"source": f"second.{suffix}"})
+
+
+def follow(job):
+    """Adds the line that the job's refusal prints, and returns the refusal."""
+    message = tidewright("reference", job, expect=2).stderr
+    assert "under [particles]" in message
+    job.write_text(job.read_text().replace("[particles]\n", f"[particles]\n{message.splitlines()[-1]}\n"))
+    return message
+
+
+CORRECTED = IN_GRAMS.replace('start.number("mass", 2)', 'start.number("mass", 2000) / 1000')
+
+
+@pytest.mark.parametrize("units", [', "g"', ""])
+def test_a_cpp_physics_does_not_go_on_in_other_units(folder, units):
+    message = tidewright("reference", gone_on(folder, IN_GRAMS.replace(', "g"', units)), expect=2).stderr
+    assert "given 'mass' as 2000, and at once records it as 2000000" in message
+    assert records(gone_on(folder, CORRECTED.replace(', "g"', units))).mass.eq(2000).all()
+
+
+def test_a_particle_that_has_none_of_it_does_not_hide_that(folder):
+    job = gone_on(folder, IN_GRAMS.replace('"mass", 2', '"mass", p.id == 9 ? 2 : 0'))
+    assert "records it as 2000000" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_physics_that_takes_up_what_it_records_does_not_take_anothers_grams_for_kg(folder):
+    job = gone_on(folder, IN_GRAMS, IN_GRAMS.replace("1000 * ", "").replace('"g"', '"kg"'))
+    assert 'is in "g", but the physics takes it up in "kg"' in tidewright("reference", job, expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "words", "expected"),
+    [("/ 1000", "/ 2000", "records it as 1000", 1000), ('out("mass"', 'out("left"', "does not record it", 2000)],
+)
+def test_a_value_that_does_not_come_back_goes_on_once_its_units_are_declared(folder, old, new, words, expected):
+    job = gone_on(folder, CORRECTED, CORRECTED.replace(old, new))
+    assert words in follow(job)
+    assert records(job).iloc[:, -1].eq(expected).all()
+    assert 'takes it up in "kg"' in tidewright("reference", job, "--set=particles.units.mass=kg", expect=2).stderr
+    assert "no such starting value" in tidewright("reference", job, "--set=particles.units.size=m", expect=2).stderr
+
+
+RECORDING = "import tidewright as tw\nstep = tw.physics(tw.rk4, θ={})\n@step.record\ndef _(p, field):\n    return {{'θ': {}}}\n"
+
+
+@pytest.mark.parametrize(("keyword", "recorded"), [("2.0", "1000 * p.θ"), ("(2.0, 'kg')", "1000 * p.θ"), ("2.0", "(1000 * p.θ, 'g')")])
+def test_nor_does_a_keyword_whose_units_are_missing(folder, keyword, recorded):
+    job = gone_on(folder, RECORDING.format(keyword, recorded), suffix="py")
+    assert "records it as 2000000" in follow(job)
+    assert records(job).θ.eq(2_000_000).all()
+
+
+def test_nor_one_that_is_named_like_a_variable_of_the_field():
+    field = calm().assign(temp=calm().u.assign_attrs(units="K"))
+
+    @tw.physics(temp=(280.0, "K"))
+    def kelvin(p, field, dt):
+        pass
+
+    @tw.physics(temp=(7.0, "degC"))
+    def celsius(p, field, dt):
+        p.temp += 0 * field.scalar("temp", p)
+
+    with pytest.raises(tw.BadInput, match='is in "K", but the physics takes it up in "degC"'):
+        a_day(celsius, field, a_day(kelvin, field))
+
+
+def test_on_trust_grams_without_units_equal_as_many_kg(folder):
+    def exported(keyword, recorded):
+        gone_on(folder, RECORDING.format(keyword, recorded), suffix="py")
+        run = xr.load_dataset(folder / "0.nc")
+        del run.attrs["history"], run.attrs["tidewright_physics"]
+        return run
+
+    xr.testing.assert_identical(exported("2.0", "1000 * p.θ"), exported("2000.0", "p.θ"))
 
 
 def test_the_atmosphere_takes_up_only_kg(folder):

@@ -194,6 +194,8 @@ def test_what_is_derived(backward):
     assert derived("low", "concentration").units == "m-3"
 
 
+FACTOR = {"weight_is": "factor"}
+STILL_AIRS_FOOTPRINT = 3600 * 0.0289644 * GRAVITY / 10e3
 TWO_RELEASES = [{"name": name, "place": [3, 42, 50e3], "mass": mass, "count": 2} for name, mass in (("a", 5.0), ("b", 0.3))]
 
 
@@ -218,6 +220,8 @@ def test_a_footprint_needs_the_weight_that_it_divides_by(tmp_path, cluster, weig
         f"    p.{weight} += p.{weight} == 0\n@step.seed\ndef _(p, field):\n    {seeding}\n"
     )
     grid = {"name": "near", "x": [2, 4, 1], "y": [41, 43, 1], "z": [45e3, 55e3], "weight": weight}
+    if given is not TWO_RELEASES:
+        grid["weight_is"] = "factor" if weight == "switch" else "amount"
     placed = {"particles": {"file": None}, "release": given} if given is TWO_RELEASES else {}
     time = {"start": "2020-01-01T01:00:00Z", "end": "2020-01-01T00:00:00Z"}
     job = model.write_job(tmp_path, [(3, 42, 50e3)] * 3, time=time, physics={"source": "own.py"}, grid=[grid], **placed)
@@ -227,7 +231,7 @@ def test_a_footprint_needs_the_weight_that_it_divides_by(tmp_path, cluster, weig
         run, out = tidewright if command[0] == "reference" else cluster, tmp_path / f"{command[0]}.nc"
         said = run(*command, "--grid=near", "--as=footprint", "-o", out, expect=0 if is_sound else 2).stderr
         if is_sound:
-            assert xr.load_dataset(out).footprint.sum() == pytest.approx(3600 * 0.0289644 * GRAVITY / 10e3)
+            assert xr.load_dataset(out).footprint.sum() == pytest.approx(STILL_AIRS_FOOTPRINT)
         else:
             assert f'"{weight}" to start at' in said and not out.exists()
 
@@ -237,8 +241,8 @@ def test_the_footprints_of_a_fading_tracer_add_up_over_two_jobs():
     def fade(p, field, dt):
         p.left *= 0.9
 
-    def footprint(**how):
-        grid = {"x": [0, 10, 1], "y": [0, 10, 1], "z": [400, 600], "quantity": "footprint", "weight": "left"}
+    def footprint(declared=FACTOR, **how):
+        grid = {"x": [0, 10, 1], "y": [0, 10, 1], "z": [400, 600], "quantity": "footprint", "weight": "left"} | declared
         return float(tw.trace(fade, globe(), grid=grid, step="10min", **how, **QUIET).footprint.sum())
 
     receptor = {"start": "2020-01-02", "lon": [3, 4], "lat": 4, "z": 500}
@@ -246,34 +250,77 @@ def test_the_footprints_of_a_fading_tracer_add_up_over_two_jobs():
     rest = {"start": "2020-01-01T22:00", "runtime": "-2h"}
     halves = footprint(runtime="-2h", **receptor) + footprint(continue_from=earlier, **rest)
     assert halves == pytest.approx(footprint(runtime="-4h", **receptor))
-    with pytest.raises(tw.BadInput, match='"left" to start at'):
-        footprint(continue_from=earlier.assign(left=5 * earlier.left), **rest)
+    with pytest.raises(tw.BadInput, match='weight_is = "factor"'):
+        footprint({}, continue_from=earlier.assign(left=5 * earlier.left), **rest)
+    with pytest.raises(tw.BadInput, match="cannot know what an earlier job released"):
+        footprint({"weight_is": "amount"}, continue_from=earlier.assign(left=5 * earlier.left), **rest)
 
 
-def switched_footprint(folder, name, factor):
-    """Of releases whose weight is 0 in the first record, over what it should be. None if it is refused."""
+def switched_job(folder, name, recorded, **more):
+    """Of releases whose weight is 0 in the first record. The grid is the file's last table."""
     model.write_cf(folder / "winds.nc", values={name: 0 * model.VALUES[name] for name in "uvw"})
     (folder / "own.py").write_text(
         "import tidewright as tw\n@tw.physics(mass=1.0, on=0.0)\ndef step(p, field, dt):\n    p.on = 1.0\n"
-        f"@step.record\ndef _(p, field):\n    return {{'{name}': {factor} * p.mass * p.on}}\n"
+        f"@step.record\ndef _(p, field):\n    return {{'{name}': {recorded}}}\n"
     )
-    grid = {"name": "near", "x": [2, 4, 1], "y": [41, 43, 1], "z": [45e3, 55e3], "weight": name}
     time = {"start": "2020-01-01T01:00:00Z", "end": "2020-01-01T00:00:00Z"}
-    job = model.write_job(folder, time=time, physics={"source": "own.py"}, grid=[grid], particles={"file": None}, release=TWO_RELEASES)
-    run = tidewright("reference", job, "--grid=near", "--as=footprint", "-o", folder / "out.nc", expect=None)
-    if run.returncode == 2 and f'"{name}" to start at' in run.stderr:
-        return None
-    return float(xr.load_dataset(folder / "out.nc").footprint.sum()) / (3600 * 0.0289644 * GRAVITY / 10e3)
+    job = model.write_job(folder, time=time, physics={"source": "own.py"}, particles={"file": None}, release=TWO_RELEASES)
+    grid = {"name": "near", "x": [2, 4, 1], "y": [41, 43, 1], "z": [45e3, 55e3], "weight": name} | more
+    job.write_text(job.read_text() + "[[grid]]\n" + tomli_w.dumps(grid))
+    return job
+
+
+def footprint_of(job, *flags):
+    """Over that of a weight of 1; or the refusal."""
+    out = job.with_name("out.nc")
+    run = tidewright("reference", job, "--grid=near", "--as=footprint", "-o", out, *flags, expect=None)
+    assert run.returncode in (0, 2), run.stderr
+    return run.stderr if run.returncode else float(xr.load_dataset(out).footprint.sum()) / STILL_AIRS_FOOTPRINT
 
 
 def test_a_releases_mass_may_be_switched_on_later_but_not_scaled_up(tmp_path):
-    assert switched_footprint(tmp_path, "mass", 1) == pytest.approx(1)
-    assert switched_footprint(tmp_path, "mass", 1000) is None
+    assert footprint_of(switched_job(tmp_path, "mass", "p.mass * p.on")) == pytest.approx(1)
+    assert '"mass" to start at' in footprint_of(switched_job(tmp_path, "mass", "1000 * p.mass * p.on"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-48")
-def test_a_footprint_is_not_off_by_an_amount_that_starts_at_0(tmp_path):
-    assert switched_footprint(tmp_path, "kg", 1) in (None, pytest.approx(1))
+@pytest.mark.parametrize(
+    ("recorded", "kind", "expected"), [("p.mass * p.on", "amount", 1), ("5 * p.on", "factor", 5), ("0.993", "factor", 0.993)]
+)
+def test_a_footprint_is_not_off_by_an_amount_that_starts_at_0(tmp_path, recorded, kind, expected):
+    job = switched_job(tmp_path, "kg", recorded)
+    (line,) = [line for line in footprint_of(job).splitlines() if f'"{kind}"' in line]
+    job.write_text(job.read_text() + line)
+    assert footprint_of(job) == pytest.approx(expected)
+
+
+def test_a_job_that_is_traced_already_is_told_what_its_weight_is(tmp_path, cluster):
+    job = tw.Cluster(cluster.file).job(cluster.trace(switched_job(tmp_path, "kg", "p.mass * p.on")))
+    assert job.grid("near").near.sum() == pytest.approx(5.3 * 3600)
+    with pytest.raises(tw.BadInput, match="--weight-is"):
+        job.grid("near", "footprint")
+    assert job.grid("near", "footprint", weight_is="amount").footprint.sum() == pytest.approx(STILL_AIRS_FOOTPRINT)
+
+
+@pytest.mark.parametrize(
+    ("name", "recorded", "kind", "words"),
+    [
+        ("left", "(p.mass * p.on, 'kg')", "factor", "is in kg, so it is no factor"),
+        ("mass", "p.mass * p.on", "factor", "is the releases' mass, so it is no factor"),
+        ("left", "(p.mass * p.on / 1000, 't')", "amount", "is in t, but a release's mass in kg"),
+        ("left", "p.on", "amount", '"left" to start at'),
+        ("left", "p.on", "switch", 'must be "factor" or "amount"'),
+    ],
+)
+def test_a_weight_that_is_not_what_it_is_said_to_be(tmp_path, name, recorded, kind, words):
+    assert words in footprint_of(switched_job(tmp_path, name, recorded, weight_is=kind))
+
+
+def test_the_atmospheres_mass_needs_no_declaring(tmp_path):
+    job = switched_job(tmp_path, "mass", "p.mass")
+    table = tomllib.loads(job.read_text())
+    still = {"name": "atmosphere", "parameters": {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}}
+    job = model.write_job(tmp_path, [(3, 42, 50e3)] * 3, time=table["time"], physics=still, grid=table["grid"])
+    assert footprint_of(job) == pytest.approx(1)
 
 
 @pytest.mark.parametrize(("vertical", "edges"), [("z", [45e3, 55e3]), ("height", [4e3, 7e3])])

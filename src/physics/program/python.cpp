@@ -119,10 +119,6 @@ Result<> compile_python(job::Physics& physics) {
   return check(physics.program).map([&](const Program& program) {
     physics.keywords = program.keywords;
     physics.keyword_units = program.units;
-    // One that declares none is taken to be in those in which it is recorded.
-    for (const job::Column& column : program.columns)
-      if (std::ranges::count(program.keywords, column.name) > 0)
-        physics.keyword_units.emplace(column.name, column.units);
     physics.methods = methods_in_doubt(program);
     if (physics.source.empty()) physics.source = program.source;
   });

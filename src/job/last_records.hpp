@@ -1,0 +1,50 @@
+// What a job that goes on needs of the earlier one, from an export or from a cluster.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "job/section.hpp"
+#include "job/track.hpp"
+
+namespace tidewright::job {
+
+// Each trajectory's last record. The vectors are all of one length.
+struct LastRecords {
+  struct Variable {
+    std::string name, units;
+    std::vector<double> values;
+  };
+  std::vector<double> members, times, endings;
+  std::vector<Variable> variables;
+  std::vector<std::string> sources;  // the job's
+  std::string physics;               // its source
+  std::string z_positive, calendar;  // empty if it does not say
+  // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
+  double start = NAN, end = NAN, every = NAN;
+  std::vector<bool> is_full;
+};
+
+// What `from` names, for messages.
+struct Origin {
+  const Section& particles;
+  std::string name;
+
+  [[noreturn]] void refuse(const std::string& why) const {
+    particles.refuse("from", fmt::format("{}: {}", name, why));
+  }
+};
+
+template <class T>
+double starting_value(T recorded) {
+  const auto value = static_cast<double>(recorded);
+  if constexpr (std::is_integral_v<T>)
+    if (static_cast<long double>(value) != static_cast<long double>(recorded)) return Seed::too_long;
+  return value;
+}
+
+LastRecords last_records_of_export(const Origin& origin);
+LastRecords last_records_of_job(const Origin& origin, const JobReader& read_job);
+
+}  // namespace tidewright::job
