@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import hashlib
 import os
 import re
 import shutil
@@ -94,23 +95,62 @@ def test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down(start_clust
         assert cluster.read(job_id) == Reference(job).csv
 
 
-@pytest.mark.xfail(strict=True, raises=EOFError, reason="durable-69")
-def test_a_done_job_is_not_read_in_part_while_etcd_is_old_and_its_holders_are_away(start_cluster, tmp_path):
+def test_on_trust_an_old_etcd_without_a_done_jobs_holders_is_a_running_job_that_lost_them(start_cluster, tmp_path):
+    """Two histories lead to the same disks. In the first the job was never done, and must go on and be read."""
     cluster, job = start_cluster(2), GatedJob(tmp_path)
     job_id = job.start(cluster)
     cluster.down()
-    shutil.copytree(cluster.folder / "etcd", tmp_path / "old")
-    job.let_through()
-    whole = cluster.up().wait(job_id) and cluster.read(job_id)
+    disks = {"etcd": cluster.folder / "etcd"} | {f"node{n}": cluster.node_folder(n) / "data" for n in range(2)}
+
+    def keep(when):
+        for name, disk in disks.items():
+            shutil.copytree(disk, tmp_path / when / name)
+
+    def put(when, *names):
+        for name in names:
+            shutil.rmtree(disks[name], ignore_errors=True)
+            if when != "away":
+                shutil.copytree(tmp_path / when / name, disks[name])
+
+    def all_that_is_there():
+        files = (path for path in cluster.folder.rglob("*") if path.is_file() and path.name not in ("log", "up.log", "pid"))
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in files}
+
+    def prefixes():
+        until(lambda: cluster.status(job_id)["stored_until"] >= 0.25, "the first leg is traced again")
+        read = cluster("read", job_id)
+        assert "not done: these are prefixes" in read.stderr and cluster.status(job_id)["state"] != "done"
+        assert cluster("export", job_id, "-o", tmp_path / "out.nc", expect=None).returncode != 0
+        return tracks(read.stdout)
+
+    keep("running")
+    put("away", "node0", "node1")
+    sound = all_that_is_there()
+    cluster.up()
+    reads = [prefixes()]
     cluster.down()
-    shutil.rmtree(cluster.folder / "etcd")
-    shutil.copytree(tmp_path / "old", cluster.folder / "etcd")
-    for node in range(2):
-        shutil.move(cluster.node_folder(node) / "data", tmp_path / f"away{node}")
+
+    put("running", *disks)
+    job.let_through()
+    digest_when_done = cluster.up().wait(job_id)["digest"]
+    whole = cluster.read(job_id)
+    cluster.down()
+    keep("done")
     job.hold_back()
-    read = cluster.up()("read", job_id, expect=None)
-    if read.returncode == 0 and read.stdout != whole:
-        raise EOFError("it gave prefixes, and exit 0")
+    put("running", "etcd")
+    put("away", "node0", "node1")
+    assert all_that_is_there() == sound
+    cluster.up()
+    reads.append(prefixes())
+    cluster.down()
+    finals = tracks(whole)
+    for read in reads:
+        assert read and read != finals and all(lines == finals[number][: len(lines)] for number, lines in read.items())
+
+    put("done", "node0")  # one holder is enough, though the gate is shut
+    cluster.up()
+    until(lambda: cluster.status(job_id)["state"] == "done", "its end is restored")
+    assert cluster.status(job_id)["digest"] == digest_when_done and cluster.read(job_id) == whole
 
 
 @pytest.mark.parametrize("started", [1, 2])
