@@ -251,6 +251,15 @@ class Chooser {
     return {foreign, "their customary names"};
   }
 
+  // In CF, what has no units is a pure number, as ROMS's salt is. A bare array follows no convention.
+  bool may_lack_its_units(const Variable& variable, const Flow& flow) const {
+    const std::string said = variable.text("long_name");
+    if (!said.empty() && flow.u->has("units") && !speaks_of_the_vertical(variable.name + " " + said))
+      return false;
+    return variable.dimensions.size() >= flow.u->dimensions.size() &&
+           (is_real(variable.type) || variable.has("scale_factor")) && !contains(scalars_, variable.name);
+  }
+
   // Whatever may be a speed, and is not known to be something other than a component of the flow.
   Names unexplained(const Flow& flow, bool only_on_levels) const {
     std::set<std::string> explained;
@@ -265,10 +274,8 @@ class Chooser {
       if (explained.contains(name) || (only_on_levels && !variable.has_levels)) continue;
       const std::string meaning = standard_name(variable);
       if (!meaning.empty() && (is_part(meaning) || !speaks_of_the_vertical(meaning))) continue;
-      const bool is_like_the_flow = variable.dimensions.size() >= flow.u->dimensions.size() &&
-                                    (is_real(variable.type) || variable.has("scale_factor"));
-      const bool is_speed = variable.units.empty() ? is_like_the_flow && !contains(scalars_, name)
-                                                   : are_units_of_speed(variable.units);
+      const bool is_speed =
+          variable.units.empty() ? may_lack_its_units(variable, flow) : are_units_of_speed(variable.units);
       if (is_speed || cf::is_any_of(name, {"etadot", "eta_dot"})) found.push_back(name);
     }
     std::ranges::stable_partition(found, [&](const std::string& name) {

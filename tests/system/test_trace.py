@@ -128,7 +128,7 @@ def test_going_on_from_an_earlier_job_keeps_keywords_and_gives_new_particles_the
 
 def test_seeds_outside_are_dropped_only_if_asked(field):
     seeds = {"x": [-5, 1000, 20000, 3000], "y": 500, "mass": [1, 2, 3, 4]}
-    with pytest.raises(tw.BadInput, match='^seeds: seed 0: -5 is outside the grid.* outside = "drop"'):
+    with pytest.raises(tw.BadInput, match='^seeds: seed 0: -5 is outside the grid.* outside="drop"'):
         tw.trace(carry, field, seeds, **RUN)
     with pytest.warns(UserWarning, match="dropped: 2"):
         kept = tw.trace(carry, field, seeds, outside="drop", **RUN)

@@ -212,6 +212,7 @@ def test_a_pressure_is_not_taken_for_a_vertical_wind(units):
     [
         {"long_name": "vertical eddy diffusivity", "units": "m2/s"},
         {"long_name": "tendency of vertical velocity", "units": "m s-2"},
+        {"long_name": "salinity", "units": ""},
         {"standard_name": "wind_speed", "units": "m/s"},
         {"standard_name": "upward_sea_water_velocity_due_to_parameterized_mesoscale_eddies", "units": "m/s"},
     ],
