@@ -4,6 +4,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from .command import BadInput, TidewrightError
+from .language import imports  # noqa: F401  It notes the modules that are imported from now on.
 from .language.api import Field, Particle, euler, midpoint, rk4
 from .language.physics import Physics, physics
 

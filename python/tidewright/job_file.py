@@ -15,10 +15,20 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
-from .language.physics import Physics, load
+from .language.loading import load, python_file
+from .language.physics import Physics
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
-from .seeds import Columns, columns_of, doubtful_names, floats_in, other_numbers, write_seeds
+from .seeds import (
+    Columns,
+    columns_of,
+    doubtful_names,
+    floats_in,
+    other_numbers,
+    unused_columns,
+    with_pythons_remedies,
+    write_seeds,
+)
 from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
@@ -50,11 +60,12 @@ def job_file(
         program = None
         if physics:
             program = compile_physics(physics, table["physics"].pop("parameters", {}), floats_in(columns))
-        write_job(path, table, program, columns, home)
+        write_job(path, table, program, columns, home, seeds)
         try:
             yield path
         except BadInput as error:
             message = in_own_words(str(error), path, {}) if isinstance(job, Mapping) else str(error)
+            message = with_pythons_remedies(message, "release") if columns else message
             raise BadInput(message.replace(f"{folder}/", "")) from None
 
 
@@ -87,13 +98,14 @@ def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:
     section, particles = table.get("physics"), table.setdefault("particles", {})
     source = home / str(section.get("source", "")) if isinstance(section, dict) else home
     offered = other_numbers(seeds)
-    if not source.is_file():
+    in_python = python_file(source)
+    if not (in_python[0] if in_python else source).is_file():
         return offered
-    if source.suffix not in (".py", ".json"):
+    if not in_python and source.suffix != ".json":
         return list(particles.setdefault("values", offered) if offered else particles.get("values", []))
     if ambiguous := doubtful_names(seeds):  # only for these is it worth running the file
         with contextlib.suppress(Exception, SystemExit):  # the program says what is wrong with it
-            own = load(source).keywords() if source.suffix == ".py" else json.loads(source.read_bytes())["keywords"]
+            own = load(source).keywords() if in_python else json.loads(source.read_bytes())["keywords"]
             offered += [name for name in ambiguous if name in own]
     return offered
 
@@ -106,7 +118,9 @@ def take_physics(table: dict[str, Any]) -> Physics | None:
     return section.pop("source") if isinstance(section, dict) and isinstance(section.get("source"), Physics) else None
 
 
-def write_job(path: Path, table: dict[str, Any], program: str | None, columns: Columns | None, home: Path) -> None:
+def write_job(
+    path: Path, table: dict[str, Any], program: str | None, columns: Columns | None, home: Path, seeds: Any = None
+) -> None:
     """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
     _anchor_paths(table, home)
     if program:
@@ -117,8 +131,12 @@ def write_job(path: Path, table: dict[str, Any], program: str | None, columns: C
         particles = table.setdefault("particles", {})
         particles.pop("count", None)
         particles.pop("region", None)
+        particles.pop("columns", None)
         particles["file"] = "seeds.csv"
-        write_seeds(path.with_name("seeds.csv"), columns)
+        unused = unused_columns(seeds, columns)
+        if table.get("physics", {}).get("name") == "atmosphere":  # it would take a column of names for its numbers
+            unused.pop("source", None)
+        write_seeds(path.with_name("seeds.csv"), columns, unused)
     path.write_text(tomli_w.dumps(_plain(table, "job")), encoding="utf-8")
 
 
@@ -127,7 +145,7 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     seeds, folder = re.escape(str(job.with_name("seeds.csv"))), re.escape(str(job.parent))
     message = re.sub(rf"particles\.file: {seeds}, line (\d+)", lambda m: f"seeds: seed {int(m[1]) - 2}", message)
     message = re.sub(
-        rf"particles\.file: {seeds} has no column (\w+);.*", r"seeds: the field has levels; give \1", message
+        rf"particles\.file: {seeds} has no column (\w+);[\s\S]*", r"seeds: the field has levels; give \1", message
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
     message = re.sub(seeds, "seeds", message)
@@ -145,7 +163,9 @@ def _with_keywords(message: str, arguments: Mapping[str, str]) -> str:
     def spelt(key: str, toml: str, unchanged: str) -> str:
         with contextlib.suppress(tomllib.TOMLDecodeError):
             given = _literal(tomllib.loads(f"value = {toml}")["value"])
-            return f"{arguments[key].partition('=')[0]}={given}" if key in arguments else f'changes={{"{key}": {given}}}'
+            return (
+                f"{arguments[key].partition('=')[0]}={given}" if key in arguments else f'changes={{"{key}": {given}}}'
+            )
         return unchanged
 
     def table(found: re.Match[str]) -> str:

@@ -1,6 +1,7 @@
 """Seeds as people have them, turned into the file that the command line takes."""
 
 import difflib
+import itertools
 import re
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
@@ -21,7 +22,7 @@ ALIASES = {
     **dict.fromkeys(("z", "depth", "level"), "z"),
     "time": "time",
 }
-_MARKS = " #\"'\u200b\ufeff\xef\xbb\xbf"  # what a header may leave on a name; the last four are byte order marks
+_VALUES_JUDGED = 100  # of an unused column, as in src/job/seed_columns.cpp
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -29,10 +30,6 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
-    for name, _ in named + _labels(seeds):
-        plain = name.strip().strip(_MARKS).strip()
-        if name != plain and (plain in keywords or plain.lower() in ALIASES):
-            raise BadInput(f"seeds: `{name}` has spaces or marks around its name; rename the column, or drop it")
     taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
     named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]
@@ -58,6 +55,32 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     if 0 in shape:
         raise BadInput("seeds: there are none")
     return {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
+
+
+def unused_columns(seeds: Any, columns: Columns) -> dict[str, list[str]]:
+    """The first values of each, as text. The program judges whether one was meant to be used."""
+    labels = _labels(seeds)
+    if isinstance(seeds, pd.DataFrame) and seeds.index.names == [None] and seeds.index.dtype.kind not in "iu":
+        labels = [("index", seeds.index)]
+    named = dict(labels + _named(seeds))
+    named |= {f"{name} (the index)": each for name, each in labels if named[name] is not each}
+    count, texts = len(columns["x"]), {}
+    for name, each in named.items():
+        if name in columns or name.lower() in ALIASES:
+            continue
+        if np.prod(getattr(each, "shape", ())) <= count:  # a Dataset's other variables may be of any size
+            values = pd.Series(each).to_numpy() if isinstance(each, list) else np.asarray(each).ravel()
+            texts[name] = [" ".join(str(x).split())[:200] for x in values[~pd.isna(values)][: min(count, _VALUES_JUDGED)]]
+    return texts
+
+
+def with_pythons_remedies(message: str, argument: str) -> str:
+    """A job file's keys for the seeds' times become arguments. `argument` is the one that takes a column of times."""
+    return re.sub(
+        r"(?:line \d+: |seed \d+: |(?<=seeds: )seeds: )?(the column .*)add under \[particles\]\n  columns\.time = (.*)(\n.*\n  )release ?= ?(.*)",
+        lambda m: f"{m[1]}give it (an index, after reset_index()) as\n  {argument}=seeds[{m[2]}]{m[3]}release={m[4]}",
+        message,
+    )
 
 
 def _alike(name: str, keywords: Collection[str]) -> list[str]:
@@ -281,10 +304,16 @@ def _time_texts(times: Any) -> Any:
     return [str(moment_text("seeds: time", time)) for time in times.tolist()]
 
 
-def write_seeds(path: Path, columns: Columns) -> None:
+def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> None:
     def texts(name: str, values: Any) -> Any:
         return _time_texts(values) if name == "time" else map(repr, (values * 1).tolist())
 
-    with path.open("w", encoding="utf-8") as file:
-        print(*columns, sep=",", file=file)
-        file.writelines(",".join(row) + "\n" for row in zip(*(texts(*column) for column in columns.items())))
+    def quoted(text: str) -> str:
+        return '"' + re.sub("[\0\r\n]", " ", text).replace('"', '""') + '"'
+
+    first = ("".join(f",{quoted(text)}" for text in row) for row in itertools.zip_longest(*unused.values(), fillvalue=""))
+    ends = itertools.chain(first, itertools.repeat("," * len(unused)))
+    rows = zip(*(texts(*column) for column in columns.items()))
+    with path.open("w", encoding="utf-8", errors="replace") as file:
+        print(*map(quoted, [*columns, *unused]), sep=",", file=file)
+        file.writelines(f"{','.join(row)}{end}\n" for row, end in zip(rows, ends))

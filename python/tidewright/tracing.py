@@ -20,10 +20,12 @@ from .exports import LargeInteger, load_dataset, open_dataset, write_last_record
 from .fields import field_section, holds_datasets
 from .headers import field_keys
 from .job_file import changed, in_own_words, starting_values, take_physics, write_job
-from .language.physics import Physics, load
+from .language.edits import refuse_edited_modules
+from .language.loading import load, python_file
+from .language.physics import Physics
 from .language.plain import Conversation
 from .language.program import compile_physics, variables_in
-from .seeds import ALIASES, Columns, columns_of, floats_in
+from .seeds import ALIASES, Columns, columns_of, floats_in, with_pythons_remedies
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
@@ -70,9 +72,10 @@ def trace(
     changes = {key: value for key, value in (changes or {}).items() if key not in early}
     given = changed({"physics": _physics_section(physics, parameters)}, early)
     python, source = take_physics(given), given["physics"].get("source", "")
-    if source.endswith(".py"):
-        python = load(Path(source).absolute())
     parameters = given["physics"].get("parameters")
+    if python_file(source):
+        python = load(source := str(Path(source).absolute()))
+        refuse_edited_modules(source, python, parameters or {})
     keywords = python.keywords() if python else starting_values(given, seeds, Path.cwd())
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
@@ -121,7 +124,7 @@ def trace(
             "physics": given["physics"],
         }
         with _in_own_words(path):
-            write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd())
+            write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd(), seeds)
             if cluster:
                 dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:
@@ -252,6 +255,7 @@ def _in_own_words(job: Path) -> Iterator[None]:
         message = in_own_words(message.replace(f"{job.with_name('earlier.nc')}: ", ""), job, _arguments())
         for key, flag in _GRID_OPTIONS.items():
             message = re.sub(rf"{flag}\b", f"the grid's {key}", message)
+        message = with_pythons_remedies(message, "time")
         if "is also in" in message:
             message += ". A list of files is one member; for an ensemble, give a list of lists"
         raise type(error)(message).with_traceback(error.__traceback__) from None

@@ -12,7 +12,7 @@
 #include "dataset/cf/variable.hpp"
 #include "dataset/formats.hpp"
 #include "job/last_records.hpp"
-#include "job/seed_table.hpp"
+#include "job/table.hpp"
 #include "platform/real/objects/objects.hpp"
 
 namespace tidewright::job {

@@ -110,6 +110,12 @@ struct Physics {
   Bytes trial;                   // one step of a user's physics, as the client took it: see physics/probe.hpp
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
+  // The path without the name that may follow a Python file's, as in "kernels.py:ageing".
+  std::string file() const {
+    const std::size_t at = path.rfind(".py:");
+    return at == path.npos || path.find('/', at) != path.npos ? path : path.substr(0, at + 3);
+  }
+
   void fields(auto& visit) {
     visit(1, builtin);
     visit(2, path);

@@ -260,7 +260,7 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   if (section.has("source")) {
     physics.path = folder / section.text("source", "\"physics.cpp\"");
     Result<std::string> source =
-        read_text(physics.path, physics.path.ends_with(".json") ? program_bytes_max : text_bytes_max);
+        read_text(physics.file(), physics.path.ends_with(".json") ? program_bytes_max : text_bytes_max);
     if (!source) section.refuse("source", source.error().message);
     physics.source = std::move(*source);
     return physics;
@@ -306,7 +306,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
-                        "outside", "dropped", "units"});
+                        "outside", "dropped", "columns", "units"});
   if (particles.has("units") && !particles.has("from"))
     particles.refuse("units", "is only for the values that particles.from brings; remove it");
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <fstream>
@@ -13,8 +12,9 @@
 #include "job/continuation.hpp"
 #include "job/places.hpp"
 #include "job/releases.hpp"
-#include "job/seed_table.hpp"
+#include "job/seed_columns.hpp"
 #include "job/times.hpp"
+#include "job/written_dates.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -22,9 +22,6 @@ namespace {
 // By the text of a time. Reading a date takes ten times as long as the rest of its row, and most repeat.
 using Releases = std::unordered_map<std::string, Step>;
 constexpr std::size_t releases_max = 1 << 18;
-
-// The columns are x, y, z, time and the starting values. Those that the file lacks are null.
-using Row = std::vector<const char*>;
 
 // Empty if it is inside the grid.
 std::string why_outside(const Seed& seed, const field::Description& field) {
@@ -49,16 +46,32 @@ bool was_rounded(std::string_view text, double value) {
          text != fmt::format("{:.0f}", std::abs(value));
 }
 
-Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
+Result<double> time_in(std::string_view text, const Job& job) {
+  if (const std::optional<double> time = moment_of(text, job.field)) return *time;
+  const std::vector<std::string> readings = readings_of(text);
+  if (readings.size() > 1) {
+    return bad_input(fmt::format("the time '{}' could be {} or {}; write the file's dates like those", text,
+                                 readings[0], readings[1]));
+  }
+  if (const auto time = readings.empty() ? std::nullopt : moment_of(readings[0], job.field)) return *time;
+  return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", text,
+                               moment_text(job.timeline.start, job.field)));
+}
+
+Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& job, Releases& known) {
   Seed seed;
   for (int a = 0; a < 3; ++a) {
-    const std::optional<double> x = row[a] ? number_in(row[a]) : job.field.axes[a].points.front();
-    if (!x || !std::isfinite(*x))
-      return bad_input(fmt::format("{} is '{}'; make it a finite number", axis_names[a], row[a]));
+    const std::optional<std::size_t> column = columns.place[a];
+    const std::optional<double> x = column ? number_in(row.cell(*column)) : job.field.axes[a].points.front();
+    if (!x || !std::isfinite(*x)) {
+      return bad_input(
+          fmt::format("{} is '{}'; make it a finite number, with no units or separator of thousands",
+                      row.names()[column.value_or(0)], row.cell(column.value_or(0))));
+    }
     seed.position[a] = *x;
   }
   for (const std::string& name : job.seeding.columns) {
-    const char* text = row[4 + seed.values.size()];
+    const std::string_view text = row.cell(columns.values[seed.values.size()]);
     const std::optional<double> value = number_in(text);
     if (!value) return bad_input(fmt::format("{} is '{}'; make it a number", name, text));
     // A keyword that is a float may be rounded, and an int beyond 2^53 is refused when it is seeded.
@@ -68,27 +81,25 @@ Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
       return bad_input(fmt::format("{} is {}, which a double would round; give it in two parts", name, text));
     seed.values.push_back(is_rounded && !is_keyword ? Seed::too_long : *value);
   }
-  if (!row[3] || row[3][0] == '\0') return seed;
-  if (const auto found = known.find(row[3]); found != known.end())
+  const std::string text(columns.time ? row.cell(*columns.time) : "");
+  if (text.empty()) return seed;
+  if (const auto found = known.find(text); found != known.end())
     return Seed{seed.position, found->second, std::move(seed.values)};
-  const std::optional<double> time = moment_of(row[3], job.field);
-  if (!time) {
-    return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", row[3],
-                                 moment_text(job.timeline.start, job.field)));
-  }
+  const Result<double> time = time_in(text, job);
+  TW_TRY(time);
   const std::optional<Step> release = job.timeline.release_step(*time);
   if (!release) {
     return bad_input(
-        fmt::format("the time {} is outside {}; change or remove that seed", row[3], run_text(job)));
+        fmt::format("the time {} is outside {}; change or remove that seed", text, run_text(job)));
   }
   seed.release = *release;
-  if (known.size() < releases_max) known.emplace(row[3], *release);
+  if (known.size() < releases_max) known.emplace(text, *release);
   return seed;
 }
 
 // "drop" lets a job run though some of its seeds are outside the field. It is off, since such a seed is often
 // a mistake of units or axes. Turn it on for a list of seeds that is known to reach beyond the field. No gain
-// was measured. See journal/bug-science-04-seeds-above-the-top-hybrid-level.md.
+// was measured. See journal/bugs/bug-science-04-seeds-above-the-top-hybrid-level.md.
 bool drops_outsiders(const Section& particles) {
   const std::string rule = particles.has("outside") ? particles.text("outside", "\"drop\"") : "refuse";
   if (rule != "refuse" && rule != "drop") particles.refuse("outside", R"(must be "refuse" or "drop")");
@@ -142,33 +153,6 @@ void refuse_or_drop_buried(const Section& particles, const std::string& path, co
   std::ranges::sort(dropped);
 }
 
-// Other columns are ignored, but "Mass" is surely meant for "mass". "R" and "r" often mean different things.
-void check_capitals(const Section& particles, const std::string& path, const SeedTable& table,
-                    const std::vector<std::string>& keywords) {
-  const auto has = [](const auto& names, const std::string& name) {
-    return std::ranges::count(names, name) > 0;
-  };
-  for (const std::string& keyword : keywords) {
-    if (keyword.size() == 1 || has(table.names(), keyword)) continue;
-    for (const std::string& name : table.names())
-      if (boost::iequals(name, keyword) && name != "time" && !has(keywords, name))
-        particles.refuse(
-            "file", fmt::format("{}: the physics has no `{}`; did you mean `{}`? If not, drop the column",
-                                path, name, keyword));
-  }
-}
-
-// So is "Time" for "time", unless the physics takes it or the job gives the times.
-void check_capitals_of_time(const Section& particles, const std::string& path, const SeedTable& table,
-                            const Seeding& seeding) {
-  if (seeding.release || std::ranges::count(table.names(), "time") > 0) return;
-  for (const std::string& name : table.names())
-    if (boost::iequals(name, "time") && std::ranges::count(seeding.columns, name) == 0)
-      particles.refuse(
-          "file", fmt::format("{}: if `{}` has the times of release, name it `time`; if not, drop the column",
-                              path, name));
-}
-
 // Also finds which of the physics' keywords the file gives. Adds the numbers of the rows that it drops.
 std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, Job& job,
                                  std::vector<std::size_t>& dropped) {
@@ -181,35 +165,13 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
                      fmt::format("there is no file {}; give its path from the job file's folder", path));
   }
   try {
-    SeedTable table(path);
-    check_capitals(particles, path, table, job.physics.keywords);
-    std::ranges::copy_if(job.physics.keywords, std::back_inserter(job.seeding.columns),
-                         [&](const std::string& keyword) { return table.use(keyword).has_value(); });
-    for (const std::string& name :
-         particles.has("values") ? particles.texts("values", R"(["mass"])") : std::vector<std::string>()) {
-      if (!table.use(name))
-        particles.refuse("values", fmt::format("{} has no column {}; add it", path, name));
-      if (std::ranges::count(job.seeding.columns, name) == 0) job.seeding.columns.push_back(name);
-    }
-    check_capitals_of_time(particles, path, table, job.seeding);
-    std::vector places = {table.use("x"), table.use("y"), table.use("z"), table.use("time")};
-    for (const std::string& name : job.seeding.columns) places.push_back(table.use(name));
-    for (int a = 0; a < 3; ++a) {
-      if (places[a] || job.field.axes[a].points.size() == 1) continue;
-      particles.refuse("file", fmt::format("{} has no column {}; begin it with the line x,y,z or x,y,z,time",
-                                           path, axis_names[a]));
-    }
-    if (places[3] && job.seeding.release) {
-      particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
-    }
+    Table table = open_seed_file(particles, path);
+    const SeedColumns columns = choose_columns(particles, path, table, job);
     Releases known;
-    const auto refuse_row = [&](const std::string& why) {
-      particles.refuse("file", fmt::format("{}, line {}: {}", path, table.line(), why));
-    };
-    for (Row row(places.size()); table.next_row();) {
-      std::ranges::transform(places, row.begin(), [&](auto place) { return table.cell(place); });
-      Result<Seed> seed = seed_of(row, job, known);
-      if (!seed) refuse_row(seed.error().message);
+    for (UnusedTimes unused(table, columns, job); table.next_row();) {
+      unused.check_row();
+      Result<Seed> seed = seed_of(table, columns, job, known);
+      if (!seed) table.refuse(seed.error().message);
       if (const std::string why = why_outside(*seed, job.field); why.empty()) {
         lines_and_numbers.push_back(
             {table.line(), static_cast<std::uint32_t>(seeds.size() + dropped.size())});
@@ -217,10 +179,10 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
       } else if (drops) {
         dropped.push_back(seeds.size() + dropped.size());
       } else {
-        refuse_row(why + R"(; move or remove that seed, or set particles.outside = "drop")");
+        table.refuse(why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }
     }
-  } catch (const SeedTable::Malformed& malformed) {
+  } catch (const Table::Malformed& malformed) {
     particles.refuse("file", malformed.message);
   }
   if (job.field.vertical.surface_pressure)
@@ -271,6 +233,8 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
+  if (!particles.has("file") && particles.has("columns"))
+    particles.refuse("columns", "is only for particles.file, and there is none; remove it");
   if (!particles.has("file") && !particles.has("from")) refuse_keys_of_a_file(particles);
   if (particles.has("from") || !root.sections("release").empty())
     return read_sources(root, folder, read_job, submission);

@@ -41,14 +41,13 @@ def test_keys_of_a_seed_file_need_one(folder, start, setting):
 
 @pytest.mark.parametrize("heading", ["Time", "TIME"])
 def test_a_column_that_is_the_time_but_for_its_capitals_is_not_ignored(folder, heading):
-    def run(more="", expect=0, **particles):
+    def run(more="", heading=heading, **particles):
         job = write_job(folder, particles=particles)
         (folder / "seeds.csv").write_text(f"x,y,z,{heading}{more}\n5,45,5e4,2020-01-01T01:00:00Z{',' * bool(more)}\n")
-        return tidewright("reference", job, expect=expect).stderr
+        return tidewright("reference", job).stdout
 
-    assert f"`{heading}`" in run(expect=2)
-    run(",time")
-    run(release="2020-01-01T02:00:00Z")
+    assert run() == run(heading="Sighted", release="2020-01-01T01:00:00Z")
+    assert run(",time") == run(release="2020-01-01T00:00:00Z") != run()
 
 
 def test_units_must_be_those_of_something(folder):

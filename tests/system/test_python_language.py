@@ -17,11 +17,12 @@ import tidewright as tw
 import xarray as xr
 from harness import ROOT, Reference, tidewright, write_job
 from python_fields import QUIET, globe
-from tidewright.language.physics import load
+from tidewright.language.loading import load
 
 GYRE = {"source": "double-gyre", "cells": [64, 32], "interval": 0.25}
 PROGRAMS = int(os.environ.get("PYTHON_PROGRAMS", 60))
 HEAD = "import math, random\nimport numpy as np\nimport tidewright as tw\n"
+AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
 
 
 def traced(physics, **more):
@@ -392,94 +393,6 @@ def test_a_job_file_takes_parameters_starting_values_and_its_neighbours(tmp_path
 def test_a_mistake_in_the_file_exits_2(tmp_path, text, said):
     written(tmp_path, text)
     assert said in tidewright("reference", write_job(tmp_path, physics={"source": "mine.py"}), expect=2).stderr
-
-
-AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
-
-
-@pytest.mark.parametrize(
-    "rest",
-    [
-        "control = tw.physics(tw.rk4)",
-        "control = tw.physics(tw.rk4)\nif __name__ == '__main__':\n    ageing.debug()\n    tw.trace(control)",
-        "from kernels import advect\nrun = tw.physics(advect)",
-        "import kernels\nrun = kernels.whole",
-        "physics = [tw.rk4, ageing]",
-        "from kernels import advect\nphysics = (advect,)",
-        "runs = {'control': [tw.rk4]}",
-        "tw.physics(tw.rk4, ageing)",
-        "from tidewright import physics as both\nboth(tw.rk4, ageing)",
-        "[tw.rk4, ageing]",
-        "[tw.rk4] + [ageing]",
-        "def whole(p, field, dt):\n    tw.rk4(p, field, dt)\n    ageing(p, field, dt)",
-        "def whole(q, f, h):\n    tw.rk4(q, f, h)\n    ageing(q, f, h)\nphysics = whole",
-        "def whole(p, field, dt):\n    for step in (tw.rk4, ageing):\n        step(p, field, dt)",
-        "import functools\nphysics = functools.partial(ageing, rate=2)",
-        "def whole(p, field, dt, then=ageing):\n    tw.rk4(p, field, dt)\n    then(p, field, dt)",
-        "def whole(q, f, dt, then=ageing):\n    tw.rk4(q, f, dt)\n    then(q, f, dt)",
-        "def whole(p, f, h, *, ageing=ageing):\n    tw.rk4(p, f, h)\n    ageing(p, f, h)",
-        "def whole(q, f, h, steps=(tw.rk4, ageing)):\n    for step in steps:\n        step(q, f, h)",
-        "whole = lambda q, f, h, then=ageing: (tw.rk4(q, f, h), then(q, f, h))",
-        "kernel = ageing\ndef whole(q, f, h, then=kernel):\n    tw.rk4(q, f, h)\n    then(q, f, h)",
-        "def whole(q, f, h):\n    for s in (tw.rk4, ageing): s(q, f, h)",
-        "STEPS = (tw.rk4, ageing)\ndef whole(q, f, h, steps=STEPS):\n    for s in steps: s(q, f, h)",
-        "STEPS = (ageing,)\ndef whole(q, f, h, steps=STEPS):\n    tw.rk4(q, f, h)\n    steps[0](q, f, h)",
-        "def whole(q, f, h, then=None):\n    then = then or ageing\n    tw.rk4(q, f, h)\n    then(q, f, h)",
-        "def whole(q, f, h, then=ageing):\n    tw.rk4(q, f, h)\n    then(p=q, field=f, dt=h)",
-        "def whole(*given):\n    for s in (tw.rk4, ageing): s(*given)",
-        "def chain(*steps):\n    return lambda q, f, h: [s(q, f, h) for s in steps]\nwhole = chain(tw.rk4, ageing)",
-        pytest.param(
-            "def whole(q, f, h):\n    for s in (tw.rk4, ageing): s(q, f, 600)",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-80"),
-        ),
-        "def sink(q, f, dt):\n    q.z += dt\n    return 0\nphysics = [sink]",
-        "physics = [lambda p, field, dt: tw.rk4(p, field, dt)]",
-        "physics = [ageing, ageing]\nprint(physics)",
-        "steps = [tw.rk4, ageing]\nrun = tw.physics(steps)\nbare = [tw.euler]\ndef main(): print(run, bare)\nmain()",
-    ],
-)
-def test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused(tmp_path, rest):
-    (tmp_path / "kernels.py").write_text(HEAD + "def advect(p, field, dt): pass\nwhole = tw.physics(advect)")
-    with pytest.raises(tw.BadInput, match="several physics|has no name"):
-        load(written(tmp_path, HEAD + AGEING.format("run = 1; p.age += run") + rest))
-
-
-@pytest.mark.parametrize(
-    ("before", "body", "after", "name"),
-    [
-        ("move = tw.physics(tw.rk4)", "move(p, field, dt)", "", "ageing"),
-        ("ways = [tw.euler, tw.rk4]\nway = ways[1]", "way(p, field, dt)", "", "ageing"),
-        ("ways = {}\na = tw.physics(tw.rk4)\nways[0] = a", "ways[0](p, field, dt)", "", "ageing"),
-        ("from kernels import *\nothers = [np.exp, max, 1]", "pass", "steps = [ageing]", "ageing"),
-        ("", "pass", "steps = [tw.rk4]\nsteps.append(ageing)\nrun = tw.physics(steps)", "rk4_ageing"),
-        ("a, b = tw.physics(tw.rk4), tw.physics(tw.euler)", "pass", "c = tw.physics(a or b, ageing)", "rk4_ageing"),
-        ("def linear(c, k, dt): return c - k * c * dt\nlaws = {1: linear}", "pass", "", "ageing"),
-        ("", "pass", "@ageing.seed\ndef spin_up(p, field): ageing(p, field, 1.0)", "ageing"),
-        ("", "pass", "for step in ageing.steps(): print(step)", "ageing"),
-        ("speeds = [lambda p, field, dt: p.age / dt]", "pass", "", "ageing"),
-        ("", "pass", "def spare(p, field, dt): tw.rk4(p, field, dt)", "ageing"),
-        ("", "pass", "def go(seeds, field, dt): tw.trace(ageing, field, seeds, step=dt)", "ageing"),
-        ("", "pass", "def go(seeds, field, dt, kernel=ageing): tw.trace(kernel, field, seeds, step=dt)", "ageing"),
-        ("", "pass", "def go(seeds, field, dt, kernel=ageing): print(seeds, field, kernel)", "ageing"),
-        ("", "pass", "def go(kernel=ageing, run=tw.trace, field=None): run(kernel, field, [])", "ageing"),
-        ("", "pass", "def go(a, b): tw.trace(ageing, a, b)\ndef sweep(a, b, c): go(a, b * c)", "ageing"),
-        ("", "pass", "from tidewright import trace\ndef go(a, b, c): trace(ageing, a, b, step=c)", "ageing"),
-        ("", "pass", "def go(a, b, c): ageing.debug(a, b, step=c)", "ageing"),
-        ("", "pass", "def exact(t, k, c):\n    def ageing(t): return t * k\n    return ageing(t) + c", "ageing"),
-        ("", "pass", "def test(): ageing(object(), None, 1.0)\nageing.__name__, 1", "ageing"),
-        ("", "pass", "def integrate(ageing, y, t): return ageing(y, t)", "ageing"),
-        ("", "pass", "def exact(t, k):\n    def ageing(t, k): return t * k\n    return ageing(t, k)", "ageing"),
-        ("", "pass", "def exact(t, k):\n    ageing = max\n    return ageing(t, k)", "ageing"),
-        ("class Keys(dict):\n    __getattr__ = __call__ = dict.__getitem__", "pass", "keys = Keys()", "ageing"),
-        ("a = [tw.rk4]", "pass", "b = [ageing]\ndef add(): a.extend(b)\nadd()\nc = tw.physics(a)", "rk4_ageing"),
-        ("a = [tw.rk4]", "pass", "b = [ageing]\nlist.extend(a, b)\nc = tw.physics(a)", "rk4_ageing"),
-        ("from kernels import *", "pass", "b = [ageing]\nlisted.extend(b)\nc = tw.physics(listed)", "rk4_ageing"),
-        ("a, b = [], [tw.rk4]\ndef add():\n    global a\n    a = a + b\nadd()", "a[0](p, field, dt)", "", "ageing"),
-    ],
-)
-def test_what_a_physics_is_made_from_is_no_second_one(tmp_path, before, body, after, name):
-    (tmp_path / "kernels.py").write_text(HEAD + "whole = tw.physics(tw.rk4)\nlisted = [tw.rk4]")
-    assert load(written(tmp_path, f"{HEAD}{before}\n{AGEING.format(body)}{after}")).__name__ == name
 
 
 def test_a_wrapper_of_a_built_in_step_is_compiled_like_any_function():

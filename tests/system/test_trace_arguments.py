@@ -268,7 +268,6 @@ def test_a_module_that_was_edited_since_the_session_loaded_it_is_refused(own, pl
     assert seen_by(own / place, imports, value) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-68")
 def test_so_is_one_that_was_loaded_unseen(own, monkeypatch):
     with monkeypatch.context() as before:  # as before `import tidewright`
         before.setattr(sys, "meta_path", [importlib.machinery.BuiltinImporter, importlib.machinery.PathFinder])
@@ -805,15 +804,14 @@ def test_a_column_with_spaces_around_its_name_is_not_ignored(physics):
     seeds = pd.DataFrame({"lon": [20], "lat": 0, "z": 500, " note": "a", " time": pd.Timestamp("2020-01-02")})
     hour = {"runtime": "1h", "step": "1h"} | QUIET
     for each in (seeds, seeds.set_index(" time")):
-        with pytest.raises(tw.BadInput, match="^seeds: ` time` has spaces"):
+        with pytest.raises(tw.BadInput, match="^seeds: the column ` time` is named like the time"):
             tw.trace(physics, globe(), each, **hour)
     for marked in ("\ufefftime", "\xef\xbb\xbftime", "# time", ' "time"'):
-        with pytest.raises(tw.BadInput, match="^seeds: .* marks around its name"):
+        with pytest.raises(tw.BadInput, match="^seeds: the column .* is named like the time"):
             tw.trace(physics, globe(), seeds.rename(columns={" time": marked}), **hour)
     assert last(tw.trace(physics, globe(), seeds.drop(columns=" time"), **hour), "z") == 500
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-81")
 def test_nor_is_one_with_more_in_its_name():
     seeds = pd.DataFrame({"lon": [20], "lat": 0, "z": 500, "time [UTC]": pd.Timestamp("2020-01-02")})
     with pytest.raises(tw.BadInput):

@@ -2,6 +2,7 @@
 
 api          Particle, Field and the integrators, over an Engine that either computes or emits code
 physics      the decorator
+loading      a physics file, and which of its functions is meant; with script, neighbours, imports and edits
 source       a function's syntax tree, and messages that point into it
 builder      instructions, blocks and variables; src/physics/program/program.hpp has the format
 arithmetic   Python's arithmetic as instructions

@@ -1,6 +1,8 @@
 """What `tidewright` runs for a job file whose physics.source ends in .py.
 
-python -m tidewright.language PHYSICS.py PARAMETERS.json OUT
+python -m tidewright.language PHYSICS.py[:NAME] PARAMETERS.json OUT
+
+OUT gets a line each for the name of the physics and the evidence for it, and then the program.
 """
 
 import json
@@ -9,23 +11,24 @@ import traceback
 from pathlib import Path
 
 from ..command import BadInput
-from .physics import load
+from .loading import load_with_evidence
 from .program import compile_physics
 
 
 def main(source: str, parameters: str, out: str) -> int:
     try:
-        program = compile_physics(load(Path(source)), json.loads(Path(parameters).read_text(encoding="utf-8")))
+        physics, choice = load_with_evidence(source)
+        program = compile_physics(physics, json.loads(Path(parameters).read_text(encoding="utf-8")))
     except BadInput as error:
         Path(out).write_text(str(error), encoding="utf-8")
         return 2
     except (Exception, SystemExit) as error:
         trace = error.__traceback__
-        while trace and trace.tb_frame.f_code.co_filename != source:
+        while trace and not source.startswith(trace.tb_frame.f_code.co_filename):
             trace = trace.tb_next
         Path(out).write_text("".join(traceback.format_exception(type(error), error, trace)).rstrip(), encoding="utf-8")
         return 2
-    Path(out).write_text(program, encoding="utf-8")
+    Path(out).write_text("\n".join([*(line.replace("\n", " ") for line in choice), program]), encoding="utf-8")
     return 0
 
 

@@ -33,6 +33,7 @@ class Particle:
     """Has x, y and z (or lon and lat), time, id, member, and the keywords of its physics."""
 
     _engine: Engine
+    _has_read_depth = False
     x: Any
     y: Any
     z: Any
@@ -43,11 +44,18 @@ class Particle:
     def __getattr__(self, name: str) -> Any:
         if name.startswith("__"):
             raise AttributeError(name)
+        if name == "depth":
+            object.__setattr__(self, "_has_read_depth", True)
         return self._engine.get(self._known(name))
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in IDENTITY:
             raise Misuse(f"`{name}` says which particle this is, and cannot be changed; use a keyword of your own")
+        if name == "depth" and self._has_read_depth:  # as a kernel for Parcels does, to move the particle
+            raise Misuse(
+                "changing the keyword `depth` does not move the particle; to move it, change p.z and remove the "
+                "keyword, or else give the keyword another name"
+            )
         self._engine.set(self._known(name), value)
 
     def __repr__(self) -> str:
@@ -57,6 +65,8 @@ class Particle:
         names = list(self._engine.names())
         if ALIASES.get(name, name) in names:
             return ALIASES.get(name, name)
+        if name in ("depth", "level"):  # among seeds, these stand for z
+            raise Misuse(f"a particle has no `{name}`; write p.z, which has the units and direction of the field's z")
         methods = [method for method in dir(Particle) if not method.startswith("_")]
         near = difflib.get_close_matches(name, [*names, *ALIASES, *methods], 1, cutoff=0.7)
         hint = f"did you mean `{near[0]}`? If not, " if near else ""

@@ -1,111 +1,72 @@
-"""A physics file gets the modules that the session has loaded. It is refused if one has been edited since.
+"""A physics file gets the modules that the session has loaded, and those may be older than their files.
 
-Python keeps no record of the text that it loaded, so a digest of each of the user's files is put on its module's spec.
-A reload makes a new spec.
+If it uses one that is not known to be current, a fresh interpreter must make the same program of it.
 """
 
-import ast
 import contextlib
-import hashlib
-import inspect
+import os
+import pickle
+import subprocess
 import sys
-from collections.abc import Iterator
-from importlib.machinery import ModuleSpec, PathFinder
-from importlib.util import resolve_name
+import tempfile
+from collections.abc import Mapping
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
 from ..command import BadInput
-
-_NOT_THE_USERS = {Path(contextlib.__file__).parent, Path(__file__).parents[1]}
-
-
-def refuse_edited_modules(physics: ModuleType, source: bytes) -> None:
-    """Those that the physics file imports, directly or through others of the user's."""
-    waiting = [*_imports(source, ""), *_modules_in(physics)]
-    seen = set()
-    while waiting:
-        name = waiting.pop()
-        spec = _spec(sys.modules.get(name))
-        if name in seen or not spec or (text := _users_text(spec)) is None:
-            continue
-        seen.add(name)
-        if _first_digest(spec, text) != hashlib.sha256(text).digest():
-            raise BadInput(
-                f"physics: {spec.origin} has been edited since this session loaded it; call importlib.reload on "
-                f"`{name}`, and then on any module that imports from it, or restart Python"
-            )
-        waiting += _imports(text, spec.parent or "")
+from .imports import digests, is_current, users_modules
+from .loading import load
+from .physics import Physics
+from .program import compile_physics
 
 
-def _modules_in(physics: ModuleType) -> list[str]:
-    """These may have come from importlib.import_module."""
-    return [spec.name for each in vars(physics).values() if type(each) is ModuleType and (spec := _spec(each))]
-
-
-def _imports(source: bytes, package: str) -> Iterator[str]:
-    """Whatever its import statements name that may be a module, with the packages above."""
-    try:
-        tree = ast.parse(source)
-    except (SyntaxError, ValueError):  # a reload has failed, and said so
+def refuse_edited_modules(source: str, physics: Physics, parameters: Mapping[str, Any]) -> None:
+    """`physics` is what this session has loaded from `source`."""
+    doubted = {file: spec.name for spec, file in users_modules() if not is_current(spec, file)}
+    if not doubted:
         return
-    for node in ast.walk(tree):
-        if isinstance(node, ast.Import):
-            names = [each.name for each in node.names]
-        elif isinstance(node, ast.ImportFrom) and node.level <= package.count(".") + bool(package):
-            above = resolve_name("." * node.level + (node.module or ""), package)
-            names = [f"{above}.{each.name}" for each in node.names]
-        else:
-            continue
-        for name in names:
-            while name:
-                yield name
-                name = name.rpartition(".")[0]
+    used, fresh = _ask_a_fresh_interpreter(source, parameters)
+    edited = [file for file in doubted if used is None or file.resolve() in used]
+    if edited and (fresh is None or fresh != _program(physics, parameters)):
+        raise BadInput(
+            f"physics: {edited[0]} has been edited since Python started, and a fresh Python "
+            f"{'cannot confirm the' if fresh is None else 'gets another'} physics; call importlib.reload on "
+            f"`{doubted[edited[0]]}`, and then on any module that imports from it, or restart Python"
+        )
 
 
-def _spec(module: object) -> ModuleSpec | None:
-    spec = inspect.getattr_static(module, "__spec__", None)  # which wakes no lazy module
-    return spec if isinstance(spec, ModuleSpec) else None
+def _program(physics: Physics, parameters: Mapping[str, Any]) -> str | None:
+    with contextlib.suppress(BadInput):
+        return compile_physics(physics, parameters, skips_printing=True)
+    return None
 
 
-def _users_text(spec: ModuleSpec) -> bytes | None:
-    file = Path(spec.origin or "")
-    if file.suffix != ".py" or {"site-packages", "dist-packages"} & set(file.parts):
-        return None
-    try:
-        return file.read_bytes() if _NOT_THE_USERS.isdisjoint(file.parents) else None
-    except OSError:
-        return None
+def _ask_a_fresh_interpreter(source: str, parameters: Mapping[str, Any]) -> tuple[set[Path] | None, str | None]:
+    """The user's files that it imports, and its program. Either is None if it does not get so far."""
+    given = b""
+    with contextlib.suppress(Exception):  # a parameter may be any object
+        given = pickle.dumps(dict(parameters))
+    # The session may have found a module in a folder that it has left since.
+    homes = [file.parents[file.name == "__init__.py"] for spec, file in users_modules() if "." not in spec.name]
+    folders = dict.fromkeys(os.path.abspath(str(each)) for each in [*sys.path, *homes, Path(__file__).parents[2]])
+    with tempfile.NamedTemporaryFile(prefix="tidewright-") as answer:
+        subprocess.run(
+            [sys.executable, "-P", "-c", f"import {__name__} as edits; edits._answer()", source, answer.name],
+            input=given,
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(folders)},
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            check=False,
+        )
+        used, program = pickle.loads(answer.read() or pickle.dumps((None, None)))
+    return used, program
 
 
-def _first_digest(spec: ModuleSpec, text: bytes) -> object:
-    return vars(spec).setdefault("_tidewright_digest", hashlib.sha256(text).digest())
-
-
-def _note(spec: ModuleSpec | None) -> bool:
-    """Whether it is the user's."""
-    if not spec or (text := _users_text(spec)) is None:
-        return False
-    _first_digest(spec, text)
-    return True
-
-
-class _NotingFinder:
-    """It stands just before Python's own finder, and gives that one's answer."""
-
-    @staticmethod
-    def find_spec(fullname: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
-        spec = PathFinder.find_spec(fullname, path, target)
-        return spec if _note(spec) else None
-
-
-def _watch_imports() -> None:
-    """What is loaded already is taken as its file is now."""
-    for module in list(sys.modules.values()):
-        _note(_spec(module))
-    if PathFinder in sys.meta_path:
-        sys.meta_path.insert(sys.meta_path.index(PathFinder), _NotingFinder)
-
-
-_watch_imports()
+def _answer() -> None:
+    parameters = None
+    with contextlib.suppress(Exception):  # first, so that the physics shares their classes
+        parameters = pickle.load(sys.stdin.buffer)
+    physics = load(sys.argv[1])
+    program = None if parameters is None else _program(physics, parameters)
+    used = {file.resolve() for file in [*digests, *(file for _, file in users_modules())]}
+    Path(sys.argv[2]).write_bytes(pickle.dumps((used, program)))

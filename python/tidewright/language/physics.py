@@ -1,25 +1,16 @@
 """The decorator, and what it makes."""
 
-import contextlib
 import functools
 import inspect
 import numbers
-import sys
-import types
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from ..command import BadInput
 from ..times import bare
-from .api import ALIASES, IDENTITY, POSITION, Field, Misuse, Particle
-from .edits import refuse_edited_modules
-from .neighbours import importing_from
-from .script import Script, is_a_formula
-from .source import source_of
+from .api import ALIASES, IDENTITY, POSITION, Field, Particle
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -66,6 +57,17 @@ class Physics:
         from ..tracing import trace
 
         return trace(self, field, seeds, **arguments, plain=True)
+
+    def run_by(self, steps: Function | Sequence[Function]) -> "Physics":
+        """The same keywords, seed and record, for steps that call this physics."""
+        whole: Physics = physics(steps)
+        whole._keywords, whole._units, whole._seed, whole._record = (
+            self._keywords,
+            self._units,
+            self._seed,
+            self._record,
+        )
+        return whole
 
     def parts(self) -> Iterator["Physics"]:
         """Those among its steps, at any depth, and then itself."""
@@ -169,109 +171,3 @@ def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:
     taken |= {name for function in others for name in parameters_for(function, given, 2)}
     for name in sorted(given.keys() - taken):
         raise BadInput(f"no function takes the parameter `{name}`; remove it, or write def step(p, field, dt, {name})")
-
-
-def load(file: Path) -> Physics:
-    """Runs a file as a module, and returns its physics. It may import its neighbours."""
-    if not file.is_file():
-        raise BadInput(f"physics: there is no file {file}")
-    with importing_from(file.parent):
-        module = sys.modules["__physics__"] = types.ModuleType("__physics__")
-        module.__file__ = str(file)
-        source = file.read_bytes()
-        exec(compile(source, str(file), "exec", dont_inherit=True), vars(module))
-        refuse_edited_modules(module, source)
-    found = list(dict.fromkeys(each for each in vars(module).values() if isinstance(each, Physics)))
-    whole = [each for each in found if not any(each in other.parts() for other in found if other is not each)]
-    own = [each for each in whole if any(step.__module__ == module.__name__ for step in each.steps())]
-    if len(own or whole) == 1:
-        _refuse_rivals(file, Script(source), vars(module), (own or whole)[0])
-        return (own or whole)[0]
-    if not whole:
-        raise BadInput(f"{file} has no physics; put @tw.physics() above a function of (p, field, dt)")
-    names = ", ".join(each.__name__ for each in own or whole)
-    raise BadInput(f"{file} has several physics; keep one, or run them in turn with `both = tw.physics({names})`")
-
-
-def _refuse_rivals(file: Path, script: Script, names: Mapping[str, Any], chosen: Physics) -> None:
-    """Any other physics or list of steps that the file makes may be the one that is meant, unless this one uses it."""
-    for line in script.lines_that_drop([name for name, value in names.items() if value is physics], "physics"):
-        raise BadInput(f"{file}, line {line}: this physics has no name; write `run = tw.physics(...)`")
-    for line, listed in script.dropped_lists(names):
-        if _holds_steps(listed) and not _lists_just(listed, chosen):
-            raise BadInput(f"{file}, line {line}: this list of steps has no name; write `run = tw.physics([...])`")
-    its_names = [name for name, value in names.items() if value is chosen]
-    its_own = [*chosen.parts(), *chosen.steps(), *chosen.seeds(), *chosen.records()]
-    script.follow_calls([name for name in script.assigned if _holds_steps(names.get(name))], but_for=its_names)
-    for name in sorted(script.assigned - script.behind(its_names)):
-        value = names.get(name)
-        if any(value is each for each in its_own):
-            continue
-        if isinstance(value, Physics):
-            remedy = "keep one, and move any step that it does not use to another file"
-        elif _holds_steps(value):
-            if _lists_just(value, chosen) or name in script.read and _lists_some(value, chosen):
-                continue
-            remedy = f"remove `{name}`, or make a physics of it, as in `run = tw.physics([first, second])`"
-        elif _may_be_a_step_with(script, name, value, its_names):
-            remedy = f"move `{name}` to another file, or make a physics of it with `run = tw.physics({name})`"
-        else:
-            continue
-        raise BadInput(f"{file} has several physics, `{its_names[0]}` and `{name}`; {remedy}")
-
-
-def _may_be_a_step_with(script: Script, name: str, value: Any, kernel: list[str]) -> bool:
-    if script.passes_on(name, kernel) or _takes_a_particle(value) and script.behind([name]).intersection(kernel):
-        return True
-    with contextlib.suppress(Exception):  # it is no function, or cannot be called as a step is
-        signature = inspect.signature(value)
-        given = list(signature.bind_partial("p", "field", "dt").arguments)
-        needs_a_particle = signature.parameters[given[0]].default is inspect.Parameter.empty
-        return needs_a_particle and not isinstance(value, type) and script.may_step_with(name, given, kernel)
-    return False
-
-
-def _items(value: Any) -> list[Any]:
-    return list(value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple) else ())
-
-
-def _holds_steps(value: Any, depth: int = 3) -> bool:
-    return depth > 0 and any(_is_a_step(each) or _holds_steps(each, depth - 1) for each in _items(value))
-
-
-def _bare_function(value: Any) -> Any:
-    return value.func if isinstance(value, functools.partial) else value
-
-
-def _arguments_of(value: Any) -> list[str]:
-    for each in (value, _bare_function(value)):
-        with contextlib.suppress(Exception):  # it is no function, or one in C, or its own __getattr__ raises
-            return list(inspect.signature(each).parameters)
-    return []
-
-
-def _takes_a_particle(value: Any) -> bool:
-    arguments = _arguments_of(value)
-    return arguments[2:3] == ["dt"] and arguments[0] in ("p", "particle")
-
-
-def _is_a_step(value: Any) -> bool:
-    if _arguments_of(value)[2:3] != ["dt"]:
-        return False
-    if isinstance(function := inspect.unwrap(_bare_function(value)), types.FunctionType):
-        with contextlib.suppress(Misuse):  # it has no source
-            return not is_a_formula(source_of(function).definition, _takes_a_particle(value))
-    return True
-
-
-def _lists_just(value: Any, chosen: Physics) -> bool:
-    return _steps_in(value) == chosen.steps()
-
-
-def _lists_some(value: Any, chosen: Physics) -> bool:
-    return Counter(map(id, _steps_in(value))) < Counter(map(id, chosen.steps()))
-
-
-def _steps_in(value: Any) -> list[Any]:
-    functions = [each if callable(each) else None for each in _items(value)]
-    return [step for each in functions for step in (each.steps() if isinstance(each, Physics) else [each])]

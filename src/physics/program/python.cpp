@@ -104,14 +104,17 @@ Result<Words> python_command(std::string_view module, std::string_view needs) {
 }
 
 bool is_python(const job::Physics& physics) {
-  return physics.path.ends_with(".py") || physics.path.ends_with(".json");
+  return physics.file().ends_with(".py") || physics.path.ends_with(".json");
 }
 
 Result<> compile_python(job::Physics& physics) {
-  if (physics.path.ends_with(".py")) {
+  if (physics.file().ends_with(".py")) {
     Result<std::string> text = compiled(physics);
     TW_TRY(text);
-    physics.program = std::move(*text);
+    std::istringstream lines(*text);
+    field::Decision step{.subject = "the step"};
+    for (std::string* line : {&step.choice, &step.evidence, &physics.program}) std::getline(lines, *line);
+    field::add(physics.decisions, std::move(step));
   } else {
     if (!physics.parameters.empty()) return bad_input("it is compiled already; remove physics.parameters");
     physics.program = std::exchange(physics.source, {});

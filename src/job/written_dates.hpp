@@ -1,0 +1,20 @@
+// Dates as they stand in the cells of a table.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "field/description.hpp"
+
+namespace tidewright::job {
+
+// What a date such as 2020/1/31, 31.01.2020, "31 Jan 2020 6:00 PM" or 1/31/2020 can mean, in ISO 8601's
+// order. 1/2/2020 has two readings. Other text has none, and nor has a date whose year has two digits.
+std::vector<std::string> readings_of(std::string_view date);
+
+// Whether it is a date in any usual form, or a time of day. Bare digits count only as a day of the field's
+// data.
+bool looks_like_a_time(std::string_view text, const field::Description& field);
+
+}  // namespace tidewright::job
