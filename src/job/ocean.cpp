@@ -21,6 +21,9 @@ void read_ocean_keys(const Section& field, dataset::Request& request) {
   if (const auto land = choice_in(field, "land", {"end", "still"})) request.land_is_still = *land == 1;
   if (const auto way = choice_in(field, "wind_along", {"east and north", "grid"}))
     request.along_grid = *way == 1;
+  if (const auto way = choice_in(field, "w_positive", {"down", "up"})) request.w_is_upward = *way == 1;
+  if (request.w_is_upward && request.wind.size() < 3)
+    field.refuse("w_positive", "field.wind has no vertical component; name one there, or remove this key");
   if (const auto model = choice_in(field, "staggering", {"none", "nemo", "roms", "mitgcm"}))
     request.staggering = static_cast<dataset::Staggering>(*model);
   if (field.has("mesh")) request.mesh = field.text("mesh", "\"coordinates.nc\"");

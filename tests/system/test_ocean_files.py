@@ -277,7 +277,7 @@ def test_a_description_in_doubt_does_not_settle_nemos_w(tmp_path, words):
     sea = rising(False)
     w = sea[RISING["wind"][2]]
     w.attrs["long_name"] = words
-    refused(tmp_path, saved(tmp_path, sea) | RISING, "long_name", "`positive`", seeds=[[4e3, 4e3, 50]])
+    refused(tmp_path, saved(tmp_path, sea) | RISING, "long_name", "w_positive", seeds=[[4e3, 4e3, 50]])
     w.attrs["positive"] = "up"
     rows = traced(write_job(tmp_path, saved(tmp_path, sea) | RISING, [[4e3, 4e3, 50]]))
     np.testing.assert_allclose(rows[:, 4], 50 - 3e-5 * rows[:, 1], atol=1e-4)

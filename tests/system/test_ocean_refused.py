@@ -4,7 +4,6 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from harness import tidewright
 from ocean_files import a_grid, error_km, mitgcm, patch, saved, traced, write_job
 from test_ocean import A_GRID_KM, IN_PATCH, axis, refused
 from test_ocean_files import RISING, YX, c_grid_on_axes, rising
@@ -52,7 +51,7 @@ CASES = {
     "may be nominal": (lambda: on_axes(Xp1="xq"), {}),
     "is not on the levels": (lambda: in_layers(depthv=np.arange(6, 116, 10)), RISING),
     "not the tops and bottoms": (lambda: in_layers(depthw=np.arange(0, 220, 20)), RISING),
-    "may be upward or downward": (lambda: rising(False), RISING | {"staggering": "mitgcm"}),
+    "may be upward or downward": (lambda: rising(False).rename(depthw="depth"), RISING | {"staggering": "mitgcm"}),
     "two axes in one unit": (on_map_in_two_units, {}),
 }
 
@@ -144,10 +143,7 @@ def test_winds_along_a_map_that_have_been_regridded(tmp_path, kind, flag):
     assert_due_east(tmp_path, regridded(tmp_path, 0, GRIB_gridType=kind, **flag) | {"wind_along": "east and north"})
 
 
-NO_SIGN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ocean-40: the key also means the rotated grid's own axes")
-
-
-@pytest.mark.parametrize("kind", ["lambert", "polar_stereographic", pytest.param("rotated_ll", marks=NO_SIGN)])
+@pytest.mark.parametrize("kind", ["lambert", "polar_stereographic", "rotated_ll"])
 def test_to_ignore_the_projection_turns_no_regridded_wind(tmp_path, kind):
     attributes, key = {"GRIB_gridType": kind, "GRIB_uvRelativeToGrid": 1}, {"projection": "ignore"}
     assert_due_east(tmp_path, regridded(tmp_path, 0, **attributes) | key | {"wind_along": "east and north"})
@@ -157,10 +153,3 @@ def test_to_ignore_the_projection_turns_no_regridded_wind(tmp_path, kind):
 @pytest.mark.parametrize(("kind", "flag"), [("lambert", 0), ("regular_ll", 1), ("reduced_gg", 1), ("", 1)])
 def test_winds_that_never_lay_along_a_map(tmp_path, kind, flag):
     assert_due_east(tmp_path, regridded(tmp_path, 0, GRIB_gridType=kind, GRIB_uvRelativeToGrid=flag))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ocean-40: a sound file may be the same in every byte")
-def test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north(tmp_path):
-    field = regridded(tmp_path, 0.2)
-    if "wind_along" not in tidewright("describe", write_job(tmp_path, field, [(5, 40)]), expect=None).stderr:
-        assert_due_east(tmp_path, field)

@@ -36,7 +36,12 @@ bool goes_round(const std::vector<double>& ascending) {
   for (std::size_t i = 1; i < ascending.size(); ++i)
     widest = std::max(widest, ascending[i] - ascending[i - 1]);
   const double gap = ascending.front() + turn - ascending.back();
-  return gap > 0 && gap <= widest * (1 + cell_slack);
+  // A rounded spacing, such as 1.406 for 1.40625, leaves all of its error in the last cell. But if the
+  // spacing divides the circle, a gap of two cells is a column left out.
+  const double spacing = (ascending.back() - ascending.front()) / static_cast<double>(ascending.size() - 1);
+  const bool divides = std::abs(std::remainder(turn, spacing)) < cell_slack * spacing;
+  const double slack = std::min(cell_slack * turn, divides ? widest / 2 : turn);
+  return gap > 0 && gap <= widest + slack;
 }
 
 // A region that spans the seam, cut from a global grid, often keeps that grid's order: 0 to 10, then 350 to
@@ -124,11 +129,16 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
           coordinate.name, axis.points[*gap], axis.points[*gap + 1]));
     if (sphere && a == 0 && goes_round(axis.points)) axis.period = turn;
     if (sphere && a == 1) {
-      constexpr double pole = 90, rounding = 1e-4;
-      if (axis.points.front() < -pole - rounding || axis.points.back() > pole + rounding)
-        return first.refuse(fmt::format("\"{}\" goes beyond a pole; correct its values", coordinate.name));
+      constexpr double pole = 90, rounding = 1e-4, beyond_max = 3;
+      // A B-grid's outermost row of velocities may lie half a cell beyond a pole. It is only a cell's far
+      // side.
+      for (const auto& [end, next] :
+           {std::pair{axis.points.front(), axis.points[1]}, {axis.points.back(), axis.points.end()[-2]}})
+        if (std::abs(end) > pole + rounding && (std::abs(next) >= pole || std::abs(end) - pole > beyond_max))
+          return first.refuse(fmt::format("\"{}\" goes beyond a pole; correct its values", coordinate.name));
       for (double* end : {&axis.points.front(), &axis.points.back()})
-        if (std::abs(*end) >= pole - rounding) *end = std::copysign(pole, *end);
+        if (std::abs(*end) >= pole - rounding && std::abs(*end) <= pole + rounding)
+          *end = std::copysign(pole, *end);
     }
     if (sphere && a < 2) axis.units = a == 0 ? "degrees_east" : "degrees_north";
     field.axes[a] = std::move(axis);
@@ -139,6 +149,7 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
 }
 
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar) {
+  if (first.name == other.name) TW_TRY(check_same_direction(first, other));
   if (first.curved.has_value() != other.curved.has_value() ||
       (first.curved && !first.curved->has_the_points_of(*other.curved)))
     return other.refuse(

@@ -11,7 +11,8 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
 
 bool same_points(const Coordinate& a, const Coordinate& b);
 
-// A scalar may have a single level where the wind has many.
+// A scalar may have a single level where the wind has many. Files of one variable are held to one
+// direction too.
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar);
 
 // Variable::to_grid_units, for the wind along one axis, but for its direction.

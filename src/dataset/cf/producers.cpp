@@ -26,7 +26,11 @@ std::vector<Producer> make_table() {
   constexpr auto grid = Producer::Along::grid, east = Producer::Along::east_and_north;
   return {
       {.name = "NEMO",
-       .marks = {dimension("depthu"), dimension("depthv"), dimension("depthw"), dimension("deptht")},
+       .marks = {dimension("depthu"),
+                 dimension("depthv"),
+                 dimension("depthw"),
+                 dimension("deptht"),
+                 {Mark::array, "nav_lon"}},
        .winds = {{"uo", "vo"}, {"vozocrtx", "vomecrty"}, {"uoce", "voce"}, {"uos", "vos"}},
        .upward = {"wo", "vovecrtz", "woce"},
        .time = "time_counter"},
@@ -117,6 +121,8 @@ std::string sight_of(const Mark& mark, const Container& container, const Array& 
     return bears(array.attributes, mark) || bears(container.attributes(), mark)
                ? fmt::format("the attribute {}", mark.name)
                : "";
+  if (mark.kind == Mark::array)
+    return container.find(std::string(mark.name)) ? fmt::format("the variable \"{}\"", mark.name) : "";
   for (const Dimension& along : array.dimensions) {
     if (mark.kind == Mark::dimension) {
       if (along.name == mark.name) return fmt::format("the dimension \"{}\"", along.name);
@@ -140,7 +146,7 @@ std::vector<Recognised> producers_of(const Container& container, const Array& ar
   for (const Producer& producer : known_producers())
     for (const Mark& mark : producer.marks)
       if (const std::string sight = sight_of(mark, container, array); !sight.empty()) {
-        found.push_back({&producer, fmt::format("{}, by {}", producer.name, sight)});
+        found.push_back({&producer, fmt::format("{}, by {}", producer.name, sight), sight});
         break;
       }
   return found;

@@ -14,6 +14,7 @@ struct Mark {
     attribute,             // of the file or the variable
     coordinate_attribute,  // of the coordinate of one of the variable's dimensions
     dimension,             // of the variable
+    array,                 // of the file
   };
   Kind kind;
   std::string_view name;
@@ -47,6 +48,7 @@ struct Producer {
 struct Recognised {
   const Producer* producer;
   std::string evidence;  // such as `NEMO, by the dimension "depthw"`
+  std::string mark;      // such as `the dimension "depthw"`
 
   const Producer* operator->() const { return producer; }
 };

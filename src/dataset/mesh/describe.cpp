@@ -54,6 +54,11 @@ class MeshFinder {
     const Result<Winds> winds = find_winds();
     TW_TRY(winds);
     TW_TRY(check_directions(*winds));
+    field::add(field_.decisions,
+               {"horizontal wind", *winds == Winds::east_and_north ? "east and north" : "along the grid",
+                request_.along_grid              ? "the key wind_along"
+                : *winds == Winds::through_faces ? "its place on a C-grid"
+                                                 : u_.direction.evidence});
     if (sheet->columns < 2 || sheet->rows < 2)
       return u_.refuse("its grid has too few points, or too many for a mesh; supply another region");
     TW_TRY(staggering_ == Staggering::none ? place_on_points(*sheet) : place_on_faces(*sheet));
@@ -88,7 +93,7 @@ class MeshFinder {
     if (are_together && is_plain) return Staggering::none;
     return u_.refuse(fmt::format(
         R"(it is on a curvilinear grid, and the files do not say whether it and "{}" are at the same points; set )"
-        R"([field] staggering to "none", or for a C-grid to "nemo", "roms" or "mitgcm")",
+        R"([field] staggering = "none" if they are, or for a C-grid [field] staggering = "nemo", "roms" or "mitgcm")",
         v_.name));
   }
 
@@ -107,8 +112,8 @@ class MeshFinder {
       return request_.along_grid.value_or(say_grid) ? Winds::along_the_grid : Winds::east_and_north;
     return u_.refuse(fmt::format(
         R"(it is on a curvilinear grid or a map, and has no standard_name that says which way it points; set [field] )"
-        R"(wind_along to "grid" or "east and north"{})",
-        u_.curved->is_map ? R"(, or projection = "ignore" to take the map as flat)" : ""));
+        R"(wind_along = "grid" if it follows the grid's rows and columns, or else [field] wind_along = "east and north"{})",
+        u_.curved->is_map ? R"(, or [field] projection = "ignore" to take the map as flat)" : ""));
   }
 
   // The first file said which way the winds point.
@@ -119,7 +124,7 @@ class MeshFinder {
         if (winds == Winds::east_and_north ? cf::is_any_of(toward, {"x", "y"}) : is_geographic(some.first))
           return some.first.refuse(fmt::format(
               "it points east or north in only one of this file and {}; turn them all one way, or if they "
-              "are mislabelled, set [field] wind_along",
+              "are mislabelled, set [field] wind_along = \"grid\" or [field] wind_along = \"east and north\"",
               surveys_[a]->path));
     return {};
   }
@@ -231,37 +236,7 @@ class MeshFinder {
           fmt::format("its levels are not the tops and bottoms of the layers of \"{}\"; supply the model's "
                       "own, or leave it out of [field] wind",
                       u_.name));
-    if (faces.positive == "down" && cf::conversion(faces.units, "m")) TW_TRY(turn_unnamed_w());
     return *shift;
-  }
-
-  // A w that does not say which way it points has been taken to run along its axis. But NEMO's is upward.
-  Result<> turn_unnamed_w() {
-    for (const auto& [toward, some] : directions_[2])
-      if (some.first.direction.may_be_down)
-        return some.first.refuse(
-            R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
-    const auto unnamed = directions_[2].find("");
-    if (unnamed == directions_[2].end()) return {};
-    Survey upward = unnamed->second.first;
-    if (staggering_ != Staggering::nemo)
-      return upward.refuse(
-          R"(it may be upward or downward; give it the standard_name "upward_sea_water_velocity")");
-    upward.direction.toward = "up";
-    TW_TRY(cf::direction_of(upward, 2));
-    // All files are brought to the direction of the first.
-    const bool is_first_unnamed = surveys_[2]->direction.toward.empty();
-    if (is_first_unnamed) field_.variables[2].to_grid_units *= -1;
-    std::vector<field::Layout>& layouts = field_.files.layouts;
-    for (field::Files::Member& member : field_.files.members)
-      for (field::Stretch& stretch : member[2]) {
-        if (unnamed->second.files.contains(stretch.file) == is_first_unnamed) continue;
-        field::Layout turned = layouts[stretch.layout];
-        turned.to_common_units *= -1;
-        stretch.layout = static_cast<std::uint32_t>(std::ranges::find(layouts, turned) - layouts.begin());
-        if (stretch.layout == layouts.size()) layouts.push_back(turned);
-      }
-    return {};
   }
 
   // Packed ROMS files have no fill value on land, and what is there unpacks to a current.

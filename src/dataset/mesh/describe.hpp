@@ -22,7 +22,7 @@ using Directions = std::array<std::map<std::string, SaidAlike>, 3>;
 bool needs_mesh(const Request& request, Surveys surveys);
 
 // Sets the axes, the radius, z_positive and the mesh. Of the variables, which are there already, it sets the
-// offsets, and the signs of to_grid_units, and it may turn their layouts. It refuses whatever the files and
+// offsets, and the signs of to_grid_units. It refuses whatever the files and
 // the request leave in doubt.
 Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
                        const Directions& directions, field::Description& field);
