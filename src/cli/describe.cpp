@@ -1,5 +1,7 @@
-// Shows what was understood of a job's field.
+// Shows what was understood of a job's field, and each decision that its answer rests on.
 #include <fmt/format.h>
+
+#include <set>
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
@@ -7,6 +9,7 @@
 #include "job/job_file.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
+#include "physics/program/python.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -36,15 +39,35 @@ void show_axis(const Description& field, const Summary& grid, int a) {
   show(job::axis_names[a], text);
 }
 
-void show_variable(const Description& field, std::uint32_t v) {
+std::string traits_of(const Description& field, std::uint32_t v) {
   const field::Variable& variable = field.variables[v];
   const bool is_wind = v < field.wind_components;
-  std::string text =
-      variable.units.empty() ? variable.name : fmt::format("{} in {}", variable.name, variable.units);
+  std::string text = variable.units.empty() ? "" : " in " + variable.units;
   if (is_wind && variable.to_grid_units < 0) text += fmt::format(", against {}", job::axis_names[v]);
   if (variable.on_surface) text += ", with no levels";
   if (variable.steady) text += ", steady";
-  show(is_wind ? "wind" : v == field.vertical.surface_pressure ? "ground" : "scalar", text);
+  return text;
+}
+
+// Scalars that are alike share their lines.
+void show_variables(const Description& field) {
+  constexpr std::size_t line_max = 90;
+  std::vector<std::pair<std::string, std::string>> lines;  // of scalars: the names, and what is said of them
+  for (std::uint32_t v = 0; v < field.variables.size(); ++v) {
+    const std::string &name = field.variables[v].name, traits = traits_of(field, v);
+    if (const bool is_wind = v < field.wind_components; is_wind || v == field.vertical.surface_pressure) {
+      show(is_wind ? "wind" : "ground", name + traits);
+      continue;
+    }
+    const auto has_room = [&](const auto& line) {
+      return line.second == traits && line.first.size() + name.size() + traits.size() < line_max;
+    };
+    if (const auto line = std::ranges::find_if(lines, has_room); line != lines.end())
+      line->first += ", " + name;
+    else
+      lines.emplace_back(name, traits);
+  }
+  for (const auto& [names, traits] : lines) show("scalar", names + traits);
 }
 
 void show_field(const Description& field) {
@@ -58,14 +81,32 @@ void show_field(const Description& field) {
                                  job::moment_text(field.times.back(), field),
                                  field.calendar.empty() ? "" : ", in the " + field.calendar + " calendar"));
   show("members", fmt::format("{}", field.members));
-  for (std::uint32_t v = 0; v < field.variables.size(); ++v) show_variable(field, v);
+  show_variables(field);
   show("land", !grid.land.empty()                              ? grid.land
                : field.variables[0].fill == field::Fill::still ? "a fill value is water at rest"
                                                                : "a fill value ends the particle");
+  const std::size_t files = field.files.files.size();
   show("size",
-       fmt::format("{} files, {} bytes a snapshot", field.files.files.size(), field.snapshot_bytes()));
-  for (const auto& [subject, choice, evidence] : field.decisions)
-    show("decided", fmt::format("{}: {}, by {}", subject, choice, evidence));
+       fmt::format("{} file{}, {} bytes a snapshot", files, files == 1 ? "" : "s", field.snapshot_bytes()));
+}
+
+// Those on one subject stand together, in the order in which the subjects came up.
+void show_decisions(const field::Decisions& decisions) {
+  std::set<std::string_view> shown;
+  for (const field::Decision& first : decisions) {
+    if (!shown.insert(first.subject).second) continue;
+    for (const auto& [subject, choice, evidence] : decisions)
+      if (subject == first.subject) show("decided", fmt::format("{}: {}, by {}", subject, choice, evidence));
+  }
+}
+
+void show_outline(const job::Outline& outline) {
+  show_field(outline.field);
+  show_decisions(outline.decisions);
+}
+
+Result<> compile_if_python(job::Physics& given) {
+  return physics::program::is_python(given) ? physics::program::compile_python(given) : Result<>();
 }
 
 }  // namespace
@@ -73,11 +114,12 @@ void show_field(const Description& field) {
 void add_describe(CLI::App& app, Action& action) {
   const auto job_file = std::make_shared<std::string>();
   const auto settings = std::make_shared<std::vector<std::string>>();
-  CLI::App& command =
-      *app.add_subcommand("describe", "Show what is understood of a job's field, and trace nothing");
+  CLI::App& command = *app.add_subcommand(
+      "describe", "Show what is understood of a job and on what evidence, and trace nothing");
   add_job_options(command, *job_file, *settings);
   command.footer("Example:\n  tidewright describe job.toml");
-  when_chosen(command, action, [=] { return job::read_field(*job_file, *settings).map(show_field); });
+  when_chosen(command, action,
+              [=] { return job::read_outline(*job_file, *settings, compile_if_python).map(show_outline); });
 }
 
 }  // namespace tidewright::cli

@@ -12,12 +12,8 @@ namespace {
 
 using enum job::Grid::WeightKind;
 
-job::Grid::WeightKind kind_of(const job::Job& job, const job::Grid& grid) {
-  return job::meaning_of_weight(job, grid).kind;
-}
-
 bool is_released_mass(const job::Job& job, const job::Grid& grid) {
-  return kind_of(job, grid) == amount && !job.seeding.releases.empty();
+  return job::kind_of_weight(job, grid) == amount && !job.seeding.releases.empty();
 }
 
 // A job that 0.8.0 or earlier stored could not say what its weight is. These are the first values that then
@@ -32,7 +28,7 @@ bool passed_as_factor(const job::Job& job, const job::Grid& grid, double first) 
 
 Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
   const job::Seeding& seeding = job.seeding;
-  const job::Grid::WeightKind kind = kind_of(job, grid);
+  const job::Grid::WeightKind kind = job::kind_of_weight(job, grid);
   const std::string units = job::weight_units(job, grid);
   if (job.timeline.dt > 0)
     return bad_input("--as footprint needs a job that is traced backward; put time.end before time.start");
@@ -76,7 +72,9 @@ double released(const job::Job& job, const job::Grid& grid, std::uint32_t of_cla
   return weight;
 }
 
-bool needs_first_weights(const job::Job& job, const job::Grid& grid) { return kind_of(job, grid) != factor; }
+bool needs_first_weights(const job::Job& job, const job::Grid& grid) {
+  return job::kind_of_weight(job, grid) != factor;
+}
 
 Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::span<const job::Track> tracks) {
   const job::Seeding& seeding = job.seeding;

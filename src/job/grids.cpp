@@ -69,6 +69,18 @@ void read_weight(const Section& section, Grid& grid) {
   grid.weight_is = kind == "factor" ? factor : amount;
 }
 
+// With the evidence for it.
+std::pair<Grid::WeightKind, const char*> meaning_of_weight(const Grid& grid, const Physics& physics,
+                                                           bool has_releases) {
+  using enum Grid::WeightKind;
+  if (grid.weight.empty()) return {factor, "default"};
+  if (grid.weight_is.value_or(unstated) != unstated) return {*grid.weight_is, "[[grid]] weight_is"};
+  if (grid.weight == "mass" && has_releases) return {amount, "the [[release]] tables, which give it"};
+  if (grid.weight == "mass" && physics.builtin == "atmosphere")
+    return {amount, R"(the physics "atmosphere")"};
+  return {unstated, "[[grid]] weight"};
+}
+
 Grid grid_in(const Section& section, const Job& job) {
   section.allow_only({"name", "x", "y", "z", "every", "weight", "weight_is", "vertical", "class", "classes"});
   Grid grid{.name = section.text("name", "\"residence\""), .every = job.timeline.steps};
@@ -152,14 +164,25 @@ std::string weight_units(const Job& job, const Grid& grid) {
   return column == job.physics.columns.end() ? "" : column->units;
 }
 
-WeightMeaning meaning_of_weight(const Job& job, const Grid& grid) {
+Grid::WeightKind kind_of_weight(const Job& job, const Grid& grid) {
+  return meaning_of_weight(grid, job.physics, !job.seeding.releases.empty()).first;
+}
+
+field::Decisions decisions_on_weights(const Section& root, const Physics& physics) {
   using enum Grid::WeightKind;
-  if (grid.weight.empty()) return {factor, "it has none, so each particle counts 1"};
-  if (grid.weight_is.value_or(unstated) != unstated) return {*grid.weight_is, "weight_is"};
-  if (grid.weight == "mass" && !job.seeding.releases.empty()) return {amount, "it is the releases' own mass"};
-  if (grid.weight == "mass" && job.physics.builtin == "atmosphere")
-    return {amount, R"(it is the mass of "atmosphere")"};
-  return {};
+  field::Decisions decisions;
+  for (const Section& section : root.sections("grid")) {
+    Grid grid{.name = section.text("name", "\"residence\"")};
+    read_weight(section, grid);
+    const auto [kind, evidence] = meaning_of_weight(grid, physics, !root.sections("release").empty());
+    const char* what = kind == factor   ? "a factor"
+                       : kind == amount ? "an amount"
+                                        : "which gives no footprint without weight_is";
+    decisions.push_back(
+        {fmt::format("weight of the grid \"{}\"", grid.name),
+         grid.weight.empty() ? "1 for each particle" : fmt::format("{}, {}", grid.weight, what), evidence});
+  }
+  return decisions;
 }
 
 Result<std::uint32_t> grid_named(const Job& job, std::string_view name) {

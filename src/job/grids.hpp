@@ -11,11 +11,9 @@ void read_grids(const Section& root, Job& job);
 // Once the physics' columns are known.
 Result<> complete_grids(Job& job);
 
-struct WeightMeaning {
-  Grid::WeightKind kind = Grid::WeightKind::unstated;
-  std::string_view evidence;
-};
-WeightMeaning meaning_of_weight(const Job& job, const Grid& grid);
+// What each grid's weight is, from as little of a job file as says so.
+field::Decisions decisions_on_weights(const Section& root, const Physics& physics);
+Grid::WeightKind kind_of_weight(const Job& job, const Grid& grid);
 std::string weight_units(const Job& job, const Grid& grid);  // as recorded, or none
 
 // Its place among the job's grids. Bad input, which lists them, if there is none of that name.

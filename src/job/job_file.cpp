@@ -281,6 +281,13 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   return physics;
 }
 
+Physics shown_physics_in(const Section& section, const fs::path& folder, const OnPhysics& on_physics) {
+  Physics physics = physics_in(section, folder);
+  if (const Result<> seen = on_physics ? on_physics(physics) : Result<>(); !seen)
+    section.refuse("source", fmt::format("{}: {}", physics.path, seen.error().message));
+  return physics;
+}
+
 Plan plan_in(const Section& tuning, const field::Description& field) {
   Plan plan;
   const auto read_sizes = [&](std::string_view key, field::Index& sizes) {
@@ -317,9 +324,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   const fs::path folder = fs::absolute(file).parent_path();
   job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
   job.engine = TIDEWRIGHT_VERSION;
-  job.physics = physics_in(physics, folder);
-  if (const Result<> seen = on_physics ? on_physics(job.physics) : Result<>(); !seen)
-    physics.refuse("source", fmt::format("{}: {}", job.physics.path, seen.error().message));
+  job.physics = shown_physics_in(physics, folder, on_physics);
   read_any_field(root.section("field"), time, folder, job);
   job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
@@ -372,14 +377,20 @@ Result<Submission> parse_job(std::string_view text, const fs::path& file,
   });
 }
 
-Result<field::Description> read_field(const fs::path& file, const std::vector<std::string>& settings) {
+Result<Outline> read_outline(const fs::path& file, const std::vector<std::string>& settings,
+                             const OnPhysics& on_physics) {
   const Result<std::string> text = read_text(file);
   TW_TRY(text);
   return parsed(*text, file, settings, [&](const toml::table& table) {
     const Section root(table);
     Job job;
-    read_any_field(root.section("field"), root.section("time"), fs::absolute(file).parent_path(), job);
-    return job.field;
+    const fs::path folder = fs::absolute(file).parent_path();
+    if (root.has("physics")) job.physics = shown_physics_in(root.section("physics"), folder, on_physics);
+    read_any_field(root.section("field"), root.section("time"), folder, job);
+    Outline outline{job.field, job.field.decisions};
+    std::ranges::copy(job.physics.decisions, std::back_inserter(outline.decisions));
+    std::ranges::copy(decisions_on_weights(root, job.physics), std::back_inserter(outline.decisions));
+    return outline;
   });
 }
 

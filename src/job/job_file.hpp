@@ -25,9 +25,13 @@ Result<Submission> parse_job(std::string_view text, const std::filesystem::path&
                              const std::vector<std::string>& settings = {}, const OnPhysics& on_physics = {},
                              const JobReader& read_job = {});
 
-// Only the field. One that is in files needs no other table.
-Result<field::Description> read_field(const std::filesystem::path& file,
-                                      const std::vector<std::string>& settings);
+struct Outline {
+  field::Description field;
+  field::Decisions decisions;  // on the field, the physics and the grids
+};
+// It reads no particles. A field that is in files needs no other table.
+Result<Outline> read_outline(const std::filesystem::path& file, const std::vector<std::string>& settings,
+                             const OnPhysics& on_physics);
 
 // Those of [field], if the field is in files.
 std::vector<std::string_view> field_keys();
