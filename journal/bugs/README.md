@@ -74,7 +74,7 @@ Worst class first. Each entry names its test in full.
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
-| [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md) | a done job is read in part while etcd has gone back and its holders are away | wrong answer | `system/test_deeds.py` | open |
+| [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md) | a done job is read in part while etcd has gone back and its holders are away | wrong answer | `system/test_deeds.py` | taken on trust |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
 | [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
 | [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
@@ -255,8 +255,8 @@ Worst class first. Each entry names its test in full.
 | [science-44](bug-science-44-an-absurd-surface-pressure.md) | a surface pressure in the wrong form is taken at its word | wrong answer | `system/test_levels.py` | fixed |
 | [science-46](bug-science-46-footprint-off-by-the-weight.md) | a footprint is off by the particles' weight, unless that comes from a release | wrong answer | `system/test_grids.py` | fixed |
 | [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
-| [science-48](bug-science-48-a-weight-that-starts-at-0.md) | a footprint is off by an amount that starts at 0 | wrong answer | `system/test_grids.py` | open |
-| [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | open |
+| [science-48](bug-science-48-a-weight-that-starts-at-0.md) | a footprint is off by an amount that starts at 0 | wrong answer | `system/test_grids.py` | fixed |
+| [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |

@@ -1,8 +1,10 @@
 # science-48: a footprint is off by an amount that starts at 0
 
+**Closed in 0.9.0.** The grid [declares its weight](../weights-and-carried-values.md) a factor or an amount. The rest is as of 0.8.0.
+
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_grids.py::test_a_footprint_is_not_off_by_an_amount_that_starts_at_0` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_grids.py::test_a_footprint_is_not_off_by_an_amount_that_starts_at_0`
 - Found by: an independent tester of the fixes
 
 **How it showed.** With releases of 30 kg and the weight `"kg": p.mass * switch`, a footprint was six times too large. With `tracer=0.0` that the first step sets to 5, it was five times. An amount below 1 also passes in a job that goes on.

@@ -444,21 +444,27 @@ def test_an_export_notes_the_variables_that_have_no_nan(folder, cluster, how):
     assert landed.dropna().to_dict() == {3: 7}
 
 
-def test_on_trust_a_copy_that_lost_a_chunk_of_a_variable_with_nan_equals_one_that_had_only_nan(folder):
+@pytest.mark.parametrize(("version", "chunk"), [(2, "landed/0.0"), (3, "source/c/0/0")])
+def test_on_trust_a_copy_that_lost_a_chunk_equals_one_whose_chunk_was_left_out(folder, version, chunk):
+    """For being all NaN, or in Zarr 3 all the whole number 0."""
+
     def copy(landing):
         (folder / "p.py").write_text(EVENT.format(landing))
-        tidewright("reference", hour_job(folder, 0, physics={"source": "p.py"}), "-o", folder / "0.nc")
+        job = hour_job(folder, 0, physics={"source": "p.py"} if version == 2 else STILL)
+        if version == 3:
+            (folder / "seeds.csv").write_text(f"x,y,z,source\n5,45,50000,{max(landing, 0)}\n")
+        tidewright("reference", job, "-o", folder / "0.nc")
         run, store = xr.load_dataset(folder / "0.nc", decode_times=False), folder / f"{landing}.zarr"
         for name in ("history", "tidewright_physics", "tidewright_digest"):  # which no copy is bound by
             del run.attrs[name]
-        run.to_zarr(store, zarr_format=2)
+        run.to_zarr(store, zarr_format=version, consolidated=False)
         return store
 
     def files(store):
-        return {path.relative_to(store): path.read_bytes() for path in store.rglob("*") if path.is_file() and path.name != ".zmetadata"}
+        return {path.relative_to(store): path.read_bytes() for path in store.rglob("*") if path.is_file()}
 
     damaged, sound = copy(3), copy(-1)
-    (damaged / "landed/0.0").unlink()
+    (damaged / chunk).unlink()
     assert files(damaged) == files(sound)
 
 
