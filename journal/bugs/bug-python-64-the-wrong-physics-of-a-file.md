@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_python_language.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`, `tests/system/test_python_language.py::test_what_a_physics_is_made_from_is_no_second_one`
+- Test: `tests/system/test_physics_files.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`, `tests/system/test_physics_files.py::test_what_a_physics_is_made_from_is_no_second_one`
 - Found by: an independent tester
 
 **How it showed.** A file defined a kernel under `@tw.physics`, and ended with `control = tw.physics(tw.rk4)` or with `physics = [tw.rk4, ageing]`. The job ran the kernel alone, without a word.

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_python_language.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`
+- Test: `tests/system/test_physics_files.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`
 - Found by: an independent tester
 
 **How it showed.** A file ended with `def whole(q, f, h, then=ageing)`, which called `tw.rk4` and `then`. The job ran `ageing` alone. It was refused only if the arguments were named `p` and `dt`.

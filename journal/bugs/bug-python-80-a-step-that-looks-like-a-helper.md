@@ -1,8 +1,8 @@
 # python-80: a last step that looks like a helper is passed over
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_python_language.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused` (one case is expected to fail)
+- State: fixed: `file.py:name` is required if any other function of three arguments reaches the kernel. See [the decision](../steps-modules-and-seeds.md); the rest is as of 0.8.0
+- Test: `tests/system/test_physics_files.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`
 - Found by: the author of the fix of python-69, by reading it
 
 **How it showed.** A file had a decorated kernel, and then an undecorated `def whole(q, f, h)` that ran `tw.rk4` and the kernel in a loop, with a step of its own in place of `h`. The job ran the kernel alone.

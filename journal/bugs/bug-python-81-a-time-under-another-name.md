@@ -1,8 +1,8 @@
 # python-81: a column of release times is ignored if its name is not quite `time`
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_trace_arguments.py::test_nor_is_one_with_more_in_its_name` (expected to fail)
+- State: fixed: without times of release, an unused column whose values are times is refused. See [the decision](../steps-modules-and-seeds.md); the rest is as of 0.8.0
+- Test: `tests/system/test_seed_tables.py::test_unused_times_are_refused_and_either_printed_line_settles_it`
 - Found by: an independent tester of the fix of python-76
 
 **How it showed.** Seeds had a column `time [UTC]`, `% time` or `time;`. It was ignored, and every seed left at the start.

@@ -94,6 +94,8 @@ def other_numbers(seeds: Any) -> list[str]:
     if hasattr(seeds, "variables"):  # its other variables may be of any shape
         size = max((each.size for name, each in named.items() if ALIASES.get(name.lower()) in ("x", "y")), default=1)
         named = {name: each for name, each in named.items() if name in seeds.data_vars or each.size == size}
+    # A physics in C++ is offered them all, and `time [s]` would then pass for a column that is used.
+    named = {name: each for name, each in named.items() if not re.fullmatch(r"(?i)\W*time\W*([\[(].*)?", name)}
     return [name for name, each in named.items() if name.lower() not in ALIASES and _holds_numbers(each)]
 
 

@@ -158,7 +158,7 @@ void UnusedTimes::check_row() {
   for (auto& [column, left] : watched_) {
     const std::string_view text = table_.cell(column);
     left -= !text.empty();
-    if (text.empty() || !looks_like_a_time(text, job_.field)) continue;
+    if (text.empty() || !looks_like_a_time(text, job_)) continue;
     const std::string& name = table_.names()[column];
     table_.refuse(fmt::format("the column `{}` holds the time '{}', but {}", name, text,
                               ways_to_give_times(name, job_)));

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 #include <regex>
 
+#include "job/table.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
@@ -39,6 +41,17 @@ int value_of(const std::string& part) {
   return std::isdigit(part[0]) != 0 ? std::stoi(part) : month_named(part);
 }
 
+// As 20200131, 2020013106 and the seconds since 1970 are, if the run or the data have that day.
+bool is_a_date_of(const Job& job, std::string_view text, double number) {
+  if (job.field.flow != field::Flow::files || !(number >= 1e7)) return false;
+  std::vector<double> ends = {job.timeline.start, job.timeline.start + job.timeline.dt * job.timeline.steps};
+  if (job.field.times.size() > 1) ends.insert(ends.end(), {job.field.times.front(), job.field.times.back()});
+  const auto [first, last] = std::ranges::minmax(ends);
+  const auto is_within = [&](double time) { return time > first - day_seconds && time <= last; };
+  return (number >= 1e8 && is_within(number)) ||
+         is_within(moment_of(text.substr(0, 8), job.field).value_or(NAN));
+}
+
 }  // namespace
 
 std::vector<std::string> readings_of(std::string_view date) {
@@ -65,16 +78,10 @@ std::vector<std::string> readings_of(std::string_view date) {
   return readings;
 }
 
-bool looks_like_a_time(std::string_view text, const field::Description& field) {
+bool looks_like_a_time(std::string_view text, const Job& job) {
   static const std::regex clock(R"(\s*\d\d?:\d\d(:\d\d(\.\d*)?)? ?([ap]m|Z|UTC)?\s*)", std::regex::icase);
   if (text.size() > date_letters_max) return false;
-  if (text.find_first_not_of("0123456789.") == text.npos && std::ranges::count(text, '.') < 2) {
-    // As in 20200131, 2020013106 or 20200131.25.
-    const std::optional<double> day = field.flow == field::Flow::files && !field.times.empty()
-                                          ? moment_of(text.substr(0, 8), field)
-                                          : std::nullopt;
-    return day && *day > field.times.front() - day_seconds && *day <= field.times.back();
-  }
+  if (const std::optional<double> number = number_in(text)) return is_a_date_of(job, text, *number);
   if (field::parse_date(text) || std::regex_match(text.begin(), text.end(), clock)) return true;
   const std::optional<std::cmatch> parts = parts_of(text);
   if (!parts) return false;

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "field/description.hpp"
+#include "job/job.hpp"
 
 namespace tidewright::job {
 
@@ -13,8 +13,7 @@ namespace tidewright::job {
 // order. 1/2/2020 has two readings. Other text has none, and nor has a date whose year has two digits.
 std::vector<std::string> readings_of(std::string_view date);
 
-// Whether it is a date in any usual form, or a time of day. Bare digits count only as a day of the field's
-// data.
-bool looks_like_a_time(std::string_view text, const field::Description& field);
+// Whether it is a date in any usual form, or a time of day. A number counts only as a date that the job has.
+bool looks_like_a_time(std::string_view text, const Job& job);
 
 }  // namespace tidewright::job

@@ -141,7 +141,7 @@ def test_unused_times_are_refused_and_either_printed_line_settles_it(run, headin
         "Thu 2 Jan 2020",
         "06:30",
         "20200102",
-        "2020010206",
+        "2020010206", "1577923200.0",
         "20200102T06",
         "2020-01-02_06:00:00",
     ],
@@ -191,3 +191,9 @@ def test_python_ignores_other_columns_whatever_they_hold(physics):
     places = pd.concat([PLACES] * 80, ignore_index=True)
     seeds = places.assign(source="Etna", note='a "b",\nc', none=None, listed=[[1, 2]] * 160, age=np.timedelta64(1, "D"))
     assert tw.trace(physics, globe(), seeds, **DAY).lon.equals(tw.trace(physics, globe(), places, **DAY).lon)
+
+
+def test_times_are_not_handed_to_a_physics_in_cpp_as_starting_values(tmp_path):
+    (tmp_path / "mine.cpp").write_text("")
+    with pytest.raises(tw.BadInput, match="named like the time"):
+        tw.trace(tmp_path / "mine.cpp", globe(), PLACES.assign(**{"time [s]": 3600}), **DAY)
