@@ -168,7 +168,8 @@ void Variable::assign(Role role, int d) {
   coordinates_[role] = coordinate_of(array_.dimensions[d]);
 }
 
-Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& samples, int flat) const {
+Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& samples, int flat,
+                               std::uint64_t place) const {
   constexpr std::size_t count = 7;
   const Result<Packing> packing = Packing::of(coordinate);
   if (!packing || values_in(coordinate.shape()) == 0) return {};
@@ -177,7 +178,7 @@ Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& sam
   for (std::size_t n = 0; n < count; ++n) {
     Shape start = coordinate.shape();
     for (std::uint64_t& index : start) index = (2 * n + 1) * index / (2 * count);
-    if (flat >= 0) start[flat] = 0;
+    if (flat >= 0) start[flat] = place;
     selections.push_back({start, Shape(start.size(), 1), stored[n].data()});
   }
   TW_TRY(container_.read(means_, coordinate, selections));

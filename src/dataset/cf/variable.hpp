@@ -48,9 +48,10 @@ class Variable {
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
   Result<std::vector<std::string>> labels_of(const Array& text) const;  // as Container::labels()
-  // Adds a few values from along its diagonal. Those that are missing are NaN. All are from the first place
+  // Adds a few values from along its diagonal. Those that are missing are NaN. All are from that `place`
   // along the dimension `flat`, if one is given.
-  Result<> add_samples(const Array& coordinate, std::vector<double>& samples, int flat = -1) const;
+  Result<> add_samples(const Array& coordinate, std::vector<double>& samples, int flat = -1,
+                       std::uint64_t place = 0) const;
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
     return refusal(path_, array_.name, problem_and_remedy);
   }
