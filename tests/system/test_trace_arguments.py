@@ -149,7 +149,7 @@ def test_the_vertical_wind_is_found_in_any_file(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     box()[["w"]].to_netcdf("data_0.nc")
     box()[["u", "v"]].to_netcdf("data_1.nc")
-    for form in ("data_*.nc", "data_{0,1}.nc", ["data_1.nc", "{omega,dat{a,e}_0}.nc"], box().rename(w="wo")):
+    for form in ("data_*.nc", "data_{0,1}.nc", ["data_1.nc", "{data_0,dat{a,?}_0}.nc"], box().rename(w="wo")):
         assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
     with pytest.raises(tw.BadInput, match="^wind: say which"):
         tw.trace(tw.rk4, ["data_1.nc", "http://127.0.0.1:1/w.nc"], **DAY)
@@ -185,7 +185,7 @@ def test_the_wind_is_found_in_grib(tmp_path, monkeypatch):
     for name in "uvw":
         (tmp_path / f"{name}.grib").write_bytes(b"".join(grib_messages(replace(winds, values={name: winds.values[name]}))))
     for form, wind in [("*.grib", ["u", "v", "w"]), (["u.grib", "v.grib"], ["u", "v"])]:
-        found, named = (tw.trace(tw.rk4, form, **HOUR, **options) for options in ({}, {"wind": wind}))
+        found, named = (tw.trace(tw.rk4, form, longest_interval="3h", **HOUR, **options) for options in ({}, {"wind": wind}))
         assert found.z.equals(named.z) and found.lon.equals(named.lon) and (last(found, "z") != 500) == ("w" in wind)
 
 
