@@ -20,7 +20,10 @@ namespace tidewright::job {
 namespace {
 
 // By the text of a time. Reading a date takes ten times as long as the rest of its row, and most repeat.
-using Releases = std::unordered_map<std::string, Step>;
+struct TextHash : std::hash<std::string_view> {
+  using is_transparent = void;
+};
+using Releases = std::unordered_map<std::string, Step, TextHash, std::equal_to<>>;
 constexpr std::size_t releases_max = 1 << 18;
 
 // Empty if it is inside the grid.
@@ -81,7 +84,7 @@ Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& jo
       return bad_input(fmt::format("{} is {}, which a double would round; give it in two parts", name, text));
     seed.values.push_back(is_rounded && !is_keyword ? Seed::too_long : *value);
   }
-  const std::string text(columns.time ? row.cell(*columns.time) : "");
+  const std::string_view text = columns.time ? row.cell(*columns.time) : "";
   if (text.empty()) return seed;
   if (const auto found = known.find(text); found != known.end())
     return Seed{seed.position, found->second, std::move(seed.values)};

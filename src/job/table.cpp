@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <fstream>
 #include <limits>
 
@@ -119,9 +118,16 @@ bool Table::next_row() {
     if (quotes == Quotes::stray) refuse("text follows a closing quote; write a quote within quotes as \"\"");
     if (std::ranges::all_of(cells_, &std::string_view::empty) || std::ranges::equal(cells_, names_)) continue;
     check_width();
-    for (std::size_t column = 0; column < contents_.size(); ++column)
+    // Most rows of a plain file can tell nothing new.
+    const bool has_only_points =
+        marks_[0].is_decimal && separator_ == ',' && record_.find('"') == record_.npos;
+    for (std::size_t column = 0; column < contents_.size(); ++column) {
+      const std::string_view text = cells_[column];
+      if (has_only_points && (!marks_[0].doubt.empty() || text.size() < 5 || text[text.size() - 4] != '.'))
+        continue;
       if (const Content content = contents_[column].value_or(Content::text); content != Content::text)
-        note_mark(cells_[column], content);
+        note_mark(text, content);
+    }
     return true;
   }
   check_marks();
@@ -241,14 +247,6 @@ void Table::check_marks() const {
 
 void Table::refuse(std::uint32_t line, std::string_view why) const {
   throw Malformed{fmt::format("{}, line {}: {}", path_, line, why)};
-}
-
-std::optional<double> number_in(std::string_view text) {
-  if (text.starts_with('+')) text.remove_prefix(1);
-  double number = 0;
-  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;
-  return number;
 }
 
 std::string_view stem_of(std::string_view heading) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <charconv>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -75,7 +76,13 @@ class Table {
 };
 
 // All of the text, or nothing.
-std::optional<double> number_in(std::string_view text);
+inline std::optional<double> number_in(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double number = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;
+  return number;
+}
 
 // A heading without its units and any marks around it: "time" of "% time [UTC]".
 std::string_view stem_of(std::string_view heading);
