@@ -204,3 +204,14 @@ def test_a_session_never_traces_an_old_copy_of_a_module(tmp_path, session, expec
         check=True,
     )
     assert " ".join(done.stdout.split()) == expected
+
+
+@pytest.mark.parametrize(
+    ("source", "evidence"), [("mine.py", "being the only physics"), ("mine.py:ageing", "its name")]
+)
+def test_describe_says_which_step_was_chosen_and_why(tmp_path, source, evidence):
+    written(tmp_path, HEAD + AGEING.format("pass"))
+    assert (
+        f"the step: ageing, by {evidence}"
+        in tidewright("describe", write_job(tmp_path, physics={"source": source})).stdout
+    )
