@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "dataset/cf/mapping.hpp"
+#include "dataset/cf/producers.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -100,10 +101,14 @@ Result<> refuse_nominal_axes(const Variable& variable) {
   const auto refuse = [&](const std::string& why) {
     return variable.refuse(fmt::format(
         R"({}, so "{}" may be nominal; name the true points in [field] coordinates, and their file in )"
-        R"([field] mesh, or if the axes are true, set projection = "ignore")",
+        R"([field] mesh, or if the axes are true, set [field] projection = "ignore")",
         why, along_x->name));
   };
   const bool is_named = is_named_longitude(*along_x), is_called = is_called_longitude(*along_x);
+  const auto is_its_habit = [&](const Producer& producer) {
+    return std::ranges::count(producer.nominal_axes, along_x->name) > 0;
+  };
+  const bool is_nominal_in_cap = std::ranges::any_of(known_producers(), is_its_habit);
   std::vector<std::string> names;
   boost::split(names, variable.array().text("coordinates"), boost::is_any_of(" \t\n,"));
   for (const std::string& name : names) {
@@ -111,7 +116,7 @@ Result<> refuse_nominal_axes(const Variable& variable) {
         variable.container().find(name) != nullptr)
       continue;
     if (has_any_of(name, {"geolon"}) ? is_named && is_called : is_named || is_called) continue;
-    if ((is_named || is_any_of(along_y->name, {"yu_ocean", "yt_ocean"})) && !reaches_cap()) continue;
+    if ((is_named || is_nominal_in_cap) && !reaches_cap()) continue;
     return refuse(fmt::format(R"(its coordinate "{}" is not in the file)", name));
   }
   const Array* rival = nullptr;
@@ -128,36 +133,64 @@ Result<> refuse_nominal_axes(const Variable& variable) {
   }
   if (is_confirmed) return {};
   if (rival) return refuse(fmt::format(R"(the file has other longitudes in "{}")", rival->name));
-  if (has_any_of(along_x->text("long_name"), {"nominal"}) && reaches_cap())
-    return refuse("it reaches the Arctic, and its long_name casts doubt on the axis");
+  if ((is_nominal_in_cap || has_any_of(along_x->text("long_name"), {"nominal"})) && reaches_cap())
+    return refuse("it reaches the Arctic, where a tripolar grid bends");
   return {};
-}
-
-// The arrays that may give this coordinate for each of the variable's points: those that it names, or the
-// only one.
-std::vector<const Array*> find_sheets(const Variable& variable, Role role) {
-  const auto fits = [&](const Array& other) {
-    const bool is_named = has_any_of(other.name, {role == x ? "lon" : "lat"});
-    const std::string units = variable.units_of(other);
-    if (has_any_of(other.text("standard_name"), {"grid_l"})) return false;  // round a rotated pole
-    return other.type != Type::other && other.refusal.empty() && spans(other, variable.dimension(x)) &&
-           spans(other, variable.dimension(y)) &&
-           values_in(other.shape()) == variable.dimension(x)->length * variable.dimension(y)->length &&
-           (has_any_of(units, {"deg"}) ? is_named || variable.role_of(other) == role
-                                       : is_named && units.empty());
-  };
-  std::vector<const Array*> found;
-  for (const Array* other : variable.attached())
-    if (fits(*other)) found.push_back(other);
-  const std::vector<Array>& all = variable.container().arrays();
-  if (found.empty() && std::ranges::count_if(all, fits) == 1)
-    found.push_back(&*std::ranges::find_if(all, fits));
-  return found;
 }
 
 bool is_same_angle(double a, double b) {
   constexpr double float_slack = 4e-5;  // one file may have floats where another has doubles
   return std::abs(std::remainder(a - b, 360)) <= float_slack || (std::isnan(a) && std::isnan(b));
+}
+
+bool gives_degrees(const Variable& variable, const Array& other, Role role) {
+  const bool is_named = has_any_of(other.name, {role == x ? "lon" : "lat"});
+  const std::string units = variable.units_of(other);
+  if (has_any_of(other.text("standard_name"), {"grid_l"})) return false;  // round a rotated pole
+  return has_any_of(units, {"deg"}) ? is_named || variable.role_of(other) == role : is_named && units.empty();
+}
+
+bool gives_metres(const Variable& variable, const Array& other, Role role) {
+  return conversion(variable.units_of(other), "m") && variable.role_of(other) == role;
+}
+
+// The arrays that may give this coordinate for each of the variable's points: those that it names, which may
+// be repeated for each time, or the only one.
+std::vector<const Array*> find_sheets(const Variable& variable, Role role,
+                                      decltype(gives_degrees) gives = gives_degrees) {
+  const auto fits = [&](const Array& other, std::uint64_t repeats = 1) {
+    return other.type != Type::other && other.refusal.empty() && spans(other, variable.dimension(x)) &&
+           spans(other, variable.dimension(y)) &&
+           values_in(other.shape()) ==
+               values_in({repeats, variable.dimension(x)->length, variable.dimension(y)->length}) &&
+           gives(variable, other, role);
+  };
+  std::vector<const Array*> found;
+  for (const Array* other : variable.attached())
+    if (fits(*other, spans(*other, variable.dimension(time)) ? variable.dimension(time)->length : 1))
+      found.push_back(other);
+  const std::vector<Array>& all = variable.container().arrays();
+  if (found.empty() && gives == gives_degrees && std::ranges::count_if(all, fits) == 1)
+    found.push_back(&*std::ranges::find_if(all, fits));
+  return found;
+}
+
+// Whichever mesh the job names, the variable's own points must stay where they are.
+Result<> refuse_moving_grid(const Variable& variable) {
+  const Dimension* times = variable.dimension(time);
+  std::vector<const Array*> arrays;
+  for (const Array* other : variable.attached())
+    for (const Role role : {x, y})
+      if (gives_degrees(variable, *other, role) || gives_metres(variable, *other, role))
+        arrays.push_back(other);
+  for (const std::string& name : variable.request().coordinates)
+    if (const Array* named = variable.container().find(name); named && std::ranges::count(arrays, named) == 0)
+      arrays.push_back(named);
+  for (const Array* other : arrays)
+    if (spans(*other, times) &&
+        (spans(*other, variable.dimension(x)) || spans(*other, variable.dimension(y))))
+      TW_TRY(check_fixed(variable, *other, times->name));
+  return {};
 }
 
 // Adds the samples of the first, and notes any other that differs.
@@ -282,6 +315,23 @@ bool is_curved_in_degrees(const Variable& variable, const std::string& units, co
 
 }  // namespace
 
+Result<> check_fixed(const Variable& variable, const Array& points, const std::string& dimension) {
+  const auto along = std::ranges::find(points.dimensions, dimension, &Dimension::name);
+  if (along->length < 2 || points.type == Type::other || !points.refusal.empty()) return {};
+  std::vector<double> first;
+  for (std::uint64_t place = 0; place < along->length; ++place) {
+    std::vector<double> samples;
+    TW_TRY(variable.add_samples(points, samples, static_cast<int>(along - points.dimensions.begin()), place));
+    if (place == 0) first = samples;
+    if (!std::ranges::equal(first, samples, is_same_angle))
+      return variable.refuse(fmt::format(
+          R"(its grid moves: "{}" changes along "{}", as a moving nest's does, which is not supported; )"
+          "use a fixed domain, or interpolate it to one",
+          points.name, dimension));
+  }
+  return {};
+}
+
 bool Curved::has_the_points_of(const Curved& other) const {
   const auto is_centred = [](const Curved& curved) {
     return std::array{curved.sgrid->padding[0].has_value(), curved.sgrid->padding[1].has_value()};
@@ -292,6 +342,7 @@ bool Curved::has_the_points_of(const Curved& other) const {
 }
 
 Result<std::optional<Curved>> find_curved(const Variable& variable) {
+  TW_TRY(refuse_moving_grid(variable));
   const Request& request = variable.request();
   const Array* along_x = variable.coordinate(x);
   const std::string units = along_x ? variable.units_of(*along_x) : "";
@@ -312,7 +363,11 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
   const Array* corners = variable.container().find("XG");
   const bool is_of_mitgcm =
       !curved.is_map && !has_any_of(units, {"deg"}) && corners && corners->dimensions.size() == 2;
-  if (!is_told && !seems_so && !is_of_roms && !is_of_mitgcm) {
+  // A flat curvilinear grid has no axes that say where its points are.
+  const bool is_flat = !curved.is_map && !has_any_of(units, {"deg"}) && !curved.sgrid &&
+                       !find_sheets(variable, x, gives_metres).empty() &&
+                       !find_sheets(variable, y, gives_metres).empty();
+  if (!is_told && !seems_so && !is_of_roms && !is_of_mitgcm && !is_flat) {
     if (!request.ignore_projection) TW_TRY(refuse_nominal_axes(variable));
     return std::nullopt;
   }
@@ -321,7 +376,11 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
   curved.projection = projection.value_or("");
   curved.says_which_is_x =
       variable.role_of(*variable.dimension(x)) == x || variable.role_of(*variable.dimension(y)) == y;
-  const std::vector<const Array*> longitudes = find_sheets(variable, x), latitudes = find_sheets(variable, y);
+  std::vector<const Array*> longitudes = find_sheets(variable, x), latitudes = find_sheets(variable, y);
+  if (is_flat && (longitudes.empty() || latitudes.empty())) {
+    longitudes = find_sheets(variable, x, gives_metres);
+    latitudes = find_sheets(variable, y, gives_metres);
+  }
   if (!longitudes.empty() && !latitudes.empty() && longitudes[0] != latitudes[0]) {
     curved.longitudes = longitudes[0]->name;
     curved.latitudes = latitudes[0]->name;

@@ -7,7 +7,8 @@ namespace tidewright::dataset::cf {
 
 // A curvilinear grid, a map or a rotated pole.
 struct Curved {
-  std::string longitudes, latitudes;  // arrays of the same file that span the grid; both empty if it has none
+  // Arrays of the same file that span the grid, in metres if it is flat. Both are empty if it has none.
+  std::string longitudes, latitudes;
   std::string
       rival;  // another that it names, and that has other values. Then it is not known which are its own
   std::vector<double> samples;   // of those, by which grids are told apart without reading them whole
@@ -26,6 +27,9 @@ struct Curved {
 
   bool has_the_points_of(const Curved& other) const;
 };
+
+// Refuses an array of points that is not the same all along one of its dimensions.
+Result<> check_fixed(const Variable& variable, const Array& points, const std::string& dimension);
 
 // Nothing for a grid whose axes say it all.
 Result<std::optional<Curved>> find_curved(const Variable& variable);

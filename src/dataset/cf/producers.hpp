@@ -42,6 +42,7 @@ struct Producer {
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;
+  Names nominal_axes = {};               // longitudes that are true only south of a tripolar grid's cap
   bool calls_any_wind_eastward = false;  // even one that lies along a map's axes
 };
 

@@ -59,7 +59,9 @@ Result<Prints> prints_of(platform::Objects& objects, const Request& request, con
   for (const std::string& name : names) {
     const Array* array = (*container)->find(name);
     if (array == nullptr || !array->refusal.empty() || array->type == Type::other) continue;
-    Print& print = prints[name] = {file.object.path, values_in(array->shape())};
+    Shape shape = array->shape();
+    if (shape.size() == 3 && name != roms_mask) shape[0] = 1;  // points may be repeated for each time
+    Print& print = prints[name] = {file.object.path, values_in(shape)};
     if (name != roms_mask) {
       const cf::Variable variable({buffered, pages}, **container, *array, file.object.path, request);
       TW_TRY(variable.add_samples(*array, print.samples));

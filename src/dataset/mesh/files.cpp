@@ -56,6 +56,12 @@ void SheetFiles::note_read(const Found& found) const {
 Result<> SheetFiles::read_into(Sheet& sheet, const Found& found) const {
   constexpr std::size_t pin_bytes_max = 128 * KiB;
   note_read(found);
+  if (found.array->dimensions.size() == 3) {
+    Pages pages;
+    const cf::Variable variable({objects_, pages}, *found.in->container, *found.array,
+                                found.in->file.object.path, request_);
+    TW_TRY(cf::check_fixed(variable, *found.array, found.array->dimensions[0].name));
+  }
   field::MeshArray where{found.in->file, found.in->format, found.array->name,
                          is_transposed(*found.array, wind_)};
   if (where.format != field::Format::zarr || !found.array->refusal.empty() ||
@@ -93,7 +99,14 @@ Result<Sheet> SheetFiles::read_axes(const Found& x, const Found& y) const {
 
 Result<Sheet> SheetFiles::read_mask(const std::string& name) const {
   Sheet sheet;
-  TW_TRY(find(name).and_then([&](const Found& found) { return read_into(sheet, found); }));
+  const Result<Found> found = find(name);
+  TW_TRY(found);
+  // A few samples cannot show that a coast stays where it is.
+  if (const Shape shape = found->array->shape(); shape.size() == 3 && shape[0] > 1)
+    return cf::refusal(
+        found->in->file.object.path, name,
+        "it is not one number for each point of a grid; name a file that has it once in [field] mesh");
+  TW_TRY(read_into(sheet, *found));
   sheet.origin = fmt::format("\"{}\"", name);
   return sheet;
 }

@@ -47,7 +47,10 @@ Result<Sheet> PointFinder::read_points() const {
   if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
   const cf::Curved& curved = *u_.curved;
   if (!curved.longitudes.empty() && request_.projection.empty()) {
-    if (curved.rival.empty()) return files_.read(curved.longitudes, curved.latitudes);
+    if (curved.rival.empty())
+      return files_.read(curved.longitudes, curved.latitudes).and_then([&](Sheet sheet) {
+        return on_earth(std::move(sheet));
+      });
     return u_.refuse(fmt::format(
         R"(it names more than one pair of longitudes and latitudes, among them "{}", "{}" and "{}"; name its )"
         "own in [field] coordinates",
@@ -81,7 +84,7 @@ Result<Sheet> PointFinder::on_earth(Sheet sheet) const {
       (curved.is_map && cf::conversion(v_.axes[1].units, u_.axes[0].units) != 1))
     return u_.refuse(
         R"(it is on a map, but has no two axes in one unit with a whole projection; name its longitudes )"
-        R"(and latitudes in [field] coordinates, or set projection = "ignore" to take it as flat)");
+        R"(and latitudes in [field] coordinates, or set [field] projection = "ignore" to take it as flat)");
   Result<std::vector<field::Vec>> map = tabulate_map(curved.projection, sheet.source.axes, *metres);
   if (!map)
     return u_.refuse(
@@ -114,12 +117,22 @@ Result<Sheet> PointFinder::read_corners(Staggering staggering) const {
   if (staggering == Staggering::sgrid) return read_sgrid_corners();
   if (is_on_axes()) {
     // MOM labels its tripolar grid with longitudes and latitudes that are true only in the south.
-    if (u_.axes[0].name == "xq" && cf::has_any_of(u_.axes[0].units, {"deg"}))
-      return u_.refuse(R"("xq" may be nominal; name the true corners in [field] coordinates, such as )"
-                       R"(["geolon_c", "geolat_c"], and their file in [field] mesh)");
+    if (u_.axes[0].name == "xq" && cf::has_any_of(u_.axes[0].units, {"deg"}) && !request_.ignore_projection)
+      return u_.refuse(
+          R"("xq" may be nominal; name the true corners in [field] coordinates, such as )"
+          R"(["geolon_c", "geolat_c"], and their file in [field] mesh, or if the axes are true, set )"
+          R"([field] projection = "ignore")");
     return on_earth(sheet_of_axes(u_.axes[0], v_.axes[1]));
   }
-  return staggering == Staggering::nemo ? files_.read("glamf", "gphif") : files_.read("XG", "YG");
+  if (staggering != Staggering::nemo) return files_.read("XG", "YG");
+  // Files made for other tracers often borrow NEMO's names for an A-grid.
+  if (!files_.has("glamf") && !request_.staggering && u_.curved && v_.curved &&
+      u_.curved->has_the_points_of(*v_.curved))
+    return u_.refuse(fmt::format(
+        R"(its grid needs "glamf"; name the file that has it in [field] mesh, or if it and "{}" are at the )"
+        R"(same points, set [field] staggering = "none")",
+        v_.name));
+  return files_.read("glamf", "gphif");
 }
 
 // Files often lack the psi points, or have zeros for them.

@@ -117,9 +117,13 @@ Result<> add_array(Sheet& sheet, platform::Objects& objects, const Container& co
   if (container.find(where.name) == nullptr) return refuse("it is no longer there; submit the job again");
   Array array = *container.find(where.name);
   if (!array.refusal.empty()) return refuse(array.refusal);
-  const std::size_t rank = array.dimensions.size(), count = values_in(array.shape());
+  const std::size_t rank = array.dimensions.size();
+  Shape shape = array.shape();
+  if (rank == 3)
+    shape[0] = std::min<std::uint64_t>(shape[0], 1);  // SheetFiles has seen that the others repeat it
+  const std::size_t count = values_in(shape);
   if (rank < 2 || array.type == Type::other || count == 0 ||
-      values_in({array.dimensions[rank - 2].length, array.dimensions[rank - 1].length}) != count)
+      values_in({shape[rank - 2], shape[rank - 1]}) != count)
     return refuse("it is not one number for each point of a grid; name others in [field] coordinates");
   if (count > points_max)
     return refuse(
@@ -136,7 +140,7 @@ Result<> add_array(Sheet& sheet, platform::Objects& objects, const Container& co
                               sheet.source.arrays[0].name));
 
   Bytes stored(count * size_of(array.type));
-  const Selection whole{Shape(rank, 0), array.shape(), stored.data()};
+  const Selection whole{Shape(rank, 0), shape, stored.data()};
   Pages pages;
   TW_TRY(container.read({objects, pages}, *container.find(where.name), {&whole, 1}));
   if (is_x) sheet = {columns, count / columns, std::vector<MeshPoint>(count)};
