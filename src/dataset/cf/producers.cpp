@@ -69,6 +69,7 @@ std::vector<Producer> make_table() {
        .omega = {"OMEGA"},
        .level_one = End::top,
        .time = "time"},
+      {.name = "ECHAM", .marks = {attribute("source", "ECHAM")}, .level_one = End::top},
       {.name = "ICON",
        .marks = {attribute("title", "ICON simulation"),
                  attribute("uuidOfHGrid"),
@@ -88,7 +89,8 @@ std::vector<Producer> make_table() {
        .time = "XTIME"},
 
       {.name = "ECMWF",
-       .marks = centre("ecmf", {"European Centre for Medium", "European Center for Medium"}),
+       .marks = centre("ecmf", {"European Centre for Medium", "European Center for Medium"},
+                       {{Mark::command, "/opt/ecmwf/"}}),
        .winds = {{"u", "v"}, {"u10", "v10"}, {"10u", "10v"}},
        .upward = {"wz"},
        .omega = {"w"},
@@ -122,6 +124,12 @@ std::string sight_of(const Mark& mark, const Container& container, const Array& 
     return bears(array.attributes, mark) || bears(container.attributes(), mark)
                ? fmt::format("the attribute {}", mark.name)
                : "";
+  if (mark.kind == Mark::command) {
+    const auto history = container.attributes().find("history");
+    return history != container.attributes().end() && boost::contains(history->second.text, mark.name)
+               ? fmt::format("{} in the history", mark.name)
+               : "";
+  }
   if (mark.kind == Mark::array)
     return container.find(std::string(mark.name)) ? fmt::format("the variable \"{}\"", mark.name) : "";
   for (const Dimension& along : array.dimensions) {

@@ -14,6 +14,7 @@ struct Mark {
     attribute,             // of the file or the variable
     coordinate_attribute,  // of the coordinate of one of the variable's dimensions
     dimension,             // of the variable
+    command,               // part of a command in the file's history
     array,                 // of the file
   };
   Kind kind;
