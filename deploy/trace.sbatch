@@ -47,7 +47,9 @@ keep_node_running() {
     sleep 1
   done
 }
-srun --export=ALL --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+# Both counts are given, or srun would take those of `sbatch --ntasks`, and start several nodes on one folder.
+srun --export=ALL --nodes="$count" --ntasks="$count" --ntasks-per-node=1 --whole \
+  --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c "$(declare -f keep_node_running); keep_node_running \"\$@\"" node "$@" &
 nodes=$!
 trap 'kill $nodes $(jobs -p) 2>/dev/null || true; wait' EXIT

@@ -170,6 +170,16 @@ def test_variables_may_be_given_to_sbatch_by_name(slurm, tmp_path):
     shutil.rmtree(tmp_path / "state")
 
 
+def test_a_count_of_tasks_starts_no_more_nodes(slurm, tmp_path):
+    counted = tmp_path / "counted"
+    counted.write_text(f'#!/bin/sh\n[ "$1" = node ] && echo $SLURMD_NODENAME >>{tmp_path}/starts\nexec {BINARY} "$@"\n')
+    counted.chmod(0o755)
+    options = ["--nodes=3", "--ntasks=8", "--overcommit", f"--export=ALL,TIDEWRIGHT={counted}"]
+    trace_to_its_end(slurm, tmp_path / "state", write_drifters(tmp_path, particles={"count": 50}), options)
+    assert sorted((tmp_path / "starts").read_text().split()) == ["n1", "n2", "n3"]
+    shutil.rmtree(tmp_path / "state")
+
+
 def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path):
     state, job = tmp_path / "state", GatedJob(tmp_path)
     (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0\n" * 500)
