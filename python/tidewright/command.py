@@ -77,13 +77,7 @@ def program() -> str:
 
 def environment() -> dict[str, str]:
     """The program compiles a job file's physics with this same Python, which has the user's packages."""
-    defaults = {"TIDEWRIGHT_PYTHON": sys.executable}
-    if not os.path.exists("/etc/ssl/certs/ca-certificates.crt"):  # where the wheel's libcurl looks
-        import ssl
-
-        if authorities := ssl.get_default_verify_paths().cafile:
-            defaults["SSL_CERT_FILE"] = authorities
-    return {**defaults, **os.environ}
+    return {"TIDEWRIGHT_PYTHON": sys.executable, **os.environ}
 
 
 @contextlib.contextmanager

@@ -44,6 +44,25 @@ const Curl& curl() {
   return loaded;
 }
 
+const char* variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr && *value != 0 ? value : nullptr;
+}
+
+// The first that is here. libcurl knows only the place on the system that built it, and a variable may have
+// come from another machine, as under Slurm. Beside this file, libcurl trusts a folder: /etc/ssl/certs.
+const char* ca_file_for(const HttpRequest& request) {
+  for (const char* path : {request.ca_file.c_str(), variable("CURL_CA_BUNDLE"), variable("SSL_CERT_FILE"),
+                           "/etc/ssl/certs/ca-certificates.crt",  // Debian, Ubuntu
+                           "/etc/pki/tls/certs/ca-bundle.crt",    // RHEL, Fedora
+                           "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+                           "/etc/ssl/ca-bundle.pem",  // SUSE
+                           "/etc/ssl/cert.pem"}) {
+    if (path != nullptr && ::access(path, F_OK) == 0) return path;
+  }
+  return nullptr;
+}
+
 struct Transfer {
   CURL* handle;
   const BodySink& sink;
@@ -89,7 +108,8 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer) {
   set(CURLOPT_WRITEFUNCTION, on_body);
   set(CURLOPT_WRITEDATA, &transfer);
   if (!request.range.empty()) set(CURLOPT_RANGE, request.range.c_str());
-  if (!request.ca_file.empty()) set(CURLOPT_CAINFO, request.ca_file.c_str());
+  set(CURLOPT_CAINFO, ca_file_for(request));
+  if (const char* folder = variable("SSL_CERT_DIR")) set(CURLOPT_CAPATH, folder);
   if (!request.signing) {
     set(CURLOPT_NETRC, long{CURL_NETRC_OPTIONAL});
     return nullptr;
