@@ -1,5 +1,6 @@
 #include "physics/compiler.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
@@ -38,17 +39,30 @@ bool write_file(const fs::path& path, std::string_view contents) {
   return (std::ofstream(path, std::ios::binary) << contents << std::flush).good();
 }
 
+constexpr int oldest_compiler = 11;
+
+auto lack_of_compiler(const std::string& found) {
+  return failure(fmt::format(
+      "compiling a physics file needs g++ {} or later, and {}. Install one, or load its module, and put it "
+      "first on PATH. On RHEL 8: `dnf install gcc-toolset-12-gcc-c++`, then `source "
+      "/opt/rh/gcc-toolset-12/enable`. Physics in Python needs no compiler",
+      oldest_compiler, found));
+}
+
 Result<fs::path> find_compiler() {
   const char* folders = std::getenv("PATH");
   for (const fs::path folder : split(folders ? folders : "/usr/bin", ":")) {
     if (access((folder / "g++").c_str(), X_OK) == 0) return folder / "g++";
   }
-  return failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
+  return lack_of_compiler("there is none on PATH");
 }
 
 constexpr char cannot_write[] = "cannot write to the temporary folder; free some space, or set TMPDIR";
 
 constexpr std::string_view prelude = R"(
+#if __GNUC__ < 11
+#error this compiler is too old
+#endif
 template <class T> constexpr T tidewright_hidden(T x) {
   if (!__builtin_is_constant_evaluated()) asm("" : "+m"(x));
   return x;
@@ -85,6 +99,19 @@ std::vector<std::string> linking_options() {
       // The static one comes first, or complex numbers would be divided as each node's own libgcc does it.
       "-lgcc -lgcc_s -lc",
       " ");
+}
+
+// A later g++ than ours may call on a later libstdc++ than the one that this program, and each node, has
+// loaded.
+bool needs_later_libstdcxx(const std::string& library) {
+  for (const std::string_view family : {"GLIBCXX_3.", "CXXABI_1."}) {
+    for (std::size_t at = library.find(family); at != library.npos; at = library.find(family, at + 1)) {
+      const char* version = &library[at];  // each version is also a symbol, whose value is 0
+      dlerror();
+      if (!dlvsym(RTLD_DEFAULT, version, version) && dlerror()) return true;
+    }
+  }
+  return false;
 }
 
 // g++ looks for a header here before it looks beside the user's file. So no header has the name of our copy
@@ -228,17 +255,29 @@ struct Compilation::Run {
   Result<std::string> preprocess() {
     const fs::path& folder = scratch.path();
     TW_TRY(start({folder / copy_name, "-E", "-o", folder / "physics.ii"}));
-    return take("physics.ii").map([&](const std::string& text) {
-      return boost::erase_all_copy(text, folder.string());
-    });
+    Result<std::string> text = take("physics.ii");
+    if (text) return boost::erase_all_copy(*text, folder.string());
+    TW_TRY(check_version());
+    return text;
+  }
+
+  // Asked only after a failure, which an old compiler is sure to have: see the prelude.
+  Result<> check_version() const {
+    const fs::path answer = scratch.path() / "version";
+    const std::optional<pid_t> asked = spawn({compiler, "-dumpversion"}, answer);
+    int version = 0;
+    if (asked && succeeds(*asked) && std::ifstream(answer) >> version && version < oldest_compiler)
+      return lack_of_compiler(fmt::format("{} is version {}", compiler.string(), version));
+    return {};
   }
 
   // It leaves physics.so in the folder. The headers are not read again, since one may have been saved since.
-  Result<> start_compiling() {
+  Result<> start_compiling(bool with_own_libstdcxx = false) {
     const fs::path& folder = scratch.path();
     std::vector<std::string> arguments = {
         folder / "physics.ii", folder / "random.o",    folder / "maths.o", "-o",
         folder / "physics.so", "-Wl,--version-script", folder / "exports"};
+    if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
     std::ranges::copy(linking_options(), std::back_inserter(arguments));
     return start(arguments);
   }
@@ -254,6 +293,10 @@ struct Compilation::Run {
 
   Result<std::string> take_library() {
     Result<std::string> library = take("physics.so");
+    if (library && needs_later_libstdcxx(*library)) {
+      TW_TRY(start_compiling(/*with_own_libstdcxx=*/true));
+      library = take("physics.so");
+    }
     TW_TRY(library);
     const Result<> checked = check_final_templates(*library, read_file(scratch.path() / "physics.ii"),
                                                    [&](const std::string& text) { return diagnose(text); });
@@ -273,7 +316,8 @@ Compilation::Compilation(const std::string& source, const std::string& path) {
     const Result<std::string> preprocessed = run->preprocess();
     TW_TRY(preprocessed);
     run->entry = entry_for(compiler, *preprocessed);
-    if (const std::optional<std::string> library = run->entry ? recall_library(*run->entry) : std::nullopt) {
+    if (const std::optional<std::string> library = run->entry ? recall_library(*run->entry) : std::nullopt;
+        library && !needs_later_libstdcxx(*library)) {
       library_ = bytes_in(*library);
       return {};
     }

@@ -92,6 +92,16 @@ std::optional<Declaration> declaration_in(std::string line, const std::string& n
   const std::size_t named = line.find(fmt::format("::{}(", name), at);
   if (named == line.npos) return std::nullopt;
   declaration.rest = line.substr(at, named - at);
+  // g++ 11 puts the name of a class template before the aliases that it has, as in B<S>::Drop.
+  if (line[named - 1] == '>') {
+    std::size_t from = named;
+    for (int depth = 0; from > at && (depth > 0 || line[from - 1] == '>' || is_in_a_name(line[from - 1]));) {
+      --from;
+      depth += (line[from] == '>') - (line[from] == '<');
+    }
+    const std::string owner = line.substr(from, named - from) + "::";
+    line.replace(named, line.npos, boost::erase_all_copy(line.substr(named), owner));
+  }
   at = line.find('(', named);
   declaration.parameters = list_at(line, at);
   declaration.rest += line.substr(at);
