@@ -5,6 +5,7 @@
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
 #                 test-sanitize, test-fuzz
 #   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
+#   make test-pip   installs the last commit by `pip install git+file://...`, which compiles it all again
 #   make check-promises CHECK="--seed 7"   holds a real cluster against the promises, under faults; as root
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
 #   make wheel    makes build/wheel/tidewright-*.whl, for pip: the Python package with a bundle inside
@@ -30,7 +31,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: test-differential check-promises built venv clean packages-build packages-test
+.PHONY: test-pip test-differential check-promises built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -69,6 +70,9 @@ test-system: built venv
 
 test-differential: built venv
 	TIDEWRIGHT_CASES=$(CASES) build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests/differential
+
+test-pip: built venv
+	TIDEWRIGHT_TEST_PIP=1 build/venv/bin/python -m pytest tests/system/test_pip_from_git.py
 
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
