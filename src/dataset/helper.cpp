@@ -87,6 +87,7 @@ std::uintptr_t origin() { return reinterpret_cast<std::uintptr_t>(&origin); }
 }
 
 void limit_self() {
+  ::closefrom(STDERR_FILENO + 1);  // posix_spawn cannot do it before glibc 2.34
   ::prctl(PR_SET_NAME, program_name);
   const rlimit no_core{0, 0}, memory{4 * GiB, 4 * GiB};
   ::setrlimit(RLIMIT_CORE, &no_core);
@@ -164,7 +165,6 @@ Result<std::unique_ptr<Process>> Process::start() {
   ::posix_spawn_file_actions_adddup2(&files, ends[1], parent_socket);
   for (const int output : {1, 2})
     ::posix_spawn_file_actions_addopen(&files, output, "/dev/null", O_WRONLY, 0);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, 3);
   posix_spawnattr_t signals;
   sigset_t none, all;
   ::sigemptyset(&none);

@@ -31,6 +31,14 @@ for source, file in (("netcdf", "a.nc"), ("zarr", "a.zarr"), ("grib", "a.grib"))
 """
 
 
+def make_wheel(folder):
+    subprocess.run([ROOT / "tools/bundle", BINARY.parents[1], folder / "bundle"], check=True)
+    environment = os.environ | {"PYTHON": sys.executable}
+    subprocess.run([ROOT / "tools/wheel", folder / "bundle", folder], env=environment, check=True)
+    (wheel,) = folder.glob("*.whl")
+    return wheel
+
+
 def make_bare_root(root):
     """It has Python and the libraries that Python needs, with the two that numpy's own wheel expects."""
     python, library = Path(sys.executable).resolve(), Path(sysconfig.get_path("stdlib"))
@@ -48,10 +56,8 @@ def make_bare_root(root):
 def test_one_pip_install_is_enough(tmp_path):
     if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"], check=False).returncode != 0:
         pytest.skip("making a bare root needs to be root")
-    subprocess.run([ROOT / "tools/bundle", BINARY.parents[1], tmp_path / "bundle"], check=True)
-    environment = os.environ | {"PYTHON": sys.executable}
-    subprocess.run([ROOT / "tools/wheel", tmp_path / "bundle", tmp_path], env=environment, check=True)
-    (wheel,) = tmp_path.glob("*.whl")
+    wheel = make_wheel(tmp_path)
+    assert wheel.name.endswith("-manylinux_2_28_x86_64.whl"), "tools/lower-glibc has said what is needed"
     assert wheel.stat().st_size < 100e6
     assert {"LICENSE", "NOTICE", "etcd-server", "LGPL-3"} <= {Path(n).name for n in zipfile.ZipFile(wheel).namelist()}
 

@@ -1,5 +1,5 @@
 // A bundle's bin/tidewright. The loader finds the bundle's libraries from where the program lies, whoever put
-// them there. So this, which needs only glibc, looks first.
+// them there. So this, which loads none, looks first.
 #include <cstdio>
 
 #include "base/own_files.hpp"

@@ -52,7 +52,7 @@ std::vector<std::string> environment_for(bool confined) {
   return kept;
 }
 
-// `files` become its descriptors from 1 up, and it has no others. Returns an error number.
+// `files` become its descriptors from 1 up, and it closes any others. Returns an error number.
 int spawn_self(pid_t& child, const std::array<int, files_end - 1>& files, bool confined) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -62,7 +62,6 @@ int spawn_self(pid_t& child, const std::array<int, files_end - 1>& files, bool c
     posix_spawn_file_actions_adddup2(&actions, copy, static_cast<int>(copies.size()));
   }
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, files_end);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t none;

@@ -261,6 +261,7 @@ class Server {
 }  // namespace
 
 void serve() {
+  closefrom(files_end);  // posix_spawn cannot do it before glibc 2.34
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, command.data());
   auto* const desk =

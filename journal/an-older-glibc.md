@@ -1,0 +1,1 @@
+# The bundle is edited to run on an older glibc
