@@ -93,6 +93,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Near a pole, only the step changes coordinates](the-poles.md)
 - [Hybrid levels are sampled as they are, in whole columns](hybrid-levels.md)
 - [A study of the atmosphere is a job file](a-study-without-code.md)
+- [A weight is declared, and a carried value is tried](weights-and-carried-values.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)
 - [Positions stay in longitude and latitude, and a C-grid's step is taken in index space](meshes.md)
 - [Nodes read the mesh whole, and PROJ runs only at submit](where-a-mesh-comes-from.md)
