@@ -108,7 +108,7 @@ Worst class first. Each entry names its test in full.
 | [files-64](bug-files-64-several-time-ranges.md) | a GRIB 2 message with several time ranges is dated by the innermost | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-65](bug-files-65-months-taken-for-levels.md) | a dimension in months is taken for levels | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [files-66](bug-files-66-two-stars.md) | `**` in a pattern misses files at other depths | wrong answer | `system/test_files_refused.py` | fixed |
-| [files-68](bug-files-68-an-unknown-unit-of-time.md) | a dimension in an unknown unit of time is taken for levels | wrong answer | `system/test_trace_arguments.py` | open |
+| [files-68](bug-files-68-an-unknown-unit-of-time.md) | a dimension in an unknown unit of time is taken for levels | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
@@ -251,7 +251,7 @@ Worst class first. Each entry names its test in full.
 | [science-39](bug-science-39-whole-numbers-beyond-64-bits.md) | a seed file's whole numbers beyond 64 bits are rounded | wrong answer | `system/test_going_on.py` | fixed |
 | [science-41](bug-science-41-inverted-levels-get-other-coefficients.md) | after `cdo invertlev`, model levels get the coefficients of the other end of the column | wrong answer | `system/test_levels.py` | fixed |
 | [science-42](bug-science-42-levels-from-the-ground-upside-down.md) | levels that are numbered from the ground are upside down with `half_levels` | wrong answer | `system/test_levels.py` | fixed |
-| [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | open |
+| [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | fixed |
 | [science-44](bug-science-44-an-absurd-surface-pressure.md) | a surface pressure in the wrong form is taken at its word | wrong answer | `system/test_levels.py` | fixed |
 | [science-46](bug-science-46-footprint-off-by-the-weight.md) | a footprint is off by the particles' weight, unless that comes from a release | wrong answer | `system/test_grids.py` | fixed |
 | [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |

@@ -1,9 +1,11 @@
 # files-68: a dimension in an unknown unit of time is taken for levels
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_trace_arguments.py::test_a_dimension_that_counts_time_is_not_taken_for_levels` (one case is expected to fail)
+- State: fixed
+- Test: `tests/system/test_trace_arguments.py::test_a_dimension_that_counts_time_is_not_taken_for_levels`
 - Found by: an independent tester of the fix of files-65
+
+**Closed.** A dimension is z only on evidence, or by `levels` ([why](../levels-on-evidence.md)). What follows describes 0.8.0.
 
 **How it showed.** A wind had x, y, time and one more dimension, with nothing to say what it is, in units of `a`, for years. It was traced as z.
 

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_levels.py::test_a_table_that_may_run_against_the_numbers_is_refused`, `tests/system/test_levels.py::test_a_table_whose_rows_are_numbered_may_be_turned`, `tests/system/test_levels.py::test_a_pv_that_begins_at_the_ground`
+- Test: `tests/system/test_levels.py::test_without_evidence_or_against_it_the_job_must_say_where_level_one_is`, `tests/system/test_levels.py::test_a_table_whose_rows_are_numbered_backward_is_in_doubt`, `tests/system/test_levels.py::test_a_pv_that_begins_at_the_ground`
 - Found by: an independent tester of the physics and grids
 
 **How it showed.** ERA5's levels 100 to 137 were put at 1 to 2366 Pa, and ends were 150 km off after six hours. With all levels the atmosphere was upside down, and `describe` looked right.

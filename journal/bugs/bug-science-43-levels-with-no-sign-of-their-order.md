@@ -1,9 +1,11 @@
 # science-43: numbered model levels that show no sign of their order may be upside down
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_levels.py::test_levels_that_show_no_sign_of_their_order_are_not_upside_down`, `tests/system/test_levels.py::test_levels_that_were_inverted_while_merged_and_then_back` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_levels.py::test_levels_that_show_no_sign_of_their_order_are_not_upside_down`, `tests/system/test_levels.py::test_without_evidence_or_against_it_the_job_must_say_where_level_one_is`
 - Found by: a developer and an independent tester, going through the limits of science-41 and science-42
+
+**Closed.** Numbered levels need a coefficient along them, a known producer or `level_one`. A file that was renumbered and still names its centre has the bytes of a sound one, and is taken on trust ([why](../levels-on-evidence.md)). What follows describes 0.8.0.
 
 **How it showed.** Levels get the coefficients of the other end of the column, and the job ends well. That happens to GRIB after `cdo invertlev`, unless it is from ECMWF, DWD or Météo-France. It happens to NetCDF from the ground that was inverted and has lost its `history`. And with `half_levels` it happens to levels from the ground that have no coefficients, no known centre and no `positive = "up"`, or that were numbered from the ground by hand and still name ECMWF.
 

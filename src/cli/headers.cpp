@@ -8,7 +8,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
-#include "dataset/cf/hybrid.hpp"
+#include "dataset/cf/ground.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/wind_choice.hpp"
 #include "job/job_file.hpp"
@@ -75,7 +75,8 @@ Result<json> variables_to_read(const json& question) {
   for (const json& member : question.at("members")) {
     const Headers headers(member);
     listing.add(dataset::list_variables({*objects, pages}, headers, request));
-    grounds.push_back(dataset::cf::find_surface_pressure(headers));
+    const std::vector<std::string> names = dataset::cf::find_surface_pressures(headers);
+    grounds.push_back(names.empty() ? "" : names[0]);  // a job with several must name one
   }
   json answer = {{"wind", request.wind}, {"surface_pressures", grounds}};
   if (!request.wind.empty()) return answer;

@@ -40,6 +40,8 @@ class Container {
   const std::vector<Array>& arrays() const { return arrays_; }
   const Array* find(const std::string& name) const;
   bool is_listed() const { return is_listed_; }  // if not, it may have arrays that nobody asked for
+  // Its only list is consolidated metadata, which may be older than some arrays; or it has none.
+  bool may_hide_arrays() const { return !is_listed_ || !is_list_checked_; }
   // Of the whole file, if it was opened for them.
   const std::map<std::string, Attribute>& attributes() const { return attributes_; }
 
@@ -59,7 +61,7 @@ class Container {
 
   std::vector<Array> arrays_;
   std::map<std::string, Attribute> attributes_;
-  bool is_listed_ = true;
+  bool is_listed_ = true, is_list_checked_ = true;
 };
 
 using OpenContainer = Result<std::shared_ptr<const Container>>;

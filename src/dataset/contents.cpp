@@ -4,6 +4,7 @@
 
 #include "base/wire.hpp"
 #include "dataset/buffered.hpp"
+#include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/layout.hpp"
 #include "dataset/zarr/range.hpp"
@@ -85,7 +86,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   }
   for (const auto& [name, units] : request.units)
     if ((*container)->find(name) != nullptr) contents.given_units.push_back(name);
-  contents.surface_pressure = cf::find_surface_pressure(**container);
+  contents.surface_pressures = cf::find_surface_pressures(**container);
   for (const Array& array : (*container)->arrays())
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
   return contents;

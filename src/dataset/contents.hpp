@@ -14,7 +14,7 @@ struct Contents {
 
   field::File file;
   std::vector<std::optional<Variable>> variables;  // those that were asked for, in that order
-  std::string surface_pressure;                    // a variable that looks like it, if any does
+  std::vector<std::string> surface_pressures;      // the variables that may be it
   std::vector<std::string> others;                 // that might have been meant
   std::vector<std::string> given_units;            // its arrays that [field.units] names
 };

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <utility>
+
 #include "base/wire.hpp"
 #include "dataset/buffered.hpp"
 #include "dataset/cf/packing.hpp"
@@ -29,12 +31,12 @@ Identity hash_of(const auto&... parts) {
   return {hash.low64, hash.high64};
 }
 
-// Nothing if the array is not as the job found it.
-std::optional<Selection> selection_of(const field::Slabs& slabs, SlabKey key, const Array& array) {
+// One box, or one for each level if the layout picks them out. None if the array is not as the job found it.
+std::vector<Selection> selections_of(const field::Slabs& slabs, SlabKey key, const Array& array) {
   const auto& dimension = slabs.layout().dimension;
   const field::Box box = slabs.box_in_file(key.slab);
   const std::size_t rank = array.dimensions.size();
-  if (std::ranges::max(dimension) >= std::ssize(array.dimensions)) return std::nullopt;
+  if (std::ranges::max(dimension) >= std::ssize(array.dimensions)) return {};
   Selection selection{Shape(rank, 0), Shape(rank, 1)};
   for (int a = 0; a < 3; ++a) {
     if (dimension[a] < 0) continue;
@@ -43,22 +45,33 @@ std::optional<Selection> selection_of(const field::Slabs& slabs, SlabKey key, co
   }
   if (dimension[3] >= 0) selection.start[dimension[3]] = slabs.record();
   if (dimension[4] >= 0) selection.start[dimension[4]] = slabs.stretch().member_in_file;
-  for (std::size_t d = 0; d < rank; ++d)
-    if (selection.start[d] + selection.count[d] > array.dimensions[d].length) return std::nullopt;
-  return selection;
+  const std::vector<std::int32_t>& levels = slabs.layout().levels;
+  std::vector<Selection> boxes(levels.empty() ? 1 : box.size[2], selection);
+  for (std::size_t k = 0; k < boxes.size(); ++k) {
+    if (!levels.empty()) {
+      if (dimension[2] < 0 || box.first[2] + k >= levels.size()) return {};
+      boxes[k].start[dimension[2]] = static_cast<std::uint32_t>(levels[box.first[2] + k]);
+      boxes[k].count[dimension[2]] = 1;
+    }
+    for (std::size_t d = 0; d < rank; ++d)
+      if (boxes[k].start[d] + boxes[k].count[d] > array.dimensions[d].length) return {};
+  }
+  return boxes;
 }
 
 std::shared_ptr<field::Slab> make_slab(const field::Description& field, const field::Slabs& slabs,
-                                       SlabKey key, const Shape& count, Pages& pages) {
+                                       SlabKey key, std::span<const Selection> boxes, Pages& pages) {
   auto slab = std::make_shared<field::Slab>(slabs.box(key.slab));
+  const Shape& count = boxes.front().count;
   std::size_t values = 1;
   for (std::size_t d = count.size(); d-- > 0; values *= count[d])
     for (int a = 0; a < 3; ++a) {
       if (slabs.layout().dimension[a] != static_cast<int>(d)) continue;
-      const auto stride = static_cast<std::ptrdiff_t>(values);
+      const auto stride = static_cast<std::ptrdiff_t>(a == 2 && boxes.size() > 1 ? values_in(count) : values);
       slab->strides[a] = field.axes[a].reversed ? -stride : stride;
       if (field.axes[a].reversed) slab->origin += stride * (slab->box.size[a] - 1);
     }
+  values *= boxes.size();
   slab->values = pages.allocate(values);
   slab->bytes = values * sizeof(float);
   return slab;
@@ -83,22 +96,27 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
   std::vector<field::SharedSlab> slabs;
   std::vector<Selection> selections;
   std::vector<Scratch> wide;
+  std::vector<const std::byte*> raws;
   for (const SlabKey key : keys) {
     const field::Slabs geometry(field, key);
-    std::optional<Selection> selection = selection_of(geometry, key, *array);
-    if (!selection) return changed();
-    const field::Slab& slab =
-        *slabs.emplace_back(make_slab(field, geometry, key, selection->count, means.pages));
-    const std::size_t raw_bytes = values_in(selection->count) * value_bytes;
+    std::vector<Selection> boxes = selections_of(geometry, key, *array);
+    if (boxes.empty()) return changed();
+    const field::Slab& slab = *slabs.emplace_back(make_slab(field, geometry, key, boxes, means.pages));
+    const std::size_t box_bytes = values_in(boxes.front().count) * value_bytes,
+                      raw_bytes = boxes.size() * box_bytes;
     // Narrow values lie at the end, so unpacking never overtakes them.
-    selection->to = raw_bytes > slab.bytes
+    std::byte* to = raw_bytes > slab.bytes
                         ? wide.emplace_back(means.pages, raw_bytes).bytes().data()
                         : reinterpret_cast<std::byte*>(slab.values.get()) + (slab.bytes - raw_bytes);
-    selections.push_back(std::move(*selection));
+    raws.push_back(to);
+    for (Selection& box : boxes) {
+      box.to = std::exchange(to, to + box_bytes);
+      selections.push_back(std::move(box));
+    }
   }
   TW_TRY(container.read(means, *array, selections));
   for (std::size_t s = 0; s < slabs.size(); ++s)
-    packing->unpack(selections[s].to, slabs[s]->bytes / sizeof(float), slabs[s]->values.get());
+    packing->unpack(raws[s], slabs[s]->bytes / sizeof(float), slabs[s]->values.get());
   return slabs;
 }
 
@@ -116,8 +134,10 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   // A node takes this for every part that it is asked for, so nothing is serialised.
   const platform::Object& file = slabs.file();
   const std::string& name = field.variables[slab.variable].name;
-  const XXH128_hash_t names =
-      XXH3_128bits_withSeed(file.path.data(), file.path.size(), XXH3_64bits(name.data(), name.size()));
+  const ByteView levels = std::as_bytes(std::span(layout.levels));
+  const XXH64_hash_t seed = XXH3_64bits_withSeed(
+      name.data(), name.size(), levels.empty() ? 0 : XXH3_64bits(levels.data(), levels.size()));
+  const XXH128_hash_t names = XXH3_128bits_withSeed(file.path.data(), file.path.size(), seed);
   const std::array reversed{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed};
   std::array<std::byte, 128> bytes{};
   auto end = bytes.begin();

@@ -14,6 +14,7 @@
 #include "dataset/mesh/files.hpp"
 #include "dataset/missing.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/shared_levels.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
 
@@ -483,6 +484,7 @@ class Describer {
   }
 
   Result<> describe_variables() {
+    TW_TRY(share_levels(request_, firsts_, field_));
     for (std::size_t v = 0; v < names_.size(); ++v)
       field_.variables.push_back({.name = names_[v],
                                   .units = firsts_[v]->units,

@@ -1,6 +1,7 @@
 #include "dataset/vertical.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -27,6 +28,10 @@ Result<> describe_ground(const cf::Survey& ground, const cf::Survey& wind, field
     return ground.refuse("it has levels; name another variable in [field] surface_pressure");
   variable.logarithmic = ground.holds_logarithms.value_or(ground.is_logarithm);
   if (variable.logarithmic) variable.units = std::string("Pa");
+  if (ground.is_logarithm)
+    field::add(field.decisions, {fmt::format("values of {}", ground.name),
+                                 variable.logarithmic ? "logarithms of Pa" : "pressures",
+                                 ground.holds_logarithms ? "their size" : "its name"});
   const std::optional<double> factor = cf::conversion(variable.units, field.axes[2].units);
   if (!factor) {
     return ground.refuse(
@@ -35,6 +40,28 @@ Result<> describe_ground(const cf::Survey& ground, const cf::Survey& wind, field
                     ground.units));
   }
   variable.to_grid_units = *factor;
+  const bool is_a_term = wind.hybrid && wind.hybrid->surface_pressure == ground.name;
+  field::add(field.decisions, {"surface pressure", ground.name,
+                               ground.is_named_as_ground ? "[field] surface_pressure"
+                               : is_a_term               ? "the levels' formula"
+                                                         : "its name or its standard_name"});
+  return {};
+}
+
+// What one variable's file leaves unsaid about the levels, that of another on the same levels may say.
+Result<> require_evidence(std::span<const std::optional<cf::Survey>> surveys,
+                          const field::Description& field) {
+  const cf::Survey& wind = *surveys[0];
+  const auto is_proven = [](const auto& survey) {
+    return survey->hybrid && survey->hybrid->unproven.empty();
+  };
+  if (wind.hybrid && std::ranges::none_of(surveys, is_proven)) return wind.refuse(wind.hybrid->unproven);
+  if (field.wind_components < 3 || wind.hybrid) return {};
+  const auto winds = surveys.first(3);
+  const bool is_said = !std::ranges::all_of(winds, [](const auto& survey) { return survey->is_z_unsaid; });
+  for (const std::optional<cf::Survey>& survey : winds)
+    if (!survey->doubt_of_z.empty() && !(survey->is_z_unsaid && is_said))
+      return survey->refuse(survey->doubt_of_z);
   return {};
 }
 
@@ -45,7 +72,14 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
   if (!request.surface_pressure.empty()) return request.surface_pressure;
   std::optional<cf::Survey> wind;
   std::vector<std::string> seen;
-  std::string likely;
+  std::vector<std::string> likely;
+  const auto choose = [&]() -> Result<std::string> {
+    if (likely.size() == 1) return likely[0];
+    return wind->refuse(fmt::format(
+        R"(it is on hybrid levels, and "{}" may each be their surface pressure; name one, as in [field] )"
+        R"(surface_pressure = "{}")",
+        fmt::join(likely, R"(" and ")"), likely[0]));
+  };
   for (std::size_t done = 0; done < paths.size();) {
     std::vector<Result<Contents>> some(std::min({done + 1, files_at_once_max, paths.size() - done}));
     in_parallel(some.size(), threads, [&](std::size_t i) {
@@ -55,7 +89,7 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
     for (const Result<Contents>& contents : some) {
       TW_TRY(contents);
       if (!wind && contents->variables[0]) wind = contents->variables[0]->survey;
-      if (likely.empty()) likely = contents->surface_pressure;
+      if (likely.empty()) likely = contents->surface_pressures;
       for (const std::string& name : contents->others)
         if (std::ranges::count(seen, name) == 0) seen.push_back(name);
     }
@@ -63,19 +97,19 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
     if (!wind->hybrid) return "";
     const std::string& named = wind->hybrid->surface_pressure;
     if (std::ranges::count(seen, named) > 0) return named;
-    if (named.empty() && !likely.empty()) return likely;
+    if (named.empty() && !likely.empty()) return choose();
   }
-  if (!wind || !likely.empty()) return wind ? likely : "";
+  if (!wind || !likely.empty()) return wind ? choose() : "";
   return wind->refuse(fmt::format(
       "it is on hybrid levels, but no file has their surface pressure{}; add its files to [field] files, or "
-      "name it "
-      "in [field] surface_pressure",
+      "name it, as in [field] surface_pressure = \"sp\"",
       wind->hybrid->surface_pressure.empty() ? "" : fmt::format(" \"{}\"", wind->hybrid->surface_pressure)));
 }
 
 Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, field::Description& field) {
   field::Vertical& vertical = field.vertical;
   const cf::Survey& wind = *surveys[0];
+  TW_TRY(require_evidence(surveys, field));
   if (field.axes[2].points.size() > 1)
     vertical.pascals_per_unit = cf::conversion(field.axes[2].units, "Pa").value_or(0);
   if (wind.hybrid) {

@@ -42,6 +42,9 @@ struct Layout {
   std::uint32_t slab_snapshots = 1, slab_members = 1;
   std::uint64_t scratch_bytes = 0;  // to decode them all at once
   double to_common_units = 1;       // to the units and the direction of the variable's first file
+  // The place in the file of each of the field's levels, in the order of the first wind's files. Empty if
+  // they are its first ones.
+  std::vector<std::int32_t> levels;
 
   bool operator==(const Layout&) const = default;
   void fields(auto& visit) {
@@ -52,6 +55,7 @@ struct Layout {
     visit(5, piece_slabs);
     visit(6, slab_members);
     visit(7, scratch_bytes);
+    visit(8, levels);
   }
 };
 

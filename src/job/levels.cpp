@@ -75,18 +75,29 @@ dataset::HalfLevels read_half_levels(const Section& field, const std::string& pa
   return table;
 }
 
+// Empty if the key is not there.
+std::string one_of(const Section& field, std::string_view key, std::string_view a, std::string_view b) {
+  if (!field.has(key)) return {};
+  std::string value = field.text(key, fmt::format("\"{}\"", a));
+  if (value != a && value != b) field.refuse(key, fmt::format(R"(must be "{}" or "{}")", a, b));
+  return value;
+}
+
 }  // namespace
 
 void read_levels(const Section& field, dataset::Request& request) {
-  const std::string kind = field.has("levels") ? field.text("levels", "\"hybrid\"") : "";
-  if (!kind.empty() && kind != "hybrid" && kind != "as labelled")
-    field.refuse("levels", R"(must be "hybrid" or "as labelled")");
+  const std::string kind = one_of(field, "levels", "hybrid", "as labelled");
   request.levels_as_labelled = kind == "as labelled";
   request.levels_are_hybrid = kind == "hybrid" || field.has("half_levels");
   if (request.levels_as_labelled && request.levels_are_hybrid)
     field.refuse("half_levels", "is for hybrid levels; remove it, or field.levels");
   if (field.has("half_levels"))
     request.half_levels = read_half_levels(field, request.folder / field.text("half_levels", "\"l137.csv\""));
+  request.level_one = one_of(field, "level_one", "top", "ground");
+  if (request.levels_as_labelled && !request.level_one.empty())
+    field.refuse("level_one", "is for hybrid levels; remove it, or field.levels");
+  request.z_positive = one_of(field, "z_positive", "up", "down");
+  request.shared_levels = field.flag("shared_levels");
   if (field.has("surface_pressure")) request.surface_pressure = field.text("surface_pressure", "\"sp\"");
   if (field.has("temperature")) request.temperature = field.text("temperature", "\"t\"");
 }

@@ -6,7 +6,7 @@
 
 namespace tidewright::job {
 
-// Reads levels, half_levels, surface_pressure and temperature. The request has its folder.
+// Reads the keys of docs/levels.md. The request has its folder.
 void read_levels(const Section& field, dataset::Request& request);
 
 }  // namespace tidewright::job

@@ -84,6 +84,13 @@ std::vector<double> Section::numbers(std::string_view key, std::string_view exam
   return numbers;
 }
 
+bool Section::flag(std::string_view key) const {
+  if (!has(key)) return false;
+  const toml::node& given = value(key, "true");
+  if (!given.is_boolean()) refuse(key, "must be true or false");
+  return given.as_boolean()->get();
+}
+
 double Section::positive(std::string_view key, std::string_view example) const {
   const std::optional<double> number = finite_number(value(key, example));
   if (!number || *number <= 0)

@@ -32,6 +32,7 @@ class Section {
   std::string text(std::string_view key, std::string_view example) const;
   std::vector<std::string> texts(std::string_view key, std::string_view example) const;
   std::vector<double> numbers(std::string_view key, std::string_view example) const;  // finite
+  bool flag(std::string_view key) const;  // false if it is not there
   double positive(std::string_view key, std::string_view example) const;
   std::int64_t whole(std::string_view key, std::int64_t least, std::int64_t most) const;
   std::vector<std::int32_t> wholes(std::string_view key, std::size_t count, std::int32_t least,

@@ -24,6 +24,8 @@ def as_dataset(winds, *more_members, numbers=None):
         {name: (list(winds.axes), values, {"units": units[name]}) for name, values in winds.values.items()},
         {name: (name, points, {"units": units[name]}) for name, points in winds.axes.items()},
     )
+    if "level" in data.coords and units["level"] == "hPa":  # a store that cannot be listed needs it
+        data.level.attrs["standard_name"] = "air_pressure"
     if not more_members:
         return data
     data = xarray.concat([data, *map(as_dataset, more_members)], "number")

@@ -2,6 +2,8 @@
 
 import functools
 import re
+import subprocess
+import tomllib
 
 import eccodes
 import model_levels as model
@@ -35,6 +37,30 @@ def refused(job, *words):
     assert all(word in message for word in words), message
 
 
+def advised(job, key, value=None):
+    """The line of TOML for that key which the job's refusal prints."""
+    message = tidewright("describe", job, expect=2).stderr
+    lines = [tomllib.loads(line) for line in re.findall(rf'\[field\] ({key} = (?:"[^"]*"|true))', message)]
+    lines = [line for line in lines if value in (None, line[key])]
+    assert len(lines) == 1, message
+    return lines[0]
+
+
+def made_by(path, **attributes):
+    with model.netCDF4.Dataset(path, "a") as file:
+        file.setncatts(attributes)
+
+
+def echam(path):
+    write(path, NUMBERS, "uvw", slice(1, None), ECHAM, formula_terms="ap: hyam b: hybm ps: aps")
+    made_by(path, source="ECHAM6")
+
+
+def cfgrib(path):
+    write(path, NUMBERS, long_name="hybrid level", GRIB_pv=np.append(HALF_AP, HALF_B))
+    made_by(path, GRIB_centre="ecmf")
+
+
 def cesm(path):
     def bounds(half):
         return np.column_stack([half[1:], half[:-1]])[UP]
@@ -63,10 +89,10 @@ FORMS = {
     "cam": lambda path: write(path, NOMINAL_HPA, arrays=CAM, units="hPa", formula_terms=TERMS),
     "cam without terms": lambda path: write(path, NOMINAL_HPA, arrays=CAM, units="hPa"),
     "ncar": lambda path: write(path, NOMINAL_HPA, arrays=CAM, A_var="hyam", B_var="hybm", P0_var="P0", PS_var="ps"),
-    "echam": lambda path: write(path, NUMBERS, "uvw", slice(1, None), ECHAM, formula_terms="ap: hyam b: hybm ps: aps"),
+    "echam": echam,
     "gfdl": lambda path: write(path, NOMINAL_HPA, levels=UP, arrays=GFDL, units="hPa", long_name="ref full pressure level"),
     "gfdl in part": gfdl_in_part,
-    "cfgrib": lambda path: write(path, NUMBERS, long_name="hybrid level", GRIB_pv=np.append(HALF_AP, HALF_B)),
+    "cfgrib": cfgrib,
 }
 
 
@@ -136,6 +162,7 @@ def test_a_large_store_of_surface_pressure_is_pinned_at_the_times_of_the_wind(tm
 
 def test_level_numbers_need_a_table(tmp_path):
     write(tmp_path / "a.nc", NUMBERS, "uvw", slice(1, None), long_name="model_level_number")
+    made_by(tmp_path / "a.nc", history="2022-12-05 GMT by grib_to_netcdf-2.25.1: /opt/ecmwf/mars-client/bin/grib_to_netcdf")
     job = write_job(tmp_path)
     refused(job, "a.nc", "half_levels")
     rows = [f"{n},{a},{b}\n" for n, (a, b) in enumerate(zip(HALF_AP, HALF_B, strict=True))]
@@ -179,8 +206,7 @@ def numbered(path, first, table, stored, kind="full", centre=None, rows=None, **
     }.get(kind, []) + ([] if rows is None else [("rows", ["rows"], rows, None)])
     attributes |= {"GRIB_pv": np.append(half_ap, half_b)} if kind == "pv" else {}
     write(path, NUMBERS[way[first]], levels=np.arange(1, 8)[way[stored]], arrays=arrays, long_name="hybrid level", **attributes)
-    with model.netCDF4.Dataset(path, "a") as file:
-        file.setncatts(centre or {})
+    made_by(path, **centre or {})
 
 
 CDO_ECMWF = {"institution": "European Centre for Medium-Range Weather Forecasts"}
@@ -190,103 +216,94 @@ TWICE = {"history": "Wed Jan 06: cdo invertlev -invertlev a.nc b_invertlev.nc"}
 MERGED = {"history": "Wed Jan 06: cdo merge -invertlev u.nc -invertlev v.nc a.nc"}
 FALLING = np.arange(9, 0, -1)
 NUMBERINGS = {
-    "only the levels turned": ("top", "top", "ground", {"positive": "down"}),
-    "inverted twice": ("top", "top", "top", {"positive": "down", "centre": TWICE}),
-    "from the ground": ("ground", "ground", "ground", {"positive": "up"}),
-    "from the ground, top first": ("ground", "ground", "top", {"positive": "up", "centre": CDO_ECMWF}),
-    "from the ground, unsaid": ("ground", "ground", "top", {}),
+    "ecmwf by cdo": ("top", "top", "top", {"positive": "down", "centre": CDO_ECMWF}),
+    "only the levels turned": ("top", "top", "ground", {"positive": "down", "centre": CDO_ECMWF}),
     "ncep by cdo": ("ground", "ground", "ground", {"positive": "down", "centre": CDO_NCEP}),
-    "ncep from the top": ("top", "top", "top", {"positive": "down", "centre": CDO_NCEP}),
+    "ncep, top first": ("ground", "ground", "top", {"positive": "up", "centre": CDO_NCEP}),
 }
+UNSAID = "neither a coefficient along them nor a known producer"
 IN_DOUBT = {
+    "unsaid": ("top", "top", "top", {}, UNSAID),
+    "only said to be down": ("top", "top", "ground", {"positive": "down"}, UNSAID),
+    "only said to be up": ("ground", "ground", "ground", {"positive": "up"}, UNSAID),
+    "from the ground, unsaid": ("ground", "ground", "top", {}, UNSAID),
+    "from the ground by cdo": ("ground", "ground", "top", {"positive": "down"}, UNSAID),
+    "inverted, with no history": ("ground", "top", "top", {"positive": "down"}, UNSAID),
     "cdo invertlev": ("top", "ground", "ground", {"positive": "down", "centre": INVERTED}, "history"),
-    "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}, "`positive`"),
-    "and unsaid": ("top", "ground", "top", {"centre": CDO_ECMWF}, "institution"),
-    "ncep inverted": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | INVERTED}, "history"),
-    "inverted while merged": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | MERGED}, "history"),
-    "jma by cdo, top first": ("ground", "ground", "top", {"positive": "down"}, "`positive`"),
-    "up against the table": ("ground", "top", "ground", {"positive": "up"}, "`positive`"),
+    "inverted twice": ("top", "top", "top", {"positive": "down", "centre": CDO_ECMWF | TWICE}, "history"),
+    "inverted while merged, and back": ("top", "top", "top", {"centre": {"history": INVERTED["history"] + "\n" + MERGED["history"]}}, "history"),
+    "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}, "institution"),
+    "ecmwf from the ground": ("ground", "ground", "top", {"positive": "up", "centre": CDO_ECMWF}, "institution"),
+    "ncep from the top": ("top", "top", "top", {"positive": "down", "centre": CDO_NCEP}, "institution"),
+    "ncep inverted": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | INVERTED}, "institution"),
+    "inverted while merged": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | MERGED}, "institution"),
+    "up against the table": ("ground", "top", "ground", {"positive": "up", "centre": CDO_ECMWF}, "`positive`"),
 }
 
 
-@pytest.mark.parametrize("kind", ["full", "half"])
+@pytest.mark.parametrize("kind", ["full", "half", "pv"])
 @pytest.mark.parametrize("case", NUMBERINGS)
-def test_a_table_may_begin_at_either_end(tmp_path, case, kind):
+def test_a_known_producer_says_where_level_one_is(tmp_path, case, kind):
     *ends, options = NUMBERINGS[case]
     numbered(tmp_path / "a.nc", *ends, kind, **options)
-    assert_true(write_job(tmp_path))
+    assert_true(job := write_job(tmp_path))
+    assert re.search(rf"level 1 of lev: at the {ends[0]}, by (ECMWF|NCEP)", tidewright("describe", job).stdout)
 
 
-def test_inversions_that_cannot_be_counted_do_not_vouch_for_half_levels(tmp_path):
-    numbered(tmp_path / "a.nc", "ground", "ground", "ground", "full", CDO_NCEP | MERGED, positive="down")
-    refused(with_table(tmp_path), "cdo invertlev")
-
-
-def follow_advice(folder, first, by_cdo=False):
-    """Does to the file what its refusal says for that end, and no more."""
-    message = tidewright("reference", write_job(folder), expect=2).stderr
-    advice = message.partition(f"If it is at the {first}, ")[2].partition(". ")[0]
-    with model.netCDF4.Dataset(folder / "a.nc", "a") as file:
-        history = getattr(file, "history", "")
-        if "reverse the coefficients" in advice:
-            for array in file.variables.values():
-                for along in {"rows", "lev" if by_cdo else "rows"} & set(array.dimensions):
-                    array[:] = np.flip(array[:], array.dimensions.index(along))
-            history = "Thu Jan 07: cdo invertlev b.nc a.nc\n" * by_cdo + history
-        file["lev"].positive = re.search(r'positive "(\w+)"', advice)[1]
-        if "remove any `invertlev`" in advice or ("remove what says otherwise" in advice and "history" in message.partition(". If")[0]):
-            history = history.replace("invertlev", "")
-        file.history = history
-
-
-@pytest.mark.parametrize("by_cdo", [False, True])
-@pytest.mark.parametrize("kind", ["full", "half"])
+@pytest.mark.parametrize("kind", ["full", "half", "pv"])
 @pytest.mark.parametrize("case", IN_DOUBT)
-def test_a_table_that_may_run_against_the_numbers_is_refused(tmp_path, case, kind, by_cdo):
+def test_without_evidence_or_against_it_the_job_must_say_where_level_one_is(tmp_path, case, kind):
     first, table, stored, options, sign = IN_DOUBT[case]
     numbered(tmp_path / "a.nc", first, table, stored, kind, **options)
-    refused(write_job(tmp_path), "a.nc", sign, "reverse the coefficients")
-    follow_advice(tmp_path, first, by_cdo)
-    assert_true(write_job(tmp_path))
+    refused(write_job(tmp_path), "a.nc", sign)
+    assert_true(write_job(tmp_path, field=advised(write_job(tmp_path), "level_one", first)))
+    assert_true(with_table(tmp_path, level_one=first))
 
 
-UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-43: the history's inversions cannot be counted")
+def test_real_levels_that_cdo_has_inverted(tmp_path):
+    folder = shared_path("data/atmosphere/era5_grib_flexpart")
+    for source in sorted(folder.glob("EA*")):
+        plain, inverted = (tmp_path / f"{kind}_{source.name}.nc" for kind in ("plain", "inverted"))
+        subprocess.run(["cdo", "-s", "-f", "nc", "selname,u,v,sp", source, plain], check=True, capture_output=True)
+        subprocess.run(["cdo", "-s", "invertlev", plain, inverted], check=True, capture_output=True)
+
+    def settings(kind):
+        return [f"--set=field.{each}" for each in ('source="netcdf"', f'files=["{tmp_path}/{kind}_*"]', 'wind=["u", "v"]')]
+
+    job = folder / "job.toml"
+    assert 'level_one = "top"' in tidewright("describe", job, *settings("inverted"), expect=2).stderr
+    assert records(job, *settings("inverted"), '--set=field.level_one="top"').equals(records(job, *settings("plain")))
 
 
-@pytest.mark.parametrize("is_advised", [True, pytest.param(False, marks=UNCOUNTED)])
-def test_levels_that_were_inverted_while_merged_and_then_back(tmp_path, is_advised):
-    history = INVERTED["history"] + "\n" + MERGED["history"]
-    numbered(tmp_path / "a.nc", "top", "top", "top", positive="down", centre={"history": history})
-    if is_advised:
-        follow_advice(tmp_path, "top")
-    assert_true(write_job(tmp_path))
-
-
-@pytest.mark.parametrize(("first", "table"), [("top", "ground"), ("ground", "top")])
-def test_a_table_whose_rows_are_numbered_may_be_turned(tmp_path, first, table):
-    numbered(tmp_path / "a.nc", first, table, table, "half", rows=FALLING)
-    assert_true(write_job(tmp_path))
-    numbered(tmp_path / "a.nc", table, table, table, "half", rows=FALLING)  # the levels alone were numbered again
+@pytest.mark.parametrize(("first", "table"), [("top", "ground"), ("ground", "top"), ("top", "top"), ("ground", "ground")])
+def test_a_table_whose_rows_are_numbered_backward_is_in_doubt(tmp_path, first, table):
+    numbered(tmp_path / "a.nc", first, table, table, "half", CDO_ECMWF if table == "top" else CDO_NCEP, FALLING)
     refused(write_job(tmp_path), '"rows"')
+    assert_true(write_job(tmp_path, field=advised(write_job(tmp_path), "level_one", first)))
+
+
+def test_on_trust_levels_that_were_numbered_again_and_still_name_their_centre(tmp_path):
+    """Numbered from the ground by hand, they are a sound file of the wind that has its levels' values swapped."""
+    options = {"long_name": "hybrid level", "GRIB_pv": np.append(HALF_AP, HALF_B)}
+    write(tmp_path / "renumbered", NUMBERS[UP], levels=UP, **options)
+    write(tmp_path / "sound", NUMBERS, values={name: VALUES[name][:, UP] for name in "uvw"}, **options)
+    for name in ("renumbered", "sound"):
+        made_by(tmp_path / name, GRIB_centre="ecmf")
+    assert (tmp_path / "renumbered").read_bytes() == (tmp_path / "sound").read_bytes()
+    assert_true(write_job(tmp_path, field={"files": ["renumbered"], "level_one": "ground"}))
+
+
+def test_the_key_may_not_contradict_the_coefficients_that_are_used(tmp_path):
+    write(tmp_path / "a.nc", NUMBERS, arrays=CAM, formula_terms=TERMS)
+    assert_true(write_job(tmp_path))
+    assert_true(write_job(tmp_path, field={"level_one": "top"}))
+    refused(write_job(tmp_path, field={"level_one": "ground"}), "leave out [field] level_one")
+    refused(write_job(tmp_path, field={"level_one": "bottom"}), "field.level_one", '"top" or "ground"')
 
 
 def with_table(folder, **field):
     (folder / "half.csv").write_text("a,b\n" + "".join(f"{a},{b}\n" for a, b in zip(HALF_AP, HALF_B, strict=True)))
     return write_job(folder, field={"half_levels": "half.csv"} | field)
-
-
-@pytest.mark.parametrize("centre", [MERGED, {}])
-def test_the_advice_for_half_levels_holds_for_levels_that_were_inverted_while_merged(tmp_path, centre):
-    numbered(tmp_path / "a.nc", "top", "ground", "ground", "full", centre, positive="down")
-    with model.netCDF4.Dataset(tmp_path / "a.nc", "a") as file:
-        file.createDimension("halves", len(HALF_B))
-        file.createVariable("hybi", "f8", ["halves"])[:] = HALF_B[UP]
-    message = tidewright("reference", with_table(tmp_path), expect=2).stderr
-    advice = message.partition("If it is at the top, ")[2].partition(". ")[0]
-    dropped = re.search(r"ncks -C -x -v ([\w,]+)", advice)
-    assert dropped, message
-    xr.load_dataset(tmp_path / "a.nc", decode_cf=False).drop_vars(dropped[1].split(",")).to_netcdf(tmp_path / "a.nc")
-    assert_true(with_table(tmp_path))
 
 
 IRIS_ECMWF = {"centre": "European Centre for Medium Range Weather Forecasts"}
@@ -308,16 +325,19 @@ def test_the_jobs_table_is_counted_as_the_levels_own_coefficients_show(tmp_path,
         ("ground", "top", None, {}, "up", "`positive`"),
         ("top", "top", None, IRIS_ECMWF, "up", "`positive`"),  # Iris's, without its sigma
         ("ground", "ground", "full", {}, "down", "hybm"),  # JMA's, by CDO
-        ("ground", "ground", "half", CDO_NCEP, "down", "hybi"),
+        ("ground", "ground", "half", CDO_NCEP, "down", "NCEP"),
         ("ground", "top", None, CDO_NCEP, "down", "institution"),
         ("top", "top", None, {"GRIB_centre": "kwbc"}, "down", "GRIB_centre"),  # numbered again by its user
         ("top", "ground", "pv", {}, "down", "pv"),  # inverted, by cfgrib
         ("ground", "ground", "iris", IRIS_ECMWF, "up", "sigma"),
+        ("ground", "ground", "full", CDO_NCEP | MERGED, "down", "institution"),
+        ("top", "ground", "full", MERGED, "down", "hybm"),
     ],
 )
 def test_the_jobs_table_is_not_turned_on_a_guess(tmp_path, first, table, kind, centre, positive, sign):
     numbered(tmp_path / "a.nc", first, table, first, kind, centre, positive=positive)
-    refused(with_table(tmp_path), "a.nc", sign, "number them from the top")
+    refused(with_table(tmp_path), "a.nc", sign)
+    assert_true(with_table(tmp_path, **advised(with_table(tmp_path), "level_one", first)))
 
 
 def test_labels_that_may_be_heights_are_not_placed_in_the_jobs_table(tmp_path):
@@ -334,28 +354,36 @@ def test_a_pv_that_begins_at_the_ground(tmp_path, source, centre, first):
         numbered(tmp_path / "a.nc", first, "ground", first, "pv", {"GRIB_centre": centre}, positive="down")
     else:
         write_grib(tmp_path / "a.grib", centre, NUMBERS if first == "top" else NUMBERS[UP], True)
-    if first == "top":
-        refused(write_job(tmp_path, field=field), "cdo invertlev")
-        assert_true(with_table(tmp_path, **field))
-    else:
-        assert_true(write_job(tmp_path, field=field))
-        refused(with_table(tmp_path, **field), "leave out half_levels")
+    if centre != "kwbc":
+        field |= advised(write_job(tmp_path, field=field), "level_one", first)
+    assert_true(write_job(tmp_path, field=field))
+    if centre == "kwbc":
+        field |= advised(with_table(tmp_path, **field), "level_one", first)
+    assert_true(with_table(tmp_path, **field))
 
 
 def test_grib_from_the_ground_is_in_doubt_without_its_pv_or_its_centre(tmp_path):
     write_grib(tmp_path / "a.grib", "kwbc", NUMBERS[UP], False)
-    refused(with_table(tmp_path, source="grib", files=["a.grib"]), "kwbc")
+    refused(with_table(tmp_path, source="grib", files=["a.grib"]), "NCEP", "level_one")
     numbered(tmp_path / "a.nc", "top", "ground", "top", "pv", positive="down")
-    refused(write_job(tmp_path), "`positive`")
+    refused(write_job(tmp_path), UNSAID)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-43: a sound file may be the same but for its winds")
 @pytest.mark.parametrize(("first", "table", "kind"), [("top", "ground", "pv"), ("ground", "top", "pv"), ("ground", "top", None)])
 def test_levels_that_show_no_sign_of_their_order_are_not_upside_down(tmp_path, first, table, kind):
     numbered(tmp_path / "a.nc", first, table, first, kind, {"GRIB_centre": "cwao"}, positive="down")
     job = write_job(tmp_path) if kind else with_table(tmp_path)
-    if "level 1" not in tidewright("describe", job, expect=None).stderr:
-        assert_true(job)
+    assert_true(job, "--set", "field.level_one=" + advised(job, "level_one", first)["level_one"])
+
+
+def test_two_surface_pressures_need_the_key(tmp_path):
+    arrays = [*CAM, ("sp", ["time", "lat", "lon"], VALUES["ps"] * 0.9, "Pa")]
+    write(tmp_path / "a.nc", NOMINAL_HPA, arrays=arrays, units="hPa")
+    refused(write_job(tmp_path), '"ps"', '"sp"', "[field] surface_pressure = ")
+    assert_true(write_job(tmp_path, field={"surface_pressure": "ps"}))
+    with model.netCDF4.Dataset(tmp_path / "a.nc", "a") as file:
+        file["sp"].long_name = "Sea level pressure"
+    assert_true(write_job(tmp_path))
 
 
 def write_grib(path, centre, numbers, has_pv):

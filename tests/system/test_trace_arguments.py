@@ -787,7 +787,7 @@ def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():
     ("name", "units"),
     [
         *[("lead", "months"), ("age", "days"), ("age", "years"), ("lead", "weeks"), ("age", "yr"), ("lead", "pentads")],
-        pytest.param("age", "a", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="files-68")),
+        ("age", "a"),
     ],
 )
 def test_a_dimension_that_counts_time_is_not_taken_for_levels(name, units):

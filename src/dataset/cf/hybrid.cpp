@@ -1,13 +1,12 @@
 #include "dataset/cf/hybrid.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 #include <cmath>
-#include <set>
 #include <sstream>
 
+#include "dataset/cf/producers.hpp"
 #include "dataset/cf/units.hpp"
 #include "field/description.hpp"
 
@@ -29,10 +28,8 @@ bool is_monotonic(const Values& values) {
          std::ranges::adjacent_find(values, std::less_equal()) == values.end();
 }
 
-// The end of the column at which a table begins, or from which levels are numbered.
-enum class End { top, ground };
+using End = Producer::End;  // of the column: where a table begins, or where level 1 is
 
-End opposite(End end) { return end == End::top ? End::ground : End::top; }
 const char* word_for(End end) { return end == End::top ? "top" : "ground"; }
 
 End start_of(const Hybrid& table) {
@@ -47,12 +44,10 @@ struct Sign {
   std::string what;
 };
 
-// GRIB does not say which way levels are numbered, but each centre keeps to its own.
-std::optional<End> first_level_at(const std::string& centre) {
-  if (has_any_of(centre, {"ecmf", "european centre for medium", "edzw", "lfpw"})) return End::top;
-  if (has_any_of(centre, {"kwbc", "for environmental prediction", "rjtd"})) return End::ground;
-  return std::nullopt;
-}
+// The usual names of a and b: of full levels, and of half levels.
+using Names = std::pair<const char*, const char*>;
+constexpr Names full_names[] = {{"hyam", "hybm"}, {"ap", "b"}, {"a", "b"}, {"akm", "bkm"}};
+constexpr Names half_names[] = {{"pk", "bk"}, {"ak", "bk"}, {"hyai", "hybi"}, {"vct_a", "vct_b"}};
 
 Terms terms_of(const Array& array) {
   Terms terms;
@@ -77,6 +72,7 @@ class Finder {
     Hybrid hybrid = coefficients(terms);
     if (terms.contains("ps")) hybrid.surface_pressure = terms.at("ps");
     check(hybrid);
+    hybrid.unproven = unproven_;
     return hybrid;
   }
 
@@ -104,10 +100,9 @@ class Finder {
     if (level_.text("standard_name") == "air_pressure" && !variable_.request().levels_are_hybrid)
       throw Doubt{
           "it also says that it is air_pressure; if the levels are hybrid, set [field] levels = \"hybrid\""};
-    using Names = std::pair<const char*, const char*>;
-    for (const auto& [a, b] : {Names{"hyam", "hybm"}, {"ap", "b"}, {"a", "b"}, {"akm", "bkm"}})
+    for (const auto& [a, b] : full_names)
       if (container_.find(a) && container_.find(b)) return at_levels({pressures_in(a), values_in(b)}, a, b);
-    for (const auto& [a, b] : {Names{"pk", "bk"}, {"ak", "bk"}, {"hyai", "hybi"}, {"vct_a", "vct_b"}}) {
+    for (const auto& [a, b] : half_names) {
       if (!container_.find(a) || !container_.find(b)) continue;
       return between({pressures_in(a), values_in(b)}, container_.find(b));
     }
@@ -155,23 +150,6 @@ class Finder {
     return {Values(pv.begin(), middle), Values(middle, pv.end())};
   }
 
-  std::string of_file(const std::string& attribute) const {
-    const auto found = container_.attributes().find(attribute);
-    return found == container_.attributes().end() ? variable_.array().text(attribute) : found->second.text;
-  }
-
-  std::optional<End> first_level_by_positive() const {
-    if (has_any_of(level_.text("positive"), {"up"})) return End::ground;
-    return has_any_of(level_.text("positive"), {"down"}) ? std::optional(End::top) : std::nullopt;
-  }
-
-  std::optional<Sign> sign_of_centre() const {
-    for (const char* attribute : {"GRIB_centre", "centre", "institution"})
-      if (const auto end = first_level_at(of_file(attribute)))
-        return Sign{*end, fmt::format("the attribute {} (\"{}\")", attribute, of_file(attribute))};
-    return std::nullopt;
-  }
-
   // The values, if they can be those of b. A job may bring a table because the file's is of no use.
   Values shares_in(const std::string& name) const {
     const Values values = readable_values_in(name);
@@ -196,7 +174,9 @@ class Finder {
     std::vector<std::string> names;
     for (const auto& [term, name] : declared_terms())
       if (term == "b" || term == "sigma") names.push_back(name);
-    names.insert(names.end(), {"hybm", "b", "bkm", "bk", "hybi", "vct_b", "sigma"});
+    for (const auto& table : {std::span(full_names), std::span(half_names)})
+      for (const Names& pair : table) names.emplace_back(pair.second);
+    names.emplace_back("sigma");  // as Iris calls it
     return names;
   }
 
@@ -212,98 +192,64 @@ class Finder {
     return std::nullopt;
   }
 
-  // A table begins at level 1, unless it has been turned while the levels kept their numbers. A doubt must
-  // count against the table that is used, which begins at `used`.
-  Sign sign_of(const Array& table, End start, End used) const {
-    if (has_falling_numbers(table))
-      return {opposite(start), fmt::format("the numbering of \"{}\"", table.dimensions.back().name)};
-    std::istringstream history(is_any_of(table.name, {"hybm", "hybi"}) ? of_file("history") : "");
-    bool is_turned = false;
-    for (std::string command; std::getline(history, command);) {
-      boost::replace_all(command, "invertlev -invertlev ", " ");  // these undo each other
-      std::istringstream words(command);
-      int count = 0;
-      for (std::string word; words >> word;) count += is_any_of(word, {"invertlev", "-invertlev"}) ? 1 : 0;
-      // They may have turned one input each, or the same one again.
-      if (count > 1) return {opposite(used), "`cdo invertlev`, which one command of the history repeats,"};
-      is_turned ^= count == 1;
-    }
-    if (is_turned) return {opposite(start), "`cdo invertlev` in the history"};
-    return {start, fmt::format("the order of \"{}\"", table.name)};
-  }
-
-  std::optional<Sign> sign_of_the_files_table() const {
+  // Where each of the file's tables begins, and why any of them may no longer begin at level 1.
+  void add_signs_of_tables(std::vector<Sign>& signs, std::string& doubt) const {
     if (const Values pv = grib_pv(); pv.size() >= 4 && are_numbers_up_to(pv.size() / 2 - 1))
-      return Sign{start_of(table_of(pv)), "the order of its pv"};
+      signs.push_back({start_of(table_of(pv)), "the order of its pv"});
     for (const std::string& name : names_of_b()) {
       const Array* array = container_.find(name);
       if (!array || spans(*array, variable_.dimension(z))) continue;
-      if (const Values b = shares_in(name); are_numbers_up_to(b.size()))
-        return sign_of(*array, start_of({b, b}), End::top);
+      const Values b = shares_in(name);
+      if (!are_numbers_up_to(b.size())) continue;
+      signs.push_back({start_of({b, b}), fmt::format("the order of \"{}\"", name)});
+      if (has_falling_numbers(*array))
+        doubt = fmt::format("the numbers of \"{}\" fall", array->dimensions.back().name);
     }
-    return std::nullopt;
   }
 
-  // Whether level 1 is at the last row of the table, which is the job's, pv, or that of `source`. Only the
-  // file's own numbers can show that. Its attributes are too often false, and can only lead to a refusal.
-  bool is_numbered_backward(const Hybrid& table, const Array* source) const {
-    const End start = start_of(table), other = opposite(start);
-    const std::optional<End> positive = first_level_by_positive();
-    const std::optional<Sign> centre = sign_of_centre();
-    const bool centre_agrees = centre && centre->first == start;
-    if (const std::optional<Sign> own = sign_along_levels()) {
-      if (own->first == start) return false;
-      // Iris takes its sigma and level_pressure from pv, which may have been turned.
-      if (centre ? centre_agrees : positive == start || container_.find("level_pressure")) refuse(*own);
-      return true;
+  // Evidence is the job's key, a coefficient along the levels, or a known producer. Attributes and the order
+  // of a table are too often false, so they can only contradict it. `start` is where the table in use begins.
+  End find_level_one(End start) const {
+    const auto decide = [&](const Sign& sign) {
+      variable_.decide({fmt::format("level 1 of {}", level_.name),
+                        fmt::format("at the {}", word_for(sign.first)), sign.what});
+      return sign.first;
+    };
+    if (const std::optional<End> key = level_one_of_the_job()) return decide({*key, "[field] level_one"});
+    std::vector<Sign> signs;
+    const std::optional<Sign> own = sign_along_levels();
+    if (own) signs.push_back(*own);
+    for (const Recognised& one : producers_of(container_, variable_.array()))
+      if (one->level_one != End::unknown) signs.push_back({one->level_one, one.evidence});
+    const bool has_evidence = !signs.empty();
+    std::string doubt;
+    add_signs_of_tables(signs, doubt);
+    if (!own) {
+      signs.push_back({start, "the order of the table"});
+      // CDO and cfgrib call all hybrid levels "down", so that says nothing.
+      if (has_any_of(level_.text("positive"), {"up"})) signs.push_back({End::ground, "their `positive`"});
     }
-    const std::optional<Sign> rows = source ? sign_of(*source, start, start) : sign_of_the_files_table();
-    if (rows && rows->first == other && !centre_agrees) {
-      if (source && has_falling_numbers(*source) && labels_.front() > labels_.back() && positive != start)
-        return true;
-      refuse(*rows, source ? "" : how_to_drop_tables());
-    }
-    // Iris calls all hybrid levels "up". CDO and cfgrib call them all "down", so there it says nothing.
-    if (positive == other && !(other == End::top && (centre_agrees || !of_file("GRIB_centre").empty())))
-      refuse({other, "their `positive`"});
-    // A file may be numbered unlike its centre's, if it says so itself.
-    if (centre && !centre_agrees && !(start == End::top ? rows.has_value() : positive == start))
-      refuse(*centre);
-    return false;
+    if (const auto history = container_.attributes().find("history");
+        history != container_.attributes().end() && boost::contains(history->second.text, "invertlev"))
+      doubt = "the history has `cdo invertlev`, which turns the table and not the numbers";
+    for (const Sign& sign : signs)
+      if (sign.first != signs[0].first)
+        doubt = fmt::format("level 1 is at the {} by {}, but at the {} by {}", word_for(signs[0].first),
+                            signs[0].what, word_for(sign.first), sign.what);
+    const auto ask = [&](const std::string& why) {
+      return fmt::format(R"("{}" numbers model levels, and {}; if level 1 is the highest, set [field] )"
+                         R"(level_one = "top"; if it is the lowest, set [field] level_one = "ground")",
+                         level_.name, why);
+    };
+    if (!doubt.empty()) throw variable_.refuse(ask(doubt)).value();
+    if (has_evidence) return decide(signs[0]);
+    unproven_ = ask("neither a coefficient along them nor a known producer says from which end");
+    return start;
   }
 
-  // The job's table is held against each of the file's in turn, so all must go.
-  std::string how_to_drop_tables() const {
-    std::set<std::string> names;
-    for (const std::string& name : names_of_b())
-      if (container_.find(name) && are_numbers_up_to(shares_in(name).size())) names.insert(name);
-    if (names.empty() || variable_.request().half_levels.b.empty()) return "";
-    return fmt::format(", along with the file's own table, as `ncks -C -x -v {}` does",
-                       fmt::join(names, ","));
-  }
-
-  [[noreturn]] void refuse(const Sign& sign, const std::string& more_to_remove = "") const {
-    const End start = opposite(sign.first);
-    const bool is_the_jobs = !variable_.request().half_levels.b.empty();
-    const auto positive = [](End end) { return end == End::top ? "down" : "up"; };
-    const std::string remedy =
-        is_the_jobs
-            ? "number them from the top instead, and do the same; or if the file has its coefficients from "
-              "the ground, leave out half_levels, and make them positive \"up\""
-            : fmt::format(
-                  "reverse the coefficients, as a second `cdo invertlev` does, then make the levels positive "
-                  "\"{}\", and remove any `invertlev` from the history",
-                  positive(sign.first));
-    throw variable_
-        .refuse(fmt::format(
-            "\"{}\" numbers model levels, and {} at the {}, but by {} level 1 is at the {}. If it is at the "
-            "{}, make them positive \"{}\", and remove what says otherwise{}. If it is at the {}, {}. GRIB "
-            "must "
-            "become NetCDF if its attributes are to be changed",
-            level_.name, is_the_jobs ? "[field] half_levels begins" : "their coefficients begin",
-            word_for(start), sign.what, word_for(sign.first), word_for(start), positive(start),
-            more_to_remove, word_for(sign.first), remedy))
-        .value();
+  std::optional<End> level_one_of_the_job() const {
+    const std::string& key = variable_.request().level_one;
+    return key.empty() ? std::nullopt : std::optional(key == "top" ? End::top : End::ground);
   }
 
   bool has_falling_numbers(const Array& table) const {
@@ -378,8 +324,9 @@ class Finder {
            std::ranges::all_of(labels_, [&](double n) { return n >= 1 && n <= last && n == std::floor(n); });
   }
 
-  // The place of each level among all of the model's.
-  std::vector<std::size_t> by_number(std::size_t all, bool is_backward) const {
+  // The place of each level among all of the model's, in that table.
+  std::vector<std::size_t> by_number(std::size_t all, const Hybrid& table) const {
+    const bool is_backward = find_level_one(start_of(table)) != start_of(table);
     std::vector<std::size_t> places;
     for (const double label : labels_) {
       const auto number = static_cast<std::size_t>(label);
@@ -389,12 +336,11 @@ class Finder {
   }
 
   Hybrid at_levels(const Hybrid& table, const std::string& a, const std::string& b) const {
-    return {at_levels(table.ap, a, table, b), at_levels(table.b, b, table, b)};
+    return {at_levels(table.ap, a, table), at_levels(table.b, b, table)};
   }
 
   // From an array of full levels: the variable's own, their bounds, or all of the model's.
-  Values at_levels(const Values& values, const std::string& name, const Hybrid& table,
-                   const std::string& b) const {
+  Values at_levels(const Values& values, const std::string& name, const Hybrid& table) const {
     const Array& array = array_named(name);
     const std::size_t count = labels_.size();
     Values chosen;
@@ -405,8 +351,7 @@ class Finder {
         chosen.push_back(pairs ? (values[2 * k] + values[2 * k + 1]) / 2
                                : (values[k] + values[count + k]) / 2);
     } else if (are_numbers_up_to(values.size())) {
-      for (const std::size_t k : by_number(values.size(), is_numbered_backward(table, &array_named(b))))
-        chosen.push_back(values[k]);
+      for (const std::size_t k : by_number(values.size(), table)) chosen.push_back(values[k]);
     } else if (values.size() == count && to_pascals_) {  // check() holds them to the labels
       return values;
     } else {
@@ -421,9 +366,8 @@ class Finder {
     const std::size_t count = halves.b.size();
     if (halves.ap.size() != count || count < 2) throw Doubt{"the half levels' coefficients differ in number"};
     Hybrid means;
-    for (const std::size_t k : are_numbers_up_to(count - 1)
-                                   ? by_number(count - 1, is_numbered_backward(halves, source))
-                                   : layers_among(halves.pressures(), source)) {
+    for (const std::size_t k : are_numbers_up_to(count - 1) ? by_number(count - 1, halves)
+                                                            : layers_among(halves.pressures(), source)) {
       means.ap.push_back((halves.ap[k] + halves.ap[k + 1]) / 2);
       means.b.push_back((halves.b[k] + halves.b[k + 1]) / 2);
     }
@@ -438,7 +382,7 @@ class Finder {
         to_pascals_ || std::ranges::any_of(labels_, [](double n) { return n != std::floor(n); });
     if (are_nominal && halves.size() == count + 1) {
       // GEOS-Chem's shares of a pressure say "up" too, though they fall that way.
-      if (!to_pascals_ && first_level_by_positive() == End::ground && std::ranges::max(labels_) > 1.01)
+      if (!to_pascals_ && has_any_of(level_.text("positive"), {"up"}) && std::ranges::max(labels_) > 1.01)
         throw Doubt{"they are positive up, so their labels may be heights or pressures; number them from 1"};
       const bool opposed = (std::abs(labels_[0]) < std::abs(labels_.back())) != (halves[0] < halves.back());
       for (std::size_t k = 0; k < count; ++k) layers.push_back(opposed ? count - 1 - k : k);
@@ -465,6 +409,14 @@ class Finder {
           "the coefficients make no sense: over {} Pa they give levels from {:.6g} to {:.6g} Pa{}",
           standard_ground, top, bottom, is_monotonic(pressures) ? "" : ", out of order")};
     }
+    const bool rises = (labels_.front() < labels_.back()) == (pressures.front() < pressures.back());
+    if (const std::optional<End> key = level_one_of_the_job();
+        key && are_numbers_up_to(SIZE_MAX) && rises != (key == End::top))
+      throw variable_
+          .refuse(fmt::format("the coefficients along \"{}\" put level 1 at the other end; leave out [field] "
+                              "level_one, or if they are wrong, name a table in [field] half_levels",
+                              level_.name))
+          .value();
     // A nominal pressure is only roughly ours, and high up some models define it otherwise.
     for (std::size_t k = 0; to_pascals_ && k < labels_.size(); ++k) {
       const double nominal = std::abs(labels_[k]) * *to_pascals_;
@@ -479,6 +431,7 @@ class Finder {
   const Array& level_;
   const Values& labels_;
   const std::optional<double> to_pascals_;  // if the labels look like pressures
+  mutable std::string unproven_;
 };
 
 }  // namespace
@@ -490,42 +443,27 @@ std::vector<double> Hybrid::pressures() const {
 }
 
 Result<Hybrid> find_hybrid(const Variable& variable, const std::vector<double>& labels,
-                           const std::string& hint) {
+                           const std::string& evidence) {
   try {
     return Finder(variable, labels).find();
   } catch (const Error& error) {
     return tl::unexpected(error);
   } catch (const Doubt& doubt) {
     return variable.refuse(fmt::format(
-        "\"{}\" may hold hybrid, sigma or model levels ({}), but {}; name a table of their half levels in "
-        "[field] "
-        "half_levels, or if they are plain pressures or heights, set [field] levels = \"as labelled\"",
-        variable.coordinate(z)->name, hint, doubt.why));
+        "\"{}\" may hold hybrid, sigma or model levels, by {}, but {}. If they are hybrid, name a table of "
+        "their half levels, as in [field] half_levels = \"l137.csv\". If z is to be their labels, as for "
+        "plain "
+        "pressures or heights, set [field] levels = \"as labelled\"",
+        variable.coordinate(z)->name, evidence, doubt.why));
   }
 }
 
-bool is_logarithm_of_pressure(const Array& array) {
-  const std::string words = array.name + " " + array.text("long_name");
-  return has_any_of(array.name, {"lnsp", "lnps"}) ||
-         (has_any_of(words, {"logarithm", "log surface", "log of"}) && has_any_of(words, {"pressure"}));
-}
-
-std::string find_surface_pressure(const Container& container) {
-  std::string logarithm;
-  for (const Array& array : container.arrays()) {
-    const std::string meaning = array.text("standard_name");
-    // Some tools give the pressure at sea level that standard name too.
-    const bool is_plain =
-        is_any_of(array.name, {"sp", "ps", "aps", "psfc", "surface_pressure", "surface_air_pressure"}) ||
-        (meaning == "surface_air_pressure" &&
-         !has_any_of(array.name + array.text("long_name"), {"msl", "slp", "sea"}));
-    if (array.dimensions.size() < 2) continue;
-    if (is_any_of(array.name, {"lnsp", "lnps", "logarithm_of_surface_pressure"}))
-      logarithm = array.name;
-    else if (is_plain)
-      return array.name;
-  }
-  return logarithm;
+bool names_a_coefficient(const std::string& name) {
+  const std::string stem = name.substr(0, name.find('_'));  // as of "a_bnds"
+  const auto has_it = [&](const Names& names) {
+    return is_any_of(name, {names.first, names.second}) || is_any_of(stem, {names.first, names.second});
+  };
+  return std::ranges::any_of(full_names, has_it) || std::ranges::any_of(half_names, has_it);
 }
 
 }  // namespace tidewright::dataset::cf

@@ -3,11 +3,17 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 
+#include "dataset/cf/producers.hpp"
+#include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
+
+bool is_length(const std::string& units) { return conversion(units, "m").has_value(); }
+bool is_pressure(const std::string& units) { return conversion(units, "Pa").has_value(); }
 
 bool has_formula(const Array& array) {
   return std::ranges::any_of(array.attributes, [](const auto& attribute) {
@@ -15,7 +21,9 @@ bool has_formula(const Array& array) {
   });
 }
 
+// Such words never make levels acceptable. They only contradict their units.
 bool speaks_of_model_levels(const Array& array) {
+  if (array.text("standard_name").starts_with("sea_water_sigma_")) return false;  // a density
   std::string text = array.name;
   for (const char* attribute : {"standard_name", "long_name", "description", "units", "level_type", "edges"})
     text += " " + array.text(attribute);
@@ -28,59 +36,251 @@ bool speaks_of_model_levels(const Array& array) {
        " ref ",  "midpoints",     "full level",        "half level"});
 }
 
-bool is_coefficient(const Array& array) {
-  return has_any_of(array.name, {"hyam", "hybm", "hyai", "hybi"}) ||
-         is_any_of(array.name, {"a",      "b",      "ap",      "bp",     "ak",     "bk",      "pk",
-                                "a_bnds", "b_bnds", "ap_bnds", "a_half", "b_half", "ap_half", "akm",
-                                "bkm",    "vct_a",  "vct_b",   "c3h",    "c4h",    "znu"}) ||
-         speaks_of_model_levels(array);
+// Weighs what a file says of one variable's levels. Each phrase is empty if there is no such evidence.
+class Levels {
+ public:
+  Levels(const Variable& variable, const Coordinate& axis)
+      : variable_(variable),
+        level_(*variable.coordinate(z)),
+        axis_(axis),
+        is_marked_(names_a_plain_level(level_.text("standard_name"))) {}
+
+  bool is_marked() const { return is_marked_; }
+
+  // ICON's are heights that follow the ground, under the standard name of those that do not.
+  std::string producer_that_mislabels_them() const {
+    const bool is_measured = is_length(units_in_file(level_)) || is_pressure(units_in_file(level_));
+    if (!are_whole() || (is_measured && level_.text("long_name") != "generalized_height")) return {};
+    for (const Recognised& one : producers_of(variable_.container(), variable_.array()))
+      if (one->labels_level_numbers_as_heights && level_.text("standard_name") == "height")
+        return one.evidence;
+    return {};
+  }
+
+  Result<std::string> evidence_against_labels() const {
+    const Array* bounds = variable_.container().find(level_.text("bounds"));
+    if (has_formula(level_) || (bounds && has_formula(*bounds))) return "its formula";
+    if (speaks_of_model_levels(level_)) return "its name or its attributes";
+    for (const char* attribute : {"GRIB_typeOfLevel", "level_type", "level_desc"})
+      if (has_any_of(variable_.array().text(attribute), {"hybrid", "sigma", "generalvertical"}))
+        return fmt::format("the variable's {}", attribute);
+    if (is_pressure(axis_.units) && std::ranges::min(axis_.points) < 0) return "its negative pressures";
+    if (are_only_numbered()) return "its labels, which only number them";
+    for (const Array& other : variable_.container().arrays()) {
+      Result<std::string> doubt = doubt_from(other, bounds);
+      if (!doubt || !doubt->empty()) return doubt;
+    }
+    return "";
+  }
+
+ private:
+  bool are_whole() const {
+    return std::ranges::all_of(axis_.points, [](double label) { return label == std::floor(label); });
+  }
+
+  // [field.units] says what a measure is in, and not that a count is a measure.
+  bool are_only_numbered() const {
+    const Array* along_x = variable_.coordinate(x);
+    const std::vector<double>& labels = axis_.points;
+    if (labels.size() == 1) return false;
+    const auto is_count = [](const std::string& units) {
+      return is_any_of(units, {"1", "-", "none", "level", "levels", "layer", "layers", "index"});
+    };
+    // A whole grid may be without dimensions, or without attributes.
+    if (is_count(axis_.units)) return !along_x || variable_.units_of(*along_x) != axis_.units;
+    if (!units_in_file(level_).empty() && !is_count(units_in_file(level_))) return false;
+    const auto is_apart = [](double a, double b) { return std::abs(a - b) != 1; };
+    return (!along_x || !units_in_file(*along_x).empty()) && are_whole() &&
+           std::ranges::adjacent_find(labels, is_apart) == labels.end();
+  }
+
+  Result<std::string> doubt_from(const Array& other, const Array* bounds) const {
+    if (&other == &level_ || &other == bounds || other.dimensions.empty()) return "";
+    const bool is_along = spans(other, variable_.dimension(z));
+    if (spans(other, variable_.dimension(x)) || spans(other, variable_.dimension(y))) {
+      const bool is_rival = is_along && !is_marked_ && is_pressure(axis_.units) &&
+                            other.text("standard_name") == "air_pressure";
+      return is_rival ? fmt::format("\"{}\", which gives a pressure for each point", other.name) : "";
+    }
+    // A field on other points has several long dimensions, beside time and the members. Bounds come in pairs.
+    const auto is_long = [&](const Dimension& along) {
+      const auto is = [&](Role role) {
+        return variable_.dimension(role) && *variable_.dimension(role) == along;
+      };
+      return is(z) || (along.length > 2 && !is(time) && !is(member));
+    };
+    if (std::ranges::count_if(other.dimensions, is_long) > 1) return "";
+    // Tools that interpolate to pressure levels say so, and may leave the old coefficients behind.
+    if (!is_along && (is_marked_ || !may_be_a_table(other))) return "";
+    if (names_a_coefficient(other.name) || speaks_of_model_levels(other) || has_formula(other))
+      return fmt::format("\"{}\", which looks like their coefficients", other.name);
+    if (is_marked_ || axis_.points.size() == 1) return "";
+    return is_explained(other, is_along).map([&](bool explained) {
+      return explained ? "" : fmt::format("\"{}\", which may be their coefficients", other.name);
+    });
+  }
+
+  // It has a row for each level or half level. Another axis says nothing of ours, and the wind may have as
+  // many times or members by chance.
+  bool may_be_a_table(const Array& other) const {
+    const std::size_t levels = axis_.points.size();
+    return levels > 1 && other.name != other.dimensions[0].name &&
+           std::ranges::any_of(other.dimensions, [&](const Dimension& along) {
+             return !spans(variable_.array(), &along) &&
+                    (along.length == levels || along.length == levels + 1);
+           });
+  }
+
+  // Every formula has a share of the ground's pressure or height. Beside pressures, a pressure is a term too.
+  Result<bool> is_explained(const Array& other, bool is_along) const {
+    const std::string units = variable_.units_of(other), meaning = other.text("standard_name");
+    if (other.type == Type::other || (!meaning.empty() && meaning != "unknown") || is_length(units) ||
+        other.name == level_.name + "_bnds" || other.name == level_.name + "_bounds")
+      return true;
+    if (is_along && is_pressure(axis_.units) && (units.empty() || is_pressure(units))) return false;
+    if (!is_real(other.type)) return true;
+    if (!other.refusal.empty()) return false;
+    const Result<std::vector<double>> values = variable_.values_of(other);
+    if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
+    if (!values || values->empty()) return true;  // no coefficient has missing values
+    const auto [least, most] = std::ranges::minmax(*values);
+    return least == most || least < -1.01 || most > 1.01;
+  }
+
+  const Variable& variable_;
+  const Array& level_;
+  const Coordinate& axis_;
+  const bool is_marked_;
+};
+
+// Sets `positive`. What has no evidence is left to describe_vertical(), since only a third wind depends on
+// it.
+void find_direction(const Variable& variable, Survey& found) {
+  Coordinate& axis = found.axes[z];
+  const Array& level = *variable.coordinate(z);
+  const std::string attribute = std::exchange(axis.positive, ""), meaning = level.text("standard_name");
+  const auto decide = [&](const std::string& way, const std::string& evidence) {
+    axis.positive = way;
+    if (is_length(axis.units) && axis.points.size() > 1)
+      variable.decide({fmt::format("direction of {}", axis.name), way + "ward", evidence});
+  };
+  const auto doubt = [&](const std::string& why) {
+    found.doubt_of_z = fmt::format(
+        R"("{}" {}; if it holds heights, set [field] z_positive = "up"; if depths, set [field] z_positive = "down")",
+        axis.name, why);
+  };
+  const auto way_of = [](const std::string& text) -> std::string {
+    const bool is_down = has_any_of(text, {"depth"});
+    return is_down == has_any_of(text, {"height", "altitude", "elevation"}) ? "" : is_down ? "down" : "up";
+  };
+  const std::string& key = variable.request().z_positive;
+  if (!key.empty() && !is_pressure(axis.units)) return decide(key, "[field] z_positive");
+  // Heights below the sea's surface are often called depths. Their sign shows that.
+  const bool is_below_zero = std::ranges::max(axis.points) <= 0 && std::ranges::min(axis.points) < 0;
+  if (has_any_of(attribute, {"up", "down"})) {
+    decide(has_any_of(attribute, {"up"}) ? "up" : "down", "its `positive`");
+    if (is_length(axis.units) && !is_below_zero && !way_of(meaning).empty() &&
+        way_of(meaning) != axis.positive)
+      doubt(fmt::format("is positive {}, but has the standard_name \"{}\"", axis.positive, meaning));
+    return;
+  }
+  if (is_pressure(axis.units)) return decide("down", "its units");
+  if (!is_length(axis.units)) {
+    if (way_of(axis.name + meaning + level.text("long_name")) == "down") axis.positive = "down";
+    return;
+  }
+  if (!way_of(meaning).empty()) return decide(way_of(meaning), "its standard_name");
+  const std::string names = axis.name + " " + level.text("long_name");
+  if (!way_of(names).empty()) return decide(way_of(names), "its name");
+  if (is_below_zero) return decide("up", "its values, which are below 0");
+  const std::string medium = variable.array().text("standard_name");
+  const bool is_of_sea = has_any_of(medium, {"sea_water"}) || has_any_of(names, {"depth"});
+  if (!is_of_sea && has_any_of(medium, {"_wind", "air_"}))
+    return decide("up", fmt::format("the standard_name of \"{}\"", variable.array().name));
+  if (!is_of_sea && boost::istarts_with(axis.name, "z")) return decide("up", "its name");
+  axis.positive = has_any_of(names, {"depth"}) ? "down" : "up";
+  doubt("does not say which way it runs");
+  found.is_z_unsaid = !is_of_sea;
 }
 
-std::string hint_in_other_arrays(const Variable& variable, std::size_t levels) {
-  const Array& level = *variable.coordinate(z);
-  const Dimension* along = variable.dimension(z);
-  // Tools that interpolate to pressure levels say so, and may leave the old coefficients behind.
-  const bool declared =
-      is_any_of(level.text("standard_name"), {"air_pressure", "height", "altitude", "depth"});
-  for (const Array& other : variable.container().arrays()) {
-    if (&other == &level || other.dimensions.empty()) continue;
-    if (spans(other, variable.dimension(x)) || spans(other, variable.dimension(y))) {
-      if (!declared && spans(other, along) && other.text("standard_name") == "air_pressure" &&
-          conversion(variable.units_of(level), "Pa"))
-        return fmt::format("\"{}\" gives a pressure for each point", other.name);
-      continue;
-    }
-    const bool fits = std::ranges::any_of(other.dimensions, [&](const Dimension& dimension) {
-      // The wind may have as many times or members by chance.
-      if (spans(variable.array(), &dimension)) return false;
-      return levels > 1 && (dimension.length == levels || dimension.length == levels + 1);
-    });
-    // Another kind of level, which other variables are on, says nothing of ours.
-    const bool is_other_axis = other.name == other.dimensions[0].name;
-    if ((spans(other, along) || (fits && !declared && !is_other_axis)) &&
-        (is_coefficient(other) || has_formula(other)))
-      return fmt::format("\"{}\" looks like their coefficients", other.name);
+Result<> take_as_hybrid(const Variable& variable, Survey& found, const std::string& evidence) {
+  Coordinate& axis = found.axes[z];
+  // Asked for with the winds, ECMWF's lnsp gets all their levels, and has values only on the first.
+  if (found.is_logarithm && axis.points[0] == 1) {
+    axis.points.resize(1);
+    found.dimensions[z] = -1;
   }
+  if (axis.points.size() == 1) {  // it stands for any z, and its label must not pass for a pressure
+    axis.units = std::string("1");
+    return {};
+  }
+  Result<Hybrid> hybrid = find_hybrid(variable, axis.points, evidence);
+  TW_TRY(hybrid);
+  variable.decide({fmt::format("levels of {}", axis.name), "hybrid", evidence});
+  axis = {axis.name, "Pa", hybrid->pressures(), "down"};
+  found.hybrid = std::move(*hybrid);
   return {};
 }
 
 }  // namespace
 
-std::string hint_of_model_levels(const Variable& variable, const std::vector<double>& points) {
-  const Array& level = *variable.coordinate(z);
-  const Array* bounds = variable.container().find(level.text("bounds"));
-  if (has_formula(level) || (bounds && has_formula(*bounds))) return "it has a formula";
-  if (speaks_of_model_levels(level)) return "its name or its attributes say so";
-  for (const char* attribute : {"GRIB_typeOfLevel", "level_type", "level_desc"})
-    if (has_any_of(variable.array().text(attribute), {"hybrid", "sigma", "generalvertical"}))
-      return fmt::format("the variable's {} says so", attribute);
-  const std::string units = variable.units_of(level);
-  if (conversion(units, "Pa") && std::ranges::min(points) < 0) return "it has negative pressures";
-  const Array* along_x = variable.coordinate(x);
-  if (points.size() > 1 && along_x && has_any_of(variable.units_of(*along_x), {"deg"}) &&
-      is_any_of(units, {"1", "-", "none", "level", "levels", "layer", "layers", "index"}))
-    return "it only numbers them";
-  return hint_in_other_arrays(variable, points.size());
+bool names_a_plain_level(const std::string& standard_name) {
+  return is_any_of(standard_name, {"air_pressure", "sea_water_pressure", "height", "altitude", "depth",
+                                   "geopotential_height", "air_potential_temperature",
+                                   "sea_water_potential_density", "sea_water_sigma_theta"}) ||
+         standard_name.starts_with("height_above_") || standard_name.starts_with("depth_below_");
+}
+
+Result<> refuse_sigma_of_the_sea(const Variable& variable) {
+  const Dimension* along = variable.dimension(z);
+  const Array* level = variable.coordinate(z);
+  if (!along || along->length == 1 ||
+      !(is_any_of(along->name, {"s_rho", "s_w", "siglay", "siglev"}) ||
+        (level && has_any_of(level->text("standard_name"), {"ocean_s", "ocean_double_sigma"}))))
+    return {};
+  return variable.refuse(
+      "it is on sigma levels, which are not supported; keep one of them, as `ncks -d s_rho,-1` keeps the "
+      "top one, or interpolate it to depths");
+}
+
+Result<> read_levels(const Variable& variable, Survey& found) {
+  Coordinate& axis = found.axes[z];
+  if (axis.name.empty()) return {};
+  find_direction(variable, found);
+  const Request& request = variable.request();
+  const bool are_several = axis.points.size() > 1;
+  const auto take_as_labelled = [&](const std::string& evidence) -> Result<> {
+    if (are_several) variable.decide({fmt::format("levels of {}", axis.name), "as labelled", evidence});
+    return {};
+  };
+  if (request.levels_as_labelled) {
+    if (are_several && axis.units.empty()) axis.units = std::string("1");
+    return take_as_labelled("[field] levels");
+  }
+  const Levels levels(variable, axis);
+  if (const std::string producer = levels.producer_that_mislabels_them(); !producer.empty()) {
+    if (!are_several) return take_as_hybrid(variable, found, producer);
+    return variable.refuse(fmt::format(
+        "\"{}\" only numbers model levels that follow the ground ({}), and their heights are not supported; "
+        "interpolate it to heights or pressures. To keep each particle on its level, with that number for z, "
+        "name two winds and set [field] levels = \"as labelled\"",
+        axis.name, producer));
+  }
+  if (request.levels_are_hybrid)
+    return take_as_hybrid(variable, found,
+                          request.half_levels.b.empty() ? "[field] levels" : "[field] half_levels");
+  const Result<std::string> against = levels.evidence_against_labels();
+  TW_TRY(against);
+  if (!against->empty()) return take_as_hybrid(variable, found, *against);
+  if (levels.is_marked()) return take_as_labelled("its standard_name");
+  if (are_several && variable.container().may_hide_arrays())
+    return variable.refuse(fmt::format(
+        "\"{}\" has no standard_name that says what the levels are, and the store cannot be listed, so it "
+        "may "
+        "have hybrid coefficients unseen; if they are plain pressures or heights, set [field] levels = \"as "
+        "labelled\"",
+        axis.name));
+  return take_as_labelled("its units, and nothing else along it");
 }
 
 }  // namespace tidewright::dataset::cf

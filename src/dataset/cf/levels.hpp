@@ -1,13 +1,21 @@
-// Whether levels are what their units say. Hybrid and sigma levels are often labelled as pressures, and
-// tracing on those nominal pressures misses by tens of kilometres in a few hours.
+// What a variable's levels are, and which way they run. Hybrid and sigma levels are often labelled as
+// pressures, and tracing on those nominal pressures misses by tens of kilometres in a few hours.
 #pragma once
 
 #include "dataset/cf/variable.hpp"
 
 namespace tidewright::dataset::cf {
 
-// What hints that the levels follow the ground, as a phrase. Empty if nothing does.
-// `points` are the values of the variable's z coordinate, which it must have.
-std::string hint_of_model_levels(const Variable& variable, const std::vector<double>& points);
+struct Survey;
+
+// An ocean model's levels that follow the sea floor.
+Result<> refuse_sigma_of_the_sea(const Variable& variable);
+
+// `found` has its axes as the file labels them. This gives z its direction, and puts pressures in place of
+// the labels of hybrid levels. It refuses levels that neither the file nor the job explains.
+Result<> read_levels(const Variable& variable, Survey& found);
+
+// Whether that standard name is of a vertical coordinate that means what its values say.
+bool names_a_plain_level(const std::string& standard_name);
 
 }  // namespace tidewright::dataset::cf

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "dataset/cf/ground.hpp"
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
@@ -34,15 +35,6 @@ Result<> refuse_unstructured(const Variable& variable) {
   return variable.refuse(
       "it is on an unstructured mesh, which is not supported; interpolate it to a grid fine enough for the "
       "coasts, and set [field] land = \"still\"");
-}
-
-// An ocean model's levels that follow the sea floor.
-bool is_sigma_of_the_sea(const Variable& variable) {
-  const Dimension* along = variable.dimension(z);
-  const Array* level = variable.coordinate(z);
-  return along && along->length > 1 &&
-         (is_any_of(along->name, {"s_rho", "s_w", "siglay", "siglev"}) ||
-          (level && has_any_of(level->text("standard_name"), {"ocean_s", "ocean_double_sigma"})));
 }
 
 Result<> require_coordinates(const Variable& variable, const Survey& found) {
@@ -79,7 +71,7 @@ Result<> check_lengths(const Variable& variable) {
   return {};
 }
 
-Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate, Role role) {
+Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate) {
   if (coordinate == nullptr) return Coordinate{.points = {0}};
   Result<std::vector<double>> points = variable.values_of(*coordinate);
   TW_TRY(points);
@@ -90,50 +82,7 @@ Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate, 
   if (has_any_of(axis.units, {"deg"}) && has_any_of(axis.units, {"west", "south", "_w", "_s"}))
     return variable.refuse(
         fmt::format("\"{}\" is in {}; give it in degrees east or north", axis.name, axis.units));
-  if (role != z) return axis;
-  if (has_any_of(axis.positive, {"up", "down"})) {
-    axis.positive = has_any_of(axis.positive, {"up"}) ? "up" : "down";
-  } else {
-    const bool depth =
-        has_any_of(axis.name + coordinate->text("standard_name") + coordinate->text("long_name"), {"depth"});
-    axis.positive = depth || conversion(axis.units, "Pa") ? "down" : conversion(axis.units, "m") ? "up" : "";
-  }
   return axis;
-}
-
-// Puts pressures in place of the labels of levels that follow the ground.
-Result<> resolve_levels(const Variable& variable, Survey& found) {
-  Coordinate& level = found.axes[z];
-  const Request& request = variable.request();
-  if (level.name.empty() || request.levels_as_labelled) return {};
-  const std::string hint =
-      request.levels_are_hybrid ? "the job says so" : hint_of_model_levels(variable, level.points);
-  if (hint.empty()) return {};
-  // Asked for with the winds, ECMWF's lnsp gets all their levels, and has values only on the first.
-  if (found.is_logarithm && level.points[0] == 1) {
-    level.points.resize(1);
-    found.dimensions[z] = -1;
-  }
-  if (level.points.size() == 1) {  // it stands for any z, and its label must not pass for a pressure
-    level.units = std::string("1");
-    return {};
-  }
-  Result<Hybrid> hybrid = find_hybrid(variable, level.points, hint);
-  TW_TRY(hybrid);
-  level = {level.name, "Pa", hybrid->pressures(), "down"};
-  found.hybrid = std::move(*hybrid);
-  return {};
-}
-
-// Tools keep the names of a logarithm when they undo it. The logarithm of a pressure is about 11.
-Result<> look_for_logarithms(const Variable& variable, Survey& found) {
-  std::vector<double> samples;
-  // A job may never come to a piece that is damaged.
-  const Result<> read = variable.add_samples(variable.array(), samples, variable.dimensions()[z]);
-  if (!read && read.error().kind == Error::Kind::unavailable) return read;
-  std::erase_if(samples, [](double value) { return !(value > 0 && value < 2e5); });
-  if (!samples.empty()) found.holds_logarithms = std::ranges::min(samples) < 20;
-  return {};
 }
 
 }  // namespace
@@ -146,10 +95,7 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(refuse_staggering(variable));
   TW_TRY(refuse_unstructured(variable));
   TW_TRY(variable.find_roles());
-  if (is_sigma_of_the_sea(variable))
-    return variable.refuse(
-        "it is on sigma levels, which are not supported; keep one of them, as `ncks -d s_rho,-1` keeps the "
-        "top one, or interpolate it to depths");
+  TW_TRY(refuse_sigma_of_the_sea(variable));
 
   Survey found{variable.path(), array.name, variable.units_of(array)};
   found.dimensions = variable.dimensions();
@@ -158,7 +104,7 @@ Result<Survey> survey(Variable variable) {
   };
   TW_TRY(keep(find_curved(variable), found.curved));
   for (const Role role : {x, y, z})
-    TW_TRY(keep(read_axis(variable, variable.coordinate(role), role), found.axes[role]));
+    TW_TRY(keep(read_axis(variable, variable.coordinate(role)), found.axes[role]));
   for (const Role role : {x, y}) {
     const Dimension& along = *variable.dimension(role);
     found.dimension_names[role] = along.name;
@@ -170,16 +116,11 @@ Result<Survey> survey(Variable variable) {
     std::iota(found.axes[role].points.begin(), found.axes[role].points.end(), 0);
   }
   found.steady = is_steady(variable);
-  found.is_logarithm = is_logarithm_of_pressure(array);
-  TW_TRY(resolve_levels(variable, found));
   TW_TRY(check_lengths(variable));
+  TW_TRY(read_ground(variable, found));
+  TW_TRY(read_levels(variable, found));
   TW_TRY(require_coordinates(variable, found));
-  if (found.is_logarithm)
-    TW_TRY(look_for_logarithms(variable, found));
-  else
-    found.holds_logarithms = false;
-  if (const Array* level = find_lone(variable, z))
-    TW_TRY(keep(read_axis(variable, level, z), found.lone_level));
+  if (const Array* level = find_lone(variable, z)) TW_TRY(keep(read_axis(variable, level), found.lone_level));
   if (found.steady)
     found.times.seconds = {0};
   else

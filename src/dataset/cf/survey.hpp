@@ -21,12 +21,15 @@ struct Survey {
   std::string units;  // may be empty
   Direction direction;
   std::array<Coordinate, 3> axes;
-  std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
-  std::optional<double> height_apart;          // as in field::Vertical
-  std::optional<Hybrid> hybrid;                // then z's points are its pressures()
-  bool is_logarithm = false;                   // as far as its names tell
-  std::optional<bool> holds_logarithms;        // if its names deny that, or its values tell
-  std::optional<Curved> curved;                // then x and y only label its columns and rows
+  std::optional<Coordinate> lone_level;  // a level that is given as a single number, with no dimension
+  std::optional<double> height_apart;    // as in field::Vertical
+  std::optional<Hybrid> hybrid;          // then z's points are its pressures()
+  std::string doubt_of_z;                // a refusal, should anything depend on which way z runs
+  bool is_z_unsaid = false;              // that is only for lack of evidence, which another variable may have
+  bool is_named_as_ground = false;       // by the job
+  bool is_logarithm = false;             // as far as its names tell
+  std::optional<bool> holds_logarithms;  // if its names deny that, or its values tell
+  std::optional<Curved> curved;          // then x and y only label its columns and rows
   std::array<std::string, 2> dimension_names;  // of x and y
   bool steady = false;                         // then it has one time, which means nothing
   Times times;

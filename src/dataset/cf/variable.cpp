@@ -10,27 +10,6 @@
 #include "dataset/zarr_labels.hpp"
 
 namespace tidewright::dataset::cf {
-namespace {
-
-constexpr std::size_t rank_max = 32;
-
-bool names_members(const std::string& name) {
-  return has_any_of(name, {"member", "realization", "realisation", "ensemble", "perturbation"}) ||
-         is_any_of(name, {"number", "ens", "ens0", "ens1"});
-}
-
-Role role_by_name(const std::string& name) {
-  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "easting", "west_east"}))
-    return x;
-  if (boost::istarts_with(name, "lat") || is_any_of(name, {"y", "yc", "yt", "ny", "northing", "south_north"}))
-    return y;
-  if (has_any_of(name, {"lev", "depth", "height", "pres", "isobaric"}) || is_any_of(name, {"z"})) return z;
-  if (names_members(name)) return member;
-  return has_any_of(name, {"time"}) || is_any_of(name, {"t", "step"}) ? time : unknown;
-}
-
-}  // namespace
-
 bool is_any_of(const std::string& text, Words words) {
   const std::string lower = boost::to_lower_copy(text, std::locale::classic());
   return std::ranges::any_of(words, [&](const char* word) { return lower == word; });
@@ -43,6 +22,12 @@ bool has_any_of(const std::string& text, Words words) {
 
 bool is_longitude_unit(const std::string& units) {
   return has_any_of(units, {"east", "_e", "degreee", "degreese"});
+}
+
+std::string units_in_file(const Array& array) {
+  for (const char* attribute : {"units", "Units", "unit", "Unit"})
+    if (std::string units = array.text(attribute); !units.empty()) return units;
+  return {};
 }
 
 tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
@@ -72,100 +57,13 @@ const Dimension* Variable::dimension(Role role) const {
 
 std::string Variable::units_of(const Array& array) const {
   if (const auto given = request_.units.find(array.name); given != request_.units.end()) return given->second;
-  for (const char* attribute : {"units", "Units", "unit", "Unit"})
-    if (std::string units = array.text(attribute); !units.empty()) return units;
-  return {};
-}
-
-const Array* Variable::coordinate_of(const Dimension& dimension) const {
-  const Array* found = nullptr;
-  for (const Array* other : attached_) {
-    if (other->dimensions.size() != 1 || !spans(*other, &dimension) || other->type == Type::other) continue;
-    if (found == nullptr || other->name == dimension.name) found = other;
-  }
-  return found;
+  return units_in_file(array);
 }
 
 bool Variable::is_forecast_period(const Array& coordinate) const {
   return coordinate.text("standard_name") == "forecast_period" ||
          (has_any_of(coordinate.name, {"step", "lead", "forecast", "timedelta"}) &&
           conversion(units_of(coordinate), "s"));
-}
-
-// CF's signs first, from the surest. Then the names in common use.
-Role Variable::role_of(const Array& coordinate) const {
-  const std::string axis = coordinate.text("axis"), units = units_of(coordinate),
-                    meaning = coordinate.text("standard_name");
-  // Some tools must give members an axis, and take any that is free.
-  if (meaning == "realization") return member;
-  for (const auto& [letter, role] : {std::pair{"x", x}, {"y", y}, {"z", z}, {"t", time}, {"e", member}})
-    if (is_any_of(axis, {letter})) return role;
-  if (has_any_of(units, {" since "}) || meaning == "time" || is_forecast_period(coordinate)) return time;
-  if (is_longitude_unit(units) || has_any_of(meaning, {"longitude", "projection_x"})) return x;
-  if (has_any_of(units, {"north", "_n", "degreen", "degreesn"}) ||
-      has_any_of(meaning, {"latitude", "projection_y"}))
-    return y;
-  if (!coordinate.text("positive").empty() || conversion(units, "Pa") ||
-      has_any_of(meaning, {"height", "altitude", "depth", "pressure"}))
-    return z;
-  return role_by_name(coordinate.name);
-}
-
-Role Variable::role_of(const Dimension& dimension) const {
-  const Array* coordinate = coordinate_of(dimension);
-  const Role role = coordinate ? role_of(*coordinate) : unknown;
-  if (role != unknown) return role;
-  if (topology_ && topology_->dimensions.contains(dimension.name))
-    return static_cast<Role>(topology_->dimensions.at(dimension.name).axis);
-  return role_by_name(dimension.name);
-}
-
-Result<> Variable::find_roles() {
-  for (const Array* other : attached_)
-    if (!other->refusal.empty() && other->type == Type::other)
-      return refuse(fmt::format("its coordinate \"{}\" cannot be read: {}", other->name, other->refusal));
-  if (array_.dimensions.size() > rank_max) return refuse("it has too many dimensions; name another variable");
-  std::vector<int> left_over;
-  // Long dimensions choose first, so that one of length 1 never displaces a real axis.
-  for (const bool single : {false, true})
-    for (int d = static_cast<int>(array_.dimensions.size()) - 1; d >= 0; --d) {
-      if ((array_.dimensions[d].length == 1) != single) continue;
-      const Role role = role_of(array_.dimensions[d]);
-      if (role != unknown && dimensions_[role] < 0)
-        assign(role, d);
-      else if (!single)
-        left_over.push_back(d);
-    }
-  // What has no sign is taken to be in CF's order: time, z, y, x.
-  for (const int d : left_over) {
-    const Dimension& extra = array_.dimensions[d];
-    const Role claimed = role_of(extra);
-    const auto free = static_cast<Role>(std::ranges::find(dimensions_, -1) - dimensions_.begin());
-    if (claimed == time)
-      return refuse(
-          fmt::format("it has two dimensions of time, \"{}\" and \"{}\"; select one forecast or one step",
-                      extra.name, dimension(time)->name));
-    const Array* coordinate = coordinate_of(extra);
-    const std::string units = coordinate ? units_of(*coordinate) : "";
-    const bool counts_time =
-        has_any_of(units, {"pentad", "week", "fortnight", "month", "season", "year", "decade"}) ||
-        is_any_of(units, {"wk", "wks", "mo", "mon", "mons", "yr", "yrs", "kyr"}) || conversion(units, "s");
-    if (free >= member || claimed != unknown || is_any_of(extra.name, {"expver"}) ||
-        (counts_time && free != time))
-      return refuse(fmt::format(
-          "its dimension \"{}\" is not x, y, level, time or member; select one of its values, or if they are "
-          "members, give its coordinate the standard_name \"realization\"",
-          extra.name));
-    assign(free, d);
-  }
-  if (dimensions_[x] < 0 || dimensions_[y] < 0)
-    return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid");
-  return {};
-}
-
-void Variable::assign(Role role, int d) {
-  dimensions_[role] = static_cast<std::int8_t>(d);
-  coordinates_[role] = coordinate_of(array_.dimensions[d]);
 }
 
 Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& samples, int flat,

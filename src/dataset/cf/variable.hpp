@@ -16,6 +16,7 @@ using Words = std::initializer_list<const char*>;
 bool is_any_of(const std::string& text, Words words);
 bool has_any_of(const std::string& text, Words words);
 bool is_longitude_unit(const std::string& units);
+std::string units_in_file(const Array& array);  // whatever the job says
 
 tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
                               const std::string& problem_and_remedy);
@@ -26,7 +27,7 @@ class Variable {
   Variable(Means means, const Container& container, const Array& array, const std::string& path,
            const Request& request);
 
-  // Finds the part of each dimension. Call it first.
+  // Finds the part of each dimension, in roles.cpp. Call it first.
   Result<> find_roles();
 
   const Container& container() const { return container_; }
@@ -61,6 +62,7 @@ class Variable {
 
  private:
   const Array* coordinate_of(const Dimension& dimension) const;
+  Result<> assign_left_over(std::vector<int> left_over);
   void assign(Role role, int d);
 
   Means means_;

@@ -29,8 +29,8 @@ constexpr std::string_view telling_names =
     "XG YG lat latitude nav_lon nav_lat geolon geolat geolon_c geolat_c TLONG TLAT ULONG ULAT XLONG XLAT "
     "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal "
     "polar_stereographic "
-    "hyam hybm hyai hybi a b ap bp ak bk pk akm bkm a_bnds ap_bnds b_bnds a_half ap_half b_half vct_a vct_b "
-    "c3h c4h znu P0 p0 ps PS sp aps PSFC lnsp "
+    "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b "
+    "P0 p0 ps PS sp aps PSFC lnsp "
     "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
 
 bool is_telling(const std::string& name) {
@@ -249,6 +249,7 @@ class Store final : public Container {
   Result<> add_by_listing(platform::Objects& objects, const Json& consolidated) {
     const bool is_web = platform::is_url(path_) && !path_.starts_with("s3://");
     const Result<platform::Globbed> found = objects.glob(pattern_within(path_));
+    is_list_checked_ = false;
     if (!found && consolidated.is_object()) return {};
     // A web server need not have index pages, nor a folder let itself be listed.
     if (!found && (!platform::is_url(path_) || found.error().kind == Error::Kind::bad_input))
@@ -273,6 +274,7 @@ class Store final : public Container {
     // A page that lacks what we have found is no index, whatever links it has.
     const auto is_listed = [&](const Array& array) { return std::ranges::count(listed, array.name) > 0; };
     const bool is_index = !arrays_.empty() && std::ranges::all_of(arrays_, is_listed);
+    is_list_checked_ = !is_web || is_index;
     return is_web && !is_index && !consolidated.is_object() ? add_by_asking(objects) : Result<>();
   }
 

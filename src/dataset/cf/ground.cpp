@@ -1,0 +1,46 @@
+#include "dataset/cf/ground.hpp"
+
+#include "dataset/cf/survey.hpp"
+
+namespace tidewright::dataset::cf {
+
+std::vector<std::string> find_surface_pressures(const Container& container) {
+  std::vector<std::string> plain, logarithms;
+  for (const Array& array : container.arrays()) {
+    const std::string meaning = array.text("standard_name");
+    // Some tools give the pressure at sea level that standard name too.
+    if (array.dimensions.size() < 2 ||
+        has_any_of(array.name + " " + meaning + " " + array.text("long_name"),
+                   {"msl", "slp", "sea level", "sea_level", "sea-level", "sealevel"}))
+      continue;
+    if (is_any_of(array.name, {"lnsp", "lnps", "logarithm_of_surface_pressure"}))
+      logarithms.push_back(array.name);
+    else if (meaning == "surface_air_pressure" ||
+             is_any_of(array.name, {"sp", "ps", "aps", "psfc", "surface_pressure", "surface_air_pressure"}))
+      plain.push_back(array.name);
+  }
+  return plain.empty() ? logarithms : plain;
+}
+
+Result<> read_ground(const Variable& variable, Survey& found) {
+  const Array& array = variable.array();
+  const std::string words = array.name + " " + array.text("long_name");
+  found.is_named_as_ground = array.name == variable.request().surface_pressure;
+  found.is_logarithm =
+      has_any_of(array.name, {"lnsp", "lnps"}) ||
+      (has_any_of(words, {"logarithm", "log surface", "log of"}) && has_any_of(words, {"pressure"}));
+  if (!found.is_logarithm) {
+    found.holds_logarithms = false;
+    return {};
+  }
+  // Tools keep the names of a logarithm when they undo it. The logarithm of a pressure is about 11.
+  std::vector<double> samples;
+  // A job may never come to a piece that is damaged.
+  const Result<> read = variable.add_samples(array, samples, variable.dimensions()[z]);
+  if (!read && read.error().kind == Error::Kind::unavailable) return read;
+  std::erase_if(samples, [](double value) { return !(value > 0 && value < 2e5); });
+  if (!samples.empty()) found.holds_logarithms = std::ranges::min(samples) < 20;
+  return {};
+}
+
+}  // namespace tidewright::dataset::cf

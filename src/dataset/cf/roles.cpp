@@ -1,0 +1,173 @@
+// Which of a variable's dimensions are x, y, z, time and the member.
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "dataset/cf/levels.hpp"
+#include "dataset/cf/units.hpp"
+#include "dataset/cf/variable.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+constexpr std::size_t rank_max = 32;
+
+bool names_members(const std::string& name) {
+  return has_any_of(name, {"member", "realization", "realisation", "ensemble", "perturbation"}) ||
+         is_any_of(name, {"number", "ens", "ens0", "ens1"});
+}
+
+// One of its words is a usual name of levels, as in "nav_lev", "depthu", "plev19" or "isobaricInhPa".
+bool names_levels(const std::string& name) {
+  std::vector<std::string> words;
+  boost::split(words, name, !boost::is_alpha(std::locale::classic()));
+  return is_any_of(name, {"z", "bottom_top", "s_rho", "s_w", "siglay", "pfull", "phalf"}) ||
+         std::ranges::any_of(words, [](const std::string& word) {
+           return has_any_of(word, {"level", "depth", "height", "pressure", "isobaric"}) ||
+                  boost::iends_with(word, "lev") || boost::iends_with(word, "levs") ||
+                  is_any_of(word, {"pres", "press", "altitude", "hybrid", "sigma"});
+         });
+}
+
+Role role_by_name(const std::string& name) {
+  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "easting", "west_east"}))
+    return x;
+  if (boost::istarts_with(name, "lat") || is_any_of(name, {"y", "yc", "yt", "ny", "northing", "south_north"}))
+    return y;
+  if (names_levels(name)) return z;
+  if (names_members(name)) return member;
+  return has_any_of(name, {"time"}) || is_any_of(name, {"t", "step"}) ? time : unknown;
+}
+
+// As "xpos" and "ypos", or "grid_xt" and "grid_yt".
+bool are_x_and_y(const std::string& a, const std::string& b) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a, b);
+  return in_a != a.end() && in_b != b.end() && is_any_of({*in_a, *in_b}, {"xy"}) &&
+         std::equal(in_a + 1, a.end(), in_b + 1, b.end());
+}
+
+}  // namespace
+
+// The array of its name. But xarray leaves a bare count there, or nothing, and the levels beside it.
+const Array* Variable::coordinate_of(const Dimension& dimension) const {
+  const auto rank_of = [&](const Array& other) {
+    const bool is_own = other.name == dimension.name;
+    const bool is_bare = units_of(other).empty() && !other.has("standard_name") && !other.has("long_name");
+    if (is_own && !is_bare) return 4;
+    if (names_a_plain_level(other.text("standard_name")) && !units_of(other).empty()) return 3;
+    return is_own ? 2 : role_of(other) == z ? 1 : 0;
+  };
+  const Array* found = nullptr;
+  // What lies along time or the members may be a level too, as a moving platform's is.
+  const bool may_be_levels = role_by_name(dimension.name) == z || role_by_name(dimension.name) == unknown;
+  for (const Array* other : attached_) {
+    if (other->dimensions.size() != 1 || !spans(*other, &dimension) || other->type == Type::other) continue;
+    const auto is_of_levels = [&](const Array& one) { return role_of(one) == z || role_of(one) == unknown; };
+    if (found == nullptr ||
+        (may_be_levels && is_of_levels(*found) && is_of_levels(*other) ? rank_of(*other) > rank_of(*found)
+                                                                       : other->name == dimension.name))
+      found = other;
+  }
+  return found;
+}
+
+// CF's signs first, from the surest. Then the names in common use.
+Role Variable::role_of(const Array& coordinate) const {
+  const std::string axis = coordinate.text("axis"), units = units_of(coordinate),
+                    meaning = coordinate.text("standard_name");
+  // Some tools must give members an axis, and take any that is free.
+  if (meaning == "realization") return member;
+  for (const auto& [letter, role] : {std::pair{"x", x}, {"y", y}, {"z", z}, {"t", time}, {"e", member}})
+    if (is_any_of(axis, {letter})) return role;
+  if (has_any_of(units, {" since "}) || meaning == "time" || is_forecast_period(coordinate)) return time;
+  if (is_longitude_unit(units) || has_any_of(meaning, {"longitude", "projection_x"})) return x;
+  if (has_any_of(units, {"north", "_n", "degreen", "degreesn"}) ||
+      has_any_of(meaning, {"latitude", "projection_y"}))
+    return y;
+  if (!coordinate.text("positive").empty() || conversion(units, "Pa") || names_a_plain_level(meaning) ||
+      has_any_of(meaning, {"height", "altitude", "depth", "pressure", "model_level_number"}) ||
+      coordinate.has("formula_terms") || is_any_of(coordinate.text("cartesian_axis"), {"z"}) ||
+      coordinate.name == array_.text("GRIB_typeOfLevel"))
+    return z;
+  return role_by_name(coordinate.name);
+}
+
+Role Variable::role_of(const Dimension& dimension) const {
+  const Array* coordinate = coordinate_of(dimension);
+  const Role role = coordinate ? role_of(*coordinate) : unknown;
+  if (role != unknown) return role;
+  if (topology_ && topology_->dimensions.contains(dimension.name))
+    return static_cast<Role>(topology_->dimensions.at(dimension.name).axis);
+  return role_by_name(dimension.name);
+}
+
+Result<> Variable::find_roles() {
+  for (const Array* other : attached_)
+    if (!other->refusal.empty() && other->type == Type::other)
+      return refuse(fmt::format("its coordinate \"{}\" cannot be read: {}", other->name, other->refusal));
+  if (array_.dimensions.size() > rank_max) return refuse("it has too many dimensions; name another variable");
+  std::vector<int> left_over;
+  // Long dimensions choose first, so that one of length 1 never displaces a real axis.
+  for (const bool single : {false, true})
+    for (int d = static_cast<int>(array_.dimensions.size()) - 1; d >= 0; --d) {
+      if ((array_.dimensions[d].length == 1) != single) continue;
+      const Role role = role_of(array_.dimensions[d]);
+      if (role != unknown && dimensions_[role] < 0)
+        assign(role, d);
+      else if (!single)
+        left_over.push_back(d);
+    }
+  TW_TRY(assign_left_over(std::move(left_over)));
+  if (dimensions_[x] < 0 || dimensions_[y] < 0)
+    return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid");
+  return {};
+}
+
+// They come last first. CF's order is time, z, y, x, but a place in it is no evidence of levels.
+Result<> Variable::assign_left_over(std::vector<int> left_over) {
+  const auto is_in_metres = [&](int d) {
+    const Array* coordinate = coordinate_of(array_.dimensions[d]);
+    return coordinate && conversion(units_of(*coordinate), "m");
+  };
+  for (const int a : left_over)
+    for (const int b : left_over)
+      if (dimensions_[x] < 0 && dimensions_[y] < 0 && is_in_metres(a) && is_in_metres(b) &&
+          are_x_and_y(array_.dimensions[a].name, array_.dimensions[b].name)) {
+        assign(x, a);
+        assign(y, b);
+      }
+  std::erase_if(left_over, [&](int d) { return d == dimensions_[x] || d == dimensions_[y]; });
+  for (const int d : left_over) {
+    const Dimension& extra = array_.dimensions[d];
+    const Role claimed = role_of(extra);
+    const auto free = static_cast<Role>(std::ranges::find(dimensions_, -1) - dimensions_.begin());
+    if (claimed == time)
+      return refuse(
+          fmt::format("it has two dimensions of time, \"{}\" and \"{}\"; select one forecast or one step",
+                      extra.name, dimension(time)->name));
+    const Array* coordinate = coordinate_of(extra);
+    const bool is_a_period = coordinate && free != time && conversion(units_of(*coordinate), "s");
+    const bool may_be_free = free < member && claimed == unknown && !is_a_period;
+    const bool is_told = request_.levels_as_labelled || request_.levels_are_hybrid;
+    if (!may_be_free || (free == z && !is_told && !is_in_metres(d)))
+      return refuse(fmt::format(
+          "nothing marks its dimension \"{}\" as {}x, y, level, time or member; select one of its values, or "
+          "if "
+          "they are members, give its coordinate the standard_name \"realization\"{}",
+          extra.name, claimed == unknown ? "" : "its only ",
+          may_be_free && coordinate ? ". If they are levels, set [field] levels = \"as labelled\"" : ""));
+    assign(free, d);
+    if (free == z)
+      decide({"z", extra.name, is_in_metres(d) ? "its units" : "[field] levels"});
+    else if (free != time)
+      decide({free == x ? "x" : "y", extra.name, "its place in CF's order of dimensions"});
+  }
+  return {};
+}
+
+void Variable::assign(Role role, int d) {
+  dimensions_[role] = static_cast<std::int8_t>(d);
+  coordinates_[role] = coordinate_of(array_.dimensions[d]);
+}
+
+}  // namespace tidewright::dataset::cf
