@@ -3,23 +3,15 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <charconv>
 #include <cmath>
-#include <fstream>
 
 #include "dataset/cf/variable.hpp"
+#include "job/table.hpp"
 
 namespace tidewright::job {
 namespace {
 
 constexpr std::size_t half_levels_max = 10'000;
-
-std::vector<std::string> cells_of(const std::string& line) {
-  std::vector<std::string> cells;
-  boost::split(cells, line, boost::is_any_of(",;\t"));
-  for (std::string& cell : cells) boost::trim_if(cell, boost::is_any_of(" \r\"\xef\xbb\xbf"));
-  return cells;
-}
 
 // A heading is a name, and perhaps its units: "a", "a_Pa" or "a [Pa]".
 std::size_t column_named(const std::vector<std::string>& headings, dataset::cf::Words names) {
@@ -30,43 +22,44 @@ std::size_t column_named(const std::vector<std::string>& headings, dataset::cf::
 }
 
 dataset::HalfLevels read_half_levels(const Section& field, const std::string& path) {
+  constexpr std::string_view form =
+      "it must be CSV with the columns a (in Pa) and b, and a row for each of the model's half levels, from "
+      "the top";
   const auto refuse = [&](const std::string& why) {
-    field.refuse("half_levels",
-                 fmt::format("{}: {}; it must be CSV with the columns a (in Pa) and b, and a row for each "
-                             "of the model's half levels, from the top",
-                             path, why));
+    field.refuse("half_levels", fmt::format("{}: {}; {}", path, why, form));
   };
-  std::ifstream file(path);
-  std::vector<std::string> headings;
-  std::array<std::size_t, 2> columns{};
+  const auto columns_in = [](const Table::Names& headings) {
+    return std::array{column_named(headings, {"a", "ap", "ak", "pk", "hyai"}),
+                      column_named(headings, {"b", "bk", "hybi"})};
+  };
+  const auto is_header = [&](const Table::Names& names) {
+    return std::ranges::max(columns_in(names)) < names.size();
+  };
   dataset::HalfLevels table;
-  int number = 0;
-  for (std::string line; std::getline(file, line) && table.b.size() < half_levels_max;) {
-    ++number;
-    const std::vector<std::string> cells = cells_of(line);
-    if (line.starts_with('#') || (cells.size() == 1 && cells[0].empty())) continue;
-    if (headings.empty()) {
-      headings = cells;
-      columns = {column_named(cells, {"a", "ap", "ak", "pk", "hyai"}),
-                 column_named(cells, {"b", "bk", "hybi"})};
-      if (std::ranges::max(columns) == cells.size()) refuse("its first line does not name both");
-      continue;
-    }
+  try {
+    Table rows(path, is_header, "has no line that names both a and b");
+    const Table::Names& headings = rows.names();
+    const auto [a, b] = columns_in(headings);
+    rows.use(headings[a]);
+    rows.use(headings[b]);
+    const auto number = [&](std::size_t column) {
+      const double value = number_in(rows.cell(column)).value_or(NAN);
+      if (!std::isfinite(value))
+        rows.refuse(fmt::format("{} is '{}', and not a plain number", headings[column], rows.cell(column)));
+      return value;
+    };
     const std::size_t count = column_named(headings, {"n", "half"});
-    if (table.b.empty() && count < cells.size() && cells[count] == "1" && columns[0] < cells.size() &&
-        std::strtod(cells[columns[0]].c_str(), nullptr) != 0)
-      refuse("it begins at half level 1, and lacks half level 0");
-    for (const std::size_t column : columns) {
-      const std::string text = column < cells.size() ? cells[column] : "";
-      double value = NAN;
-      if (std::from_chars(text.data(), text.data() + text.size(), value).ptr != text.data() + text.size() ||
-          !std::isfinite(value))
-        refuse(fmt::format("line {} has '{}' for {}", number, text, headings[column]));
-      (column == columns[0] ? table.ap : table.b).push_back(value);
+    while (rows.next_row()) {
+      if (table.b.size() == half_levels_max) rows.refuse("there are too many rows");
+      if (table.b.empty() && count < headings.size() && rows.cell(count) == "1" && number(a) != 0)
+        rows.refuse("it begins at half level 1, and lacks half level 0");
+      table.ap.push_back(number(a) * (boost::icontains(headings[a], "hpa") ? 100 : 1));
+      table.b.push_back(number(b));
     }
-    if (boost::icontains(headings[columns[0]], "hpa")) table.ap.back() *= 100;
+  } catch (const Table::Malformed& malformed) {
+    field.refuse("half_levels", fmt::format("{}; {}", malformed.message, form));
   }
-  if (file.bad() || table.b.size() < 2) refuse("it cannot be read, or has too few rows");
+  if (table.b.size() < 2) refuse("it has too few rows");
   // A table of full levels would put every level in the wrong place.
   if (std::abs(table.b.back() - 1) > 1e-6 || std::abs(table.ap.back()) > 1)
     refuse("its last row is not the ground, where a is 0 and b is 1");
