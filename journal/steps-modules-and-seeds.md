@@ -45,7 +45,7 @@ The separator is whichever makes a header of a line, which also skips titles. To
 A cell in quotes may have several lines, unless two of them could each be a row: ditto marks would swallow one.
 
 Of 70 mechanical variants of one seed file, 49 gave the expected result and none was misread. One broke the trial's own command. The rest are refused with their cause:
-cells that are no numbers, separators of thousands, rows of units or totals, empty files, and `MASS` for a keyword.
+cells that are no numbers, separators of thousands, rows of units or totals, empty files, and `MASS` for a keyword. Of 44 variants of the 137 levels' table, 28 gave its result and 16 were refused alike.
 
 | Seconds to read 3 million seeds, median of 7 on one core of a busy machine | 0.8.0 | Now |
 |---|---|---|

@@ -204,12 +204,12 @@ Worst class first. Each entry names its test in full.
 | [python-61](bug-python-61-texts-in-arrays.md) | a Dataset's attribute is not seen if its text is in an array | wrong answer | `system/test_datasets.py` | fixed |
 | [python-62](bug-python-62-labels-that-hold-na.md) | seeds are paired in the wrong order if their labels hold `pd.NA` | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-63](bug-python-63-a-scalars-usual-fill-value.md) | a scalar's fill value of Zarr 3 is data after a change | wrong answer | `system/test_datasets.py` | fixed |
-| [python-64](bug-python-64-the-wrong-physics-of-a-file.md) | a file's kernel is run in place of the physics or the list that the file ends with | wrong answer | `system/test_python_language.py` | fixed |
+| [python-64](bug-python-64-the-wrong-physics-of-a-file.md) | a file's kernel is run in place of the physics or the list that the file ends with | wrong answer | `system/test_physics_files.py` | fixed |
 | [python-65](bug-python-65-a-duration-as-nanoseconds.md) | a `timedelta64` is taken for a count of nanoseconds | wrong answer | `system/test_python_language.py` | fixed |
 | [python-66](bug-python-66-a-stale-neighbour.md) | a physics file gets the session's old copy of an edited neighbour | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-67](bug-python-67-a-wrapped-physics-loses-its-seed.md) | a physics in a `functools.partial`, or one that a step calls, loses its seed | wrong answer | `system/test_python_language.py` | fixed |
-| [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_trace_arguments.py` | open |
-| [python-69](bug-python-69-a-kernel-as-a-default.md) | a last step that takes the file's kernel as a default argument is passed over | wrong answer | `system/test_python_language.py` | fixed |
+| [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_physics_files.py` | fixed |
+| [python-69](bug-python-69-a-kernel-as-a-default.md) | a last step that takes the file's kernel as a default argument is passed over | wrong answer | `system/test_physics_files.py` | fixed |
 | [python-70](bug-python-70-a-negated-power-is-rounded.md) | `3 ** -n` is rounded where Python has an integer | wrong answer | `system/test_python_language.py` | fixed |
 | [python-71](bug-python-71-named-columns-taken-by-place.md) | named columns of seeds are taken by their places | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-72](bug-python-72-the-first-of-two-flows.md) | of a wind and a current, the first in a list is traced | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -218,8 +218,8 @@ Worst class first. Each entry names its test in full.
 | [python-75](bug-python-75-a-recorded-seed-overwritten.md) | `outside="drop"` overwrites a recorded variable named `seed` | wrong answer | `system/test_trace.py` | fixed |
 | [python-76](bug-python-76-spaces-around-a-name.md) | a column of seeds with spaces around its name is ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-79](bug-python-79-a-vertical-wind-with-no-sign.md) | a vertical wind that nothing describes is left out | wrong answer | `system/test_trace_arguments.py` | open |
-| [python-80](bug-python-80-a-step-that-looks-like-a-helper.md) | a last step that looks like a helper is passed over | wrong answer | `system/test_python_language.py` | open |
-| [python-81](bug-python-81-a-time-under-another-name.md) | a column of release times is ignored if its name is not quite `time` | wrong answer | `system/test_trace_arguments.py` | open |
+| [python-80](bug-python-80-a-step-that-looks-like-a-helper.md) | a last step that looks like a helper is passed over | wrong answer | `system/test_physics_files.py` | fixed |
+| [python-81](bug-python-81-a-time-under-another-name.md) | a column of release times is ignored if its name is not quite `time` | wrong answer | `system/test_seed_tables.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
