@@ -21,6 +21,7 @@ A list that is too short now costs its user one line, and no longer a wrong answ
 - **A convention holds only for the names that the producer writes,** and for `w`. A user's `w_mine` in POP's file is not POP's.
 - **A variable's own CF attributes overrule a convention.** Someone who negates `WVEL` and sets `positive` has told the truth, as 0.8.0 asked them to. The exception is a fault that the table lists.
 - **A file may have several producers.** After CDO, a model's horizontal winds may have left its grid, so that convention lapses. Regridding does not turn w over, so that one stands.
+  POP and WRF never write axes of longitude and latitude, so their own winds on such axes were regridded, perhaps unturned, and need the key.
 - The rows for NEMO, MOM, POP, ROMS, MITgcm, WRF, ECMWF, NCEP and CDO had real files beside them. Those for HYCOM, CAM, ICON and the other centres come mostly from knowledge of their output, and were tried on files that we made.
 
 ## A vertical wind's direction
@@ -46,4 +47,4 @@ since ocean models' output is often cut with CDO. After `cdo remapbil`, two GRIB
 - **Points with a time dimension** are compared at seven places for every time, whichever mesh the job names. The first and the last alone would miss a nest that moves and comes back.
 - **A row beyond a pole** is kept as the far side of its cells. Dropping it would need an offset for files that begin with it.
 
-**What it cost.** Of 76 jobs on real files, the 49 that ran on 0.8.0 kept their bits under these changes, and WRF's surface winds newly ran.
+**What it cost.** Of 76 jobs on real files, the 49 that ran on 0.8.0 kept their bits under these changes. None newly needed a key.

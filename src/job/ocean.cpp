@@ -45,10 +45,7 @@ void read_ocean_keys(const Section& field, dataset::Request& request) {
   if (field.has("projection") && (field.has("mesh") || field.has("coordinates")))
     field.refuse("projection",
                  "field.mesh or field.coordinates says where the points are; remove one or the other");
-  if (!field.has("steady")) return;
-  const toml::node& steady = field.value("steady", "true");
-  if (!steady.is_boolean()) field.refuse("steady", "must be true or false");
-  request.steady = steady.as_boolean()->get();
+  request.steady = field.flag("steady");
 }
 
 }  // namespace tidewright::job

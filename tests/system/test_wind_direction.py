@@ -116,6 +116,13 @@ def test_an_undescribed_w_on_heights_is_upward(tmp_path, said):
     assert last_z(tmp_path, field_of(tmp_path, sea(axis_way="up", **said))) == pytest.approx(50 + RISE)
 
 
+def test_negative_depths_are_told_the_key_that_makes_them_heights(tmp_path):
+    data = sea(standard_name="upward_sea_water_velocity")
+    field, seeds = field_of(tmp_path, data.assign_coords(level=axis("level", -data.level, positive="down"))), [[2, 2, -50]]
+    (line,) = lines_offered(tmp_path, field, seeds)
+    assert traced(write_job(tmp_path, field | line, seeds))[-1, 4] == pytest.approx(RISE - 50)
+
+
 def test_the_key_in_python():
     run = {"lon": 2, "lat": 2, "z": 50, "runtime": "10d", "step": "1d", "wind": ["u", "v", "w"], "progress": False}
     with pytest.raises(tw.BadInput, match='set w_positive="up"'):
@@ -146,6 +153,19 @@ def test_a_known_producers_winds_follow_its_grid(tmp_path, names, marks):
     assert "horizontal wind: along the grid, by the convention of" in decided(tmp_path, field, IN_PATCH)
     # It may have been regridded since.
     assert {"wind_along": "grid"} in lines_offered(tmp_path, field | saved(tmp_path, data.assign_attrs(CDO="2.4.0")), IN_PATCH)
+
+
+@pytest.mark.parametrize(("names", "marks"), [(["UVEL", "VVEL"], {"grid_loc": "3221"}), (["U10", "V10"], {"MemoryOrder": "XY "})])
+def test_such_winds_on_longitudes_and_latitudes_may_not_have_been_turned(tmp_path, names, marks):
+    data = sea().drop_vars("w").rename(dict(zip("uv", names, strict=True)))
+    for name in names:
+        data[name].attrs.update(marks)
+    lines = lines_offered(tmp_path, field := field_of(tmp_path, data))
+    assert lines == [{"wind_along": "east and north"}]
+    assert last_z(tmp_path, field | lines[0]) == 50
+    for name, way in zip(names, ("eastward", "northward"), strict=True):
+        data[name].attrs["standard_name"] = f"{way}_wind"
+    assert last_z(tmp_path, field_of(tmp_path, data)) == 50
 
 
 def as_cdo_names_them(data, **more):

@@ -142,7 +142,7 @@ Direction of_vertical(const Variable& variable, const Survey& found, const Produ
   const std::optional<bool> is_up = variable.request().w_is_upward;
   if (!is_up) return own;
   return {.toward = *is_up ? "up" : "down",
-          .evidence = "the key w_positive",
+          .evidence = "[field] w_positive",
           .is_overruled = own.toward == (*is_up ? "down" : "up")};
 }
 
@@ -209,6 +209,13 @@ Direction of_horizontal(const Variable& variable, const Survey& found, const Pro
   // A model's convention holds on its own grid, which a tool may have left.
   if (direction.toward.empty() && found.curved && tool == producers.end())
     direction = by_convention(array, producers);
+  if (!found.curved && has_any_of(found.axes[x].units, {"deg"}) &&
+      is_any_of(direction.toward, {"", "x", "y"}))
+    for (const Recognised& model : producers)
+      if (model->is_always_curved && is_any_of(by_convention(array, {model}).toward, {"x", "y"}))
+        return {.toward = direction.toward,
+                .doubt = fmt::format("{} writes it along its own grid", model->name),
+                .is_regridded = true};
   if (found.curved && is_any_of(direction.toward, {"x", "y"})) {
     if (array.has("GRIB_PARAM"))
       direction.doubt =
@@ -262,10 +269,10 @@ Result<double> direction_of(const Survey& wind, int axis) {
     const Coordinate& level = wind.axes[2];
     if (toward.empty() && wind.direction.doubt.empty()) return 1;
     if (level.positive == "down" && std::ranges::max(level.points) <= 0 && std::ranges::min(level.points) < 0)
-      return wind.refuse(
-          fmt::format("\"{}\" has negative depths, which may be heights; set its `positive` to \"up\", or "
-                      "change their sign",
-                      level.name));
+      return wind.refuse(fmt::format(
+          R"("{}" has negative depths, which may be heights; if they are, set [field] z_positive = "up", )"
+          "and give seeds as heights too",
+          level.name));
     const bool is_of_pressure = conversion_to_rate(wind.units, "Pa").has_value();
     if (toward.empty())
       return wind.refuse(

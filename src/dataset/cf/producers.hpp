@@ -35,11 +35,12 @@ struct Producer {
   std::vector<Mark> marks;  // any one is enough
 
   // What it writes.
-  std::vector<Pair> winds = {};  // the horizontal components, the most usual first
-  Names upward = {};             // vertical speeds, which are positive upward whichever way its levels run
-  Names omega = {};              // rates of pressure
-  End level_one = End::unknown;  // of its model levels
-  std::string_view time = {};    // the variable that dates a snapshot
+  std::vector<Pair> winds = {};   // the horizontal components, the most usual first
+  Names upward = {};              // vertical speeds, which are positive upward whichever way its levels run
+  Names omega = {};               // rates of pressure
+  End level_one = End::unknown;   // of its model levels
+  std::string_view time = {};     // the variable that dates a snapshot
+  bool is_always_curved = false;  // so on longitudes and latitudes, it has been regridded
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;

@@ -56,7 +56,7 @@ class MeshFinder {
     TW_TRY(check_directions(*winds));
     field::add(field_.decisions,
                {"horizontal wind", *winds == Winds::east_and_north ? "east and north" : "along the grid",
-                request_.along_grid              ? "the key wind_along"
+                request_.along_grid              ? "[field] wind_along"
                 : *winds == Winds::through_faces ? "its place on a C-grid"
                                                  : u_.direction.evidence});
     if (sheet->columns < 2 || sheet->rows < 2)
