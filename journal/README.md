@@ -65,6 +65,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Stored jobs have numbered fields, and a folder's format is in a file's name](stored-formats.md)
 - [A job that crashes nodes is reported by the dying node](crashing-jobs.md)
 - [Other users' folders, and a key that only reads](folders-and-readers.md)
+- [Input is accepted on evidence, and never by a guess](evidence-not-guesses.md)
 - [How far to trust wind files](trusting-wind-files.md)
 - [HDF5 and ecCodes run in helper processes](libraries-in-helpers.md)
 - [What to pin of a Zarr store](pinning-zarr.md)
