@@ -156,7 +156,7 @@ Worst class first. Each entry names its test in full.
 | [ocean-37](bug-ocean-37-grib-winds-along-a-map-called-eastward.md) | winds along a map, as cfgrib labels them, are traced as east and north | wrong answer | `system/test_ocean_refused.py` | fixed |
 | [ocean-38](bug-ocean-38-fold-in-a-region-left-open.md) | the fold is not joined in a region cut from a tripolar grid | wrong answer | `system/test_ocean_seams.py` | fixed |
 | [ocean-39](bug-ocean-39-regridded-winds-along-a-map.md) | winds along a map pass as east and north once they are regridded or cut | wrong answer | `system/test_ocean_refused.py` | fixed |
-| [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_ocean_refused.py` | open |
+| [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_wind_direction.py` | fixed, but for input that is taken on trust |
 | [ocean-41](bug-ocean-41-joined-across-a-lost-row.md) | a region that lacks the row on its fold is joined across the gap | wrong answer | `system/test_ocean_seams.py` | fixed |
 | [ocean-43](bug-ocean-43-map-parameters-passed-over.md) | a map's second meridian, or a parameter that is text, is passed over | wrong answer | `system/test_ocean_maps.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |

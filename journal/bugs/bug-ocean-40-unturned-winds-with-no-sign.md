@@ -1,8 +1,11 @@
 # ocean-40: winds along a map that keep no sign of it are traced as east and north
 
+Closed in 0.9.0 by [the rule of evidence](../evidence-not-guesses.md). CDO's files on maps need `wind_along`, and so do a rotated grid's winds under `projection = "ignore"`.
+Winds regridded with no sign left are taken on trust. The rest of this entry is as of 0.8.0.
+
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_ocean_refused.py::test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north`, `tests/system/test_ocean_refused.py::test_to_ignore_the_projection_turns_no_regridded_wind` (expected to fail)
+- State: fixed, but for input that is taken on trust
+- Test: `tests/system/test_wind_direction.py::test_cdos_eastward_wind_on_a_map_may_lie_along_it`, `tests/system/test_wind_direction.py::test_on_trust_winds_that_cdo_regridded_from_a_map`, `tests/system/test_ocean_refused.py::test_to_ignore_the_projection_turns_no_regridded_wind`
 - Found by: independent testers, as the limits of ocean-37, ocean-39 and files-59
 
 **How it showed.** GRIB on HRRR's map went through `cdo -f nc copy` or `cdo remapbil`. A wind due east then took particles about 50 km off their parallel in 216 km. So do regridded winds of a rotated grid, if the job has `projection = "ignore"`.
