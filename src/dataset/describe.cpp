@@ -12,8 +12,9 @@
 #include "dataset/contents.hpp"
 #include "dataset/mesh/describe.hpp"
 #include "dataset/mesh/files.hpp"
-#include "dataset/missing.hpp"
+#include "dataset/pairing.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/series.hpp"
 #include "dataset/shared_levels.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
@@ -34,8 +35,8 @@ struct Record {
   std::uint32_t file, layout, index, member_in_file;
 };
 
-// Of one variable, by the member's number. What has no number belongs to all of a pattern's members.
-using Records = std::map<std::optional<double>, std::vector<Record>>;
+// Of one variable, by member. What has none belongs to all of a pattern's members.
+using Records = std::map<std::optional<MemberId>, std::vector<Record>>;
 
 // One for each of very many files would crowd the job. They then share one, which changes with any of theirs.
 void merge_editions(std::vector<field::File>& files) {
@@ -67,11 +68,11 @@ class Describer {
     field_.vertical.temperature = add_name(request_.temperature);
     field_.vertical.surface_pressure = add_name(*ground);
     firsts_.resize(names_.size());
-    for (std::size_t p = 0; p < ends.size(); ++p)
-      TW_TRY(add_pattern(request_.patterns[p], ends[p], matches[p]));
+    for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     merge_editions(field_.files.files);
     TW_TRY(check_units_named());
+    TW_TRY(check_time_named());
     TW_TRY(describe_variables());
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
@@ -124,12 +125,11 @@ class Describer {
     return std::move(looked_into_[file % files_at_once]);
   }
 
-  Result<> add_pattern(const std::string& pattern, std::size_t end_file, Match match) {
+  Result<> add_pattern(const std::string& pattern, std::size_t end_file) {
     const auto first_file = static_cast<std::uint32_t>(field_.files.files.size());
     std::vector<Records> records(names_.size());
     std::vector<std::string> others;
-    numbers_by_label_.clear();
-    loosely_labelled_.clear();
+    pairing_ = Pairing(request_);
     while (field_.files.files.size() < end_file) {
       Result<Contents> contents = next_file();
       TW_TRY(contents);
@@ -144,23 +144,18 @@ class Describer {
             fmt::format("{}: variable \"{}\" is missing from this and every file that matches \"{}\"; "
                         "correct [field] files, or name one of: {}",
                         path_of(first_file), names_[v], pattern, fmt::join(others, ", ")));
-    TW_TRY(check_loose_labels());
-    std::set<std::optional<double>> numbers;
+    std::set<std::optional<MemberId>> numbers;
     for (std::size_t v = 0; v < request_.wind.size(); ++v)
       for (const auto& [number, its_records] : records[v])
         if (number) numbers.insert(number);
     if (numbers.empty()) numbers.emplace();
     if (field_.files.members.size() + numbers.size() > members_max)
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
-    for (const std::optional<double> number : numbers)
-      TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
-    if (match.missing.empty()) return {};
-    field_.calendar = name_of(calendar());
-    if (firsts_[dated_]->steady)
-      match.openers.clear();
-    else if (!request_.start)
-      TW_TRY(add_hidden_openers(objects_, request_, openings_of(records[0]), match));
-    return check_missing(field_, match, numbers.rbegin()->has_value(), lone_level_hpa());
+    for (const std::optional<MemberId> number : numbers)
+      TW_TRY(add_member(pattern, number, numbers, records));
+    if (const auto paired = pairing_.decision(); paired && numbers.size() > 1)
+      field::add(field_.decisions, *paired);
+    return {};
   }
 
   // field.NAME(p) is a variable, unless NAME is a method. Those that the job lists are judged with its
@@ -176,30 +171,8 @@ class Describer {
     return {};
   }
 
-  std::map<std::string, double> openings_of(const Records& records) const {
-    std::map<std::string, double> openings;
-    for (const auto& [number, its_records] : records) {
-      for (const Record& record : its_records) {
-        const double time = request_.runtime < 0 ? -record.time : record.time;
-        for (const std::string& path : paths_[record.file]) {
-          double& opening = openings.try_emplace(path, time).first->second;
-          opening = std::min(opening, time);
-        }
-      }
-    }
-    return openings;
-  }
-
-  std::optional<double> lone_level_hpa() const {
-    const cf::Coordinate& level = firsts_[0]->lone_level ? *firsts_[0]->lone_level : firsts_[0]->axes[2];
-    const std::optional<double> factor = cf::conversion(level.units, "hPa");
-    return request_.format == field::Format::grib && factor && level.points.size() == 1
-               ? std::optional(*factor * level.points[0])
-               : std::nullopt;
-  }
-
-  Result<> add_member(const std::string& pattern, std::optional<double> number, bool has_control,
-                      const std::vector<Records>& all) {
+  Result<> add_member(const std::string& pattern, std::optional<MemberId> number,
+                      const std::set<std::optional<MemberId>>& traced, const std::vector<Records>& all) {
     field_.files.members.emplace_back(names_.size());
     // Those with times come first, since they say how many snapshots the steady ones must fill.
     std::vector<std::size_t> order(names_.size());
@@ -209,16 +182,18 @@ class Describer {
     for (const std::size_t v : order) {
       // The control's scalar serves all members, unless the control is one of them and so theirs are missing.
       const bool is_ground = v == field_.vertical.surface_pressure;
-      const bool is_shared = v >= request_.wind.size() && !is_ground && all[v].size() == 1 &&
-                             all[v].contains(0.0) && (firsts_[v]->steady || !has_control);
+      const std::optional<MemberId> owner = all[v].begin()->first;
+      const bool is_shared = v >= request_.wind.size() && !is_ground && all[v].size() == 1 && owner &&
+                             (owner->is_labelled || owner->number == 0) &&
+                             (firsts_[v]->steady || !traced.contains(owner));
       std::vector<Record> records;
       for (const auto& [its_number, some] : all[v])
         if (its_number == number || !its_number || !number || is_shared)
           records.insert(records.end(), some.begin(), some.end());
       if (records.empty())
-        return bad_input(
-            fmt::format("{}: variable \"{}\" lacks the member with number {}; add the missing file",
-                        shown(pattern), names_[v], *number));
+        return bad_input(fmt::format("{}: variable \"{}\" lacks the member {}; add the missing file{}",
+                                     shown(pattern), names_[v], pairing_.name_of(*number),
+                                     pairing_.advice()));
       if (!number && all[v].size() - all[v].count(std::nullopt) > 1)
         return cf::refusal(
             path_of(records.back().file), names_[v],
@@ -284,63 +259,6 @@ class Describer {
     return wider;
   }
 
-  // Without the beginning and the end that all share, as "cold" of "v cold" and "v warm". In "a_v" and
-  // "a_b_v" those overlap, so it matters which goes first.
-  static std::vector<std::string> cores_of(std::vector<std::string> labels, bool is_end_first) {
-    const auto turn = [&] {
-      for (std::string& label : labels) std::ranges::reverse(label);
-    };
-    const auto strip = [&] {
-      std::string shared = labels[0];
-      for (const std::string& label : labels)
-        shared.erase(std::ranges::mismatch(shared, label).in1, shared.end());
-      for (std::string& label : labels) label.erase(0, shared.size());
-    };
-    if (!is_end_first) strip();
-    turn();
-    strip();
-    turn();
-    strip();
-    return labels;
-  }
-
-  // A label keeps the number of the place where it was first seen. Labels that are all new count by their
-  // places, since they may name the variable or the date too.
-  std::vector<double> member_numbers(const Survey& found) {
-    std::vector<double> numbers = found.members.numbers;
-    const bool are_known = std::ranges::any_of(
-        found.members.labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
-    if (!are_known && found.members.labels.size() > 1)
-      for (const bool is_end_first : {false, true})
-        loosely_labelled_.try_emplace(cores_of(found.members.labels, is_end_first), found.path, found.name);
-    for (std::size_t m = 0; m < found.members.labels.size(); ++m) {
-      const std::size_t if_new = are_known ? numbers_by_label_.size() : m;
-      numbers[m] =
-          static_cast<double>(numbers_by_label_.try_emplace(found.members.labels[m], if_new).first->second);
-    }
-    return numbers;
-  }
-
-  // Labels that give no numbers may still show that places pair the wrong members.
-  Result<> check_loose_labels() const {
-    std::map<std::multiset<std::string>, std::string> paths;
-    for (const auto& [labels, where] : loosely_labelled_) {
-      const auto& [path, name] = where;
-      if (labels.size() == 1 && numbers_by_label_.contains(labels[0]))
-        return cf::refusal(
-            path, name,
-            fmt::format("it has only the member \"{}\" of several; give it all the members, or "
-                        "no dimension for them",
-                        labels[0]));
-      if (const auto [other, is_new] = paths.try_emplace({labels.begin(), labels.end()}, path); !is_new)
-        return cf::refusal(path, name,
-                           fmt::format("its members' labels are in another order in {}; give the "
-                                       "members numbers",
-                                       other->second));
-    }
-    return {};
-  }
-
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
@@ -356,13 +274,13 @@ class Describer {
         if (is_new) alike->second.first = found;
         alike->second.files.insert(file);
       }
-      // One member's scalar, such as the control's land, may serve all.
-      if (found.members.loose_labels.size() > (v < request_.wind.size() ? 0 : 1))
-        loosely_labelled_.try_emplace(found.members.loose_labels, found.path, found.name);
-      const std::vector<double> members = member_numbers(found);
-      for (std::uint32_t m = 0; m < std::max<std::size_t>(members.size(), 1); ++m)
+      if (v == 0) series_.add(found.times);
+      is_time_named_ |= found.times.are_named;
+      const Result<std::vector<MemberId>> members = pairing_.identify(found, v < request_.wind.size());
+      TW_TRY(members);
+      for (std::uint32_t m = 0; m < std::max<std::size_t>(members->size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
-          records[v][members.empty() ? std::nullopt : std::optional(members[m])].push_back(
+          records[v][members->empty() ? std::nullopt : std::optional((*members)[m])].push_back(
               {found.times.seconds[i], file, *layout, i, m});
     }
     return {};
@@ -448,8 +366,8 @@ class Describer {
       return bad_input(fmt::format(
           "{}: variable \"{}\" has no snapshot at {}, though \"{}\" in {} has; add the missing "
           "file, or narrow "
-          "the patterns in [field] files to the times that all have{}",
-          shown(where), name, date_of(time), has, in,
+          "the patterns in [field] files to the times that all have{}{}",
+          shown(where), name, date_of(time), has, in, pairing_.advice(),
           request_.patterns.size() > 1
               ? R"(. Each entry there is a member of an ensemble: give one member's files as a list in the list, [["a.nc", "b.nc"]])"
               : ""));
@@ -483,6 +401,12 @@ class Describer {
     return {};
   }
 
+  Result<> check_time_named() const {
+    if (request_.time_coordinate.empty() || is_time_named_ || !first_) return {};
+    return first_->refuse(fmt::format("it has no time \"{}\"; correct [field] time_coordinate, or remove it",
+                                      fmt::join(request_.time_coordinate, "\" plus \"")));
+  }
+
   Result<> describe_variables() {
     TW_TRY(share_levels(request_, firsts_, field_));
     for (std::size_t v = 0; v < names_.size(); ++v)
@@ -514,7 +438,7 @@ class Describer {
   }
 
   // Returns a snapshot at the start of the run.
-  Result<std::uint32_t> check_run() const {
+  Result<std::uint32_t> check_run() {
     const std::vector<double>& times = field_.times;
     std::uint32_t snapshot = 0;
     const std::optional<double> start = request_.start ? seconds_since_1970(*request_.start, calendar())
@@ -536,6 +460,17 @@ class Describer {
             times.size() == 1 ? ", or set [field] steady = true" : ""));
       snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
     }
+    if (!first_ || times.size() == 1) return snapshot;
+    const auto whole = series_.check(times, std::min(*start, *end), std::max(*start, *end), calendar(),
+                                     request_.longest_interval);
+    if (!whole)
+      return cf::refusal(first_path_at(whole.error().before), names_[dated_],
+                         whole.error().problem_and_remedy);
+    field::add(field_.decisions, *whole);
+    if (!request_.start)
+      field::add(field_.decisions, {"start of the run", date_of(*start),
+                                    fmt::format("the {} snapshot, as the job gives no start",
+                                                request_.runtime < 0 ? "last" : "first")});
     return snapshot;
   }
 
@@ -550,9 +485,9 @@ class Describer {
   std::optional<Survey> first_;                // the first of them with times, which sets the calendar
   std::size_t dated_ = 0;                      // the first variable with times, if any has
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
-  std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
-  // The first file and variable with each of its Members::loose_labels.
-  std::map<std::vector<std::string>, std::pair<std::string, std::string>> loosely_labelled_;
+  Pairing pairing_{request_};                  // of the present pattern's members
+  Series series_;
+  bool is_time_named_ = false;      // some file has what [field] time_coordinate names
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;
   field::Description field_;

@@ -6,9 +6,7 @@
 
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
-#include "dataset/missing.hpp"
 #include "dataset/parallel.hpp"
-#include "platform/real/objects/patterns.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -49,6 +47,18 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   return joined;
 }
 
+Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
+                               const std::string& pattern) {
+  std::string whole;
+  if (!pattern.starts_with('/') && !platform::is_url(pattern))
+    for (const char c :
+         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
+      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
+      whole += c;
+    }
+  return objects.glob(whole + pattern);
+}
+
 // "**/" is one level of folders here, and any number of them in other programs.
 Result<> check_double_stars(platform::Objects& objects, const Request& request, const std::string& pattern) {
   constexpr int depth_max = 6;
@@ -64,7 +74,7 @@ Result<> check_double_stars(platform::Objects& objects, const Request& request, 
     std::string levels;
     for (int depth = 0; depth <= depth_max; ++depth, levels += "*/") {
       if (depth == 1) continue;
-      const auto found = expand(objects, request, std::string(pattern).replace(at, 3, levels));
+      const auto found = glob(objects, request, std::string(pattern).replace(at, 3, levels));
       if (found && !found->paths.empty()) return refuse("misses " + found->paths.front());
     }
   }
@@ -75,14 +85,12 @@ Result<> check_double_stars(platform::Objects& objects, const Request& request, 
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern) {
-  std::string whole;
-  if (!pattern.starts_with('/') && !platform::is_url(pattern))
-    for (const char c :
-         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
-      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
-      whole += c;
-    }
-  return objects.glob(whole + pattern);
+  Result<platform::Globbed> found = glob(objects, request, pattern);
+  if (!found || found->paths.empty() || found->missing.empty()) return found;
+  return bad_input(fmt::format(
+      "{} is missing, and may hold times, levels or members of the wind; restore it, or take it out of the "
+      "braces in \"{}\", since every alternative must match",
+      found->missing.front(), pattern));
 }
 
 std::string shown(const Request& request, const std::string& pattern) {
@@ -104,51 +112,9 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
             fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
                         shown(request, pattern), member));
       for (std::string& path : found->paths) matches[member].files.push_back({std::move(path)});
-      if (!found->missing.empty()) matches[member].lacking.push_back(pattern);
-      std::ranges::move(found->missing, std::back_inserter(matches[member].missing));
-      if (!request.start)
-        std::ranges::move(request.runtime < 0 ? found->trailing : found->leading,
-                          std::inserter(matches[member].openers, matches[member].openers.end()));
     }
   }
   return matches;
-}
-
-Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
-                            const std::map<std::string, double>& openings, Match& match) {
-  const auto opening_of = [&](const platform::Globbed& found) {
-    double first = INFINITY;
-    for (const std::string& path : found.paths)
-      if (const auto its = openings.find(path); its != openings.end()) first = std::min(first, its->second);
-    return first;
-  };
-  // "t_0.nc" is as free of wind as "t_1.nc".
-  std::set<std::string> others;
-  for (const Paths& paths : match.files) others.insert(without_numbers(paths.front()));
-  for (const auto& [path, opening] : openings) others.erase(without_numbers(path));
-
-  for (const std::string& pattern : match.lacking) {
-    const Result<platform::Globbed> all = expand(objects, request, pattern);
-    TW_TRY(all);
-    if (std::isinf(opening_of(*all))) continue;
-    Result<std::vector<std::string>> alternatives = platform::expand_braces(pattern);
-    TW_TRY(alternatives);
-    if (request.runtime < 0) std::ranges::reverse(*alternatives);
-    std::vector<std::string> missing;
-    for (const std::string& alternative : *alternatives) {
-      // Only a pattern with braces tells what is missing.
-      const Result<platform::Globbed> found = expand(objects, request, alternative + "{,}");
-      TW_TRY(found);
-      if (const double opening = opening_of(*found); !std::isinf(opening)) {
-        if (opening != opening_of(*all)) missing = all->missing;  // their order tells nothing
-        break;
-      }
-      missing.insert(missing.end(), found->missing.begin(), found->missing.end());
-    }
-    for (const std::string& name : missing)
-      if (!others.contains(without_numbers(name))) match.openers.insert(name);
-  }
-  return {};
 }
 
 std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {

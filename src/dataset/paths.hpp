@@ -1,9 +1,6 @@
 // From the patterns of a request to the paths of its files.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "dataset/cf/request.hpp"
 #include "field/description.hpp"
 #include "platform/objects.hpp"
@@ -14,24 +11,15 @@ namespace tidewright::dataset {
 using Paths = std::vector<std::string>;
 struct Match {
   std::vector<Paths> files;
-  std::vector<std::string> missing;  // as in platform::Globbed
-  std::set<std::string> openers;     // those of them with which a run that has no start would have begun
-  std::vector<std::string> lacking;  // the patterns that name them
 
   bool operator==(const Match&) const = default;
 };
 // For each entry of [field] files.
 using Matches = std::vector<Match>;
 
-// The paths that match one pattern.
+// The paths that match one pattern. `bad_input` if an alternative in its braces matches nothing.
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern);
-
-// Adds the openers that only files of other variables, or braces out of the order of time, kept from being
-// first. `openings` has the files of the wind's first component, each with the time at which the run would
-// come to it, negated if that goes backward.
-Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
-                            const std::map<std::string, double>& openings, Match& match);
 
 // Each file stands alone. `bad_input` if a pattern matches nothing.
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request);

@@ -58,7 +58,8 @@ std::optional<Strings> read_as_bytes(const std::string& name, const std::string&
     if (have_lengths) codecs.erase(0);
     if (have_lengths && is_version_3) codecs.insert(codecs.begin(), "bytes");
     const Padded padded = padding_of(json, is_version_3);
-    json.update({{"data_type", "uint8"}, {"dtype", "|u1"}, {"fill_value", 0}});
+    json[is_version_3 ? "data_type" : "dtype"] = is_version_3 ? "uint8" : "|u1";
+    json["fill_value"] = 0;
     const Json attributes{{"_ARRAY_DIMENSIONS", std::vector(json.at("shape").size(), name)}};
     return Strings{
         is_version_3 ? zarr::read_version_3(name, json) : zarr::read_version_2(name, json, attributes),

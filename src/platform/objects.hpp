@@ -36,9 +36,7 @@ struct Object {
 
 struct Globbed {
   std::vector<std::string> paths;
-  // The files and folders that the pattern names in full, but are not there.
-  std::vector<std::string> missing;
-  std::vector<std::string> leading, trailing;  // those of them that it names before all others, and after
+  std::vector<std::string> missing;  // the alternatives of its braces that match nothing
 };
 
 inline bool is_url(std::string_view path) {

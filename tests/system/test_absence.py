@@ -9,6 +9,7 @@ import time
 import tomllib
 from dataclasses import replace
 from urllib.parse import parse_qs, urlsplit
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -97,7 +98,7 @@ def test_an_empty_folder_on_a_web_server_is_passed_over(winds, tmp_path):
         assert winds[2] in run(winds[1], f"{url}/days/*/*.nc").stderr
 
 
-@pytest.mark.parametrize("page", [b"<pre>\n</pre>", b"<title>/days/empty/</title><script>sort()</script><th>Name</th><th>Size</th>"])
+@pytest.mark.parametrize("page", [b"<pre>\n</pre>", b"<title>/days/empty/</title><script>sort()</script><table><th>Name</th><th>Size</th></table>"])
 def test_so_is_one_whose_index_does_not_call_itself_that(winds, page):
     with stores.unreliable(winds[0]) as server:
         server.intercept = lambda request: request.reply(200, page) if request.path == "/days/empty/" else index_page(request)
@@ -125,59 +126,45 @@ def choices(tmp_path_factory):
     return job, Reference(job).digest
 
 
-@pytest.mark.parametrize(
-    "pattern", ["all.{nc,nc4}", "{u,v,w,omega}.nc", "{u,v,w,t}/*.nc", "{early,late,later}.nc", "{jan,feb,mar,apr,may}.nc", "{jan,feb,mar,apr,may}/*.nc"]
-)
-def test_braces_may_name_what_would_add_no_time_and_no_member(choices, pattern):
+@pytest.mark.parametrize("pattern", ["{u,v,w,rain}.nc", "{u,v,w}/*.nc", "{early,late}.nc", "{jan,feb,{mar,apr}}/*.nc", "{w,v,u}_{0,1}.nc"])
+def test_braces_whose_alternatives_all_match(choices, pattern):
     assert choices[1] in run(choices[0], pattern).stderr
 
 
 @pytest.mark.parametrize(
-    "pattern", ["{jan,gone,mar,apr}.nc", "{jan,gone,apr}.nc", "{jan,gone,apr}/*.nc", "{early,gone,apr}.nc", "{control,gone}.nc", "{00,12}z.nc"]
-)
-def test_but_not_what_might(choices, pattern):
-    assert "is missing, and may hold" in run(choices[0], pattern, expect=2).stderr
-
-
-@pytest.mark.parametrize("pattern", ["control.{nc,nc4}", "{u,v,w,omega,t,q}.nc"])
-def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, pattern):
-    assert choices[1] in run(choices[0], pattern).stderr
-
-
-@pytest.mark.parametrize(
-    ("pattern", "runtime", "is_sound"),
+    ("pattern", "lost"),
     [
-        ("{gone,early,late}.nc", "2h", False),
-        ("{early,late,gone}.nc", "-2h", False),
-        ("{gone,jan,feb,mar}/*.nc", "2h", False),
-        ("{rain,gone,early,late}.nc", "2h", False),
-        ("{early,late,gone,rain}.nc", "-2h", False),
-        ("{rain,early,late,gone}.nc", "2h", True),
-        ("{rain,early,gone,late}.nc", "2h", True),
-        ("{early,late,gone}.nc", "2h", True),
-        ("{gone,early,late}.nc", "-2h", True),
-        ("{early,late}.{nc4,nc}", "2h", True),
-        ("{omega,u,v,w}/{0,1,2,3}.nc", "2h", True),
-        ("{gone,late}.nc", "2h", False),
-        ("{early,gone}.nc", "-2h", False),
-        ("{apr,feb,gone,mar}.nc", "2h", False),
-        ("{mar,gone,jan,feb}.nc", "-2h", False),
-        ("{w,v,u}/{gone,1,2,3}.nc", "2h", False),
-        ("{omega,u,v,w}_{0,1,2}.nc", "2h", True),
-        ("{w,v,u}_{0,1,2}.nc", "2h", True),
-        ("{scratch,archive}/wind.nc", "2h", True),
-        ("{gone,archive}/wind.nc", "2h", False),
-        ("archive/{wind,rain}.nc", "-2h", True),
-        ("archive/{WIND,wind}.nc", "2h", True),
-        ("archive/{u,v,w,uwnd,vwnd,wwnd}.nc", "-2h", True),
-        pytest.param("{feb,gone,mar,apr}.nc", "2h", False, marks=pytest.mark.xfail(strict=True, reason="files-45")),
+        ("{jan,gone,mar,apr}.nc", "gone.nc"),
+        ("{jan,gone,apr}/*.nc", "gone/*.nc"),
+        ("{control,gone}.nc", "gone.nc"),
+        ("{00,12}z.nc", "12z.nc"),
+        ("{u,v,w,omega}.nc", "omega.nc"),
+        ("al*.{nc,nc4}", "al*.nc4"),
+        ("{w,v,u}_{0,1,2}.nc", "w_2.nc"),
+        ("{scratch,archive}/wind.nc", "scratch/wind.nc"),
     ],
 )
-def test_a_run_that_begins_with_the_data_needs_the_first_file(choices, pattern, runtime, is_sound):
+def test_every_alternative_must_match(choices, pattern, lost):
+    assert f"/{lost} is missing, and may hold" in run(choices[0], pattern, expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("pattern", "runtime"),
+    [
+        ("{gone,early,late}.nc", "2h"),
+        ("{early,late,gone}.nc", "-2h"),
+        ("{gone,jan,feb,mar}/*.nc", "2h"),
+        ("{rain,gone,early,late}.nc", "2h"),
+        ("{mar,gone,jan,feb}.nc", "-2h"),
+        ("{w,v,u}/{gone,1,2,3}.nc", "2h"),
+        ("{feb,gone,mar,apr}.nc", "2h"),
+    ],
+)
+def test_a_run_that_begins_with_the_data_needs_the_first_file(choices, pattern, runtime):
     job = tomllib.loads(choices[0].read_text())
     job["time"] = {"runtime": runtime, "step": "600s", "record_every": "1h"}
     (path := choices[0].with_name("undated.toml")).write_text(tomli_w.dumps(job))
-    assert (Reference(path).digest if is_sound else "is missing, and may hold") in run(path, pattern, expect=0 if is_sound else 2).stderr
+    assert "is missing, and may hold" in run(path, pattern, expect=2).stderr
 
 
 def test_a_level_that_braces_name_must_be_there(tmp_path):
@@ -187,7 +174,7 @@ def test_a_level_that_braces_name_must_be_there(tmp_path):
     for part, z in np.ndindex(2, 5):
         (tmp_path / f"{part}_{values.axes['level'][z]:.0f}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
     truth = Reference(write_job(tmp_path, values, source="grib", files=["*.grib"])).digest
-    job = write_job(tmp_path, values, source="grib", files=["{0,1,2}_{200,300,500,850,1000}.grib"])
+    job = write_job(tmp_path, values, source="grib", files=["{0,1}_{200,300,500,850,1000}.grib"])
     assert Reference(job).digest == truth
     for path in tmp_path.glob("*_500.grib"):
         path.unlink()
@@ -203,20 +190,18 @@ def test_so_must_the_others_if_one_level_is_left(tmp_path):
     for part in range(2):
         (tmp_path / f"{part}_500.grib").write_bytes(b"".join(messages[part, :, list(values.axes["level"]).index(500)].ravel()))
     job = lambda pattern: write_job(tmp_path, values, source="grib", wind=["u", "v"], files=[pattern])
-    assert Reference(job("{0,1,2}_500.grib")).digest == Reference(job("*.grib")).digest
+    assert Reference(job("{0,1}_500.grib")).digest == Reference(job("*.grib")).digest
     assert "is missing, and may hold" in tidewright("reference", job("{0,1}_{300,500,850}.grib"), expect=2).stderr
 
 
-@pytest.mark.parametrize(
-    ("there", "gone"), [("00z", "12z"), pytest.param("midnight", "noon", marks=pytest.mark.xfail(strict=True, reason="files-45"))]
-)
+@pytest.mark.parametrize(("there", "gone"), [("00z", "12z"), ("midnight", "noon")])
 def test_an_hour_of_the_day_that_braces_name_must_be_there(tmp_path, there, gone):
     values = exact_winds()
     values = replace(values, axes=values.axes | {"time": 86400.0 * np.arange(4)})
     for part in range(2):
         write(tmp_path / f"{part}_{there}.nc", values, records=[2 * part, 2 * part + 1])
     job = write_job(tmp_path, values)
-    assert Reference(job).digest in run(job, f"{{0,1,2}}_{there}.nc").stderr
+    assert Reference(job).digest in run(job, f"{{0,1}}_{there}.nc").stderr
     assert "is missing, and may hold" in run(job, f"{{0,1}}_{{{there},{gone}}}.nc", expect=2).stderr
 
 
@@ -227,7 +212,7 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
     for part, z in np.ndindex(2, 5):
         (tmp_path / f"{part}_{z / 2}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
     truth = Reference(write_job(tmp_path, values, source="grib", files=["*.grib"])).digest
-    job = write_job(tmp_path, values, source="grib", files=["{0,1,2}_{0.0,0.5,1.0,1.5,2.0}.grib"])
+    job = write_job(tmp_path, values, source="grib", files=["{0,1}_{0.0,0.5,1.0,1.5,2.0}.grib"])
     assert Reference(job).digest == truth
     for path in tmp_path.glob("*_1.0.grib"):
         path.unlink()
@@ -243,7 +228,7 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
         ["z1m", "z1p25m", "z2m", "z3m", "z4m"],
         ["1.0", "1.25", "2.0", "3.0", "4.0"],
         ["1P00", "1P50", "2P00", "3P00", "4P00"],
-        pytest.param(["1", "1_5", "2", "3", "4"], marks=pytest.mark.xfail(strict=True, reason="files-45: _5 may be a part of level 1")),
+        ["1", "1_5", "2", "3", "4"],
     ],
 )
 @pytest.mark.parametrize("between", "_/")
@@ -255,29 +240,12 @@ def test_the_names_of_levels_may_differ_in_their_number_of_words(tmp_path, level
         (path := tmp_path / f"{levels[z]}{between}{part}.grib").parent.mkdir(exist_ok=True)
         path.write_bytes(b"".join(messages[part, :, z].ravel()))
     job = lambda parts: write_job(tmp_path, values, source="grib", files=[f"{{{','.join(levels)}}}{between}{parts}.grib"])
-    assert Reference(job("{0,1}")).digest == Reference(job("{0,1,2}")).digest
+    assert Reference(job("{0,1}")).digest == Reference(job("[01]")).digest
     for path in list(tmp_path.glob(f"{levels[1]}{between}*")):
         path.unlink()
     if between == "/":
         (tmp_path / levels[1]).rmdir()
     assert "is missing, and may hold" in tidewright("reference", job("*" if between == "/" else "{0,1}"), expect=2).stderr
-
-
-def test_the_number_after_a_levels_point_may_count_its_parts(tmp_path):
-    values = exact_winds()
-    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
-    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
-    for part, z in np.ndindex(2, 5):
-        (tmp_path / f"{z}.{part}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
-    job = lambda parts: write_job(tmp_path, values, source="grib", files=[f"{{0,1,2,3,4}}.{parts}.grib"])
-    assert Reference(job("{0,1}")).digest == Reference(job("{0,1,2}")).digest
-
-
-def test_a_steady_field_has_no_first_file_to_lose(tmp_path):
-    write(tmp_path / "mean.nc", values := exact_winds(), records=[0])
-    job = tomllib.loads((path := write_job(tmp_path, values, steady=True)).read_text())
-    path.write_text(tomli_w.dumps(job | {"time": {"runtime": "2h", "step": "600s"}}))
-    assert Reference(path).digest in run(path, "{gone,mean}.nc").stderr
 
 
 def test_a_chunk_of_letters_may_be_kept_under_another_name(tmp_path):
@@ -346,7 +314,8 @@ def test_a_folder_that_braces_name_must_be_in_the_bucket(winds):
     folder, job, digest = winds
     with stores.unreliable(folder) as server:
         env = as_bucket(server, lambda _: True)
-        assert digest in run(job, "s3://wind/days/{0,1,2,3}/{w,x}*.nc", env=env).stderr
+        assert digest in run(job, "s3://wind/days/{0,1,2,3}/w*.nc", env=env).stderr
+        assert "days/0/x*.nc" in run(job, "s3://wind/days/{0,1,2,3}/{w,x}*.nc", env=env, expect=2).stderr
         assert "days/9/" in run(job, "s3://wind/days/{0,9,2,3}/*.nc", env=env, expect=2).stderr
 
 
@@ -410,7 +379,7 @@ def test_nor_is_a_plain_file_to_which_a_busy_server_redirects(winds):
         assert digest in run(job, f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr
 
 
-def test_braces_may_offer_a_choice_of_meshes(tmp_path):
+def test_nor_do_braces_offer_a_choice_of_meshes(tmp_path):
     data = as_dataset(exact_winds()).isel(lon=slice(2, 20), lat=slice(3, 16)).rename(lon="i", lat="j")
     lat, lon = np.meshgrid(data.j, data.i, indexing="ij")
     data = data.drop_vars(["i", "j", "w"]).assign_coords(
@@ -420,8 +389,9 @@ def test_braces_may_offer_a_choice_of_meshes(tmp_path):
     for name in ("w.nc", "grid.nc"):
         data.to_netcdf(tmp_path / name)
     seeds = exact_winds(region=((80, 120), (-20, 20), (300, 900)))
-    digests = {Reference(write_job(tmp_path, seeds, files=["w.nc"], wind=["u", "v"], mesh=mesh)).digest for mesh in ("grid.nc", "{grid,mesh}.nc")}
-    assert len(digests) == 1
+    job = lambda mesh: write_job(tmp_path, seeds, files=["w.nc"], wind=["u", "v"], mesh=mesh)
+    Reference(job("grid.nc"))
+    assert "mesh.nc is missing" in tidewright("reference", job("{grid,mesh}.nc"), expect=2).stderr
 
 
 @pytest.mark.parametrize("kind", ["text/plain", "application/json"])
@@ -450,7 +420,7 @@ def test_a_server_may_call_everything_text_and_ignore_ranges(winds):
         assert winds[2] in run(winds[1], f"{server.url}/all.zarr").stderr
 
 
-@pytest.mark.parametrize(("page", "times"), [("<html><pre>{}</pre></html>", 1), ("<pre>{}</pre>", 1000), ("<html>{}", 1)])
+@pytest.mark.parametrize(("page", "times"), [("<html><pre>{}</pre></html>", 1), ("<pre>{}</pre>", 1000), ("<html>{}</html>", 1)])
 @pytest.mark.parametrize("within_tag", [0, 4])
 def test_an_index_that_is_cut_short_is_asked_for_again(winds, page, times, within_tag):
     text, left = page.format("".join(f'<a href="{day}/">{day}/</a>' for day in range(4))), iter(range(times))
@@ -609,12 +579,12 @@ def test_nor_is_one_excuse_pinned_that_has_no_telling_type(winds, headers, when)
 DAYS = "".join(f'<a href="{day}/">{day}/</a>\n' for day in (0, 2, 3, 1))
 
 
-LISTS = ["<html><pre>", "<pre>", "<table>", "<html><ul>", "<body><ul>"]
+LISTS = ["<html><pre>", "<pre>", "<table>", "<html><ul>", "<body><ul>", "<html>", "<ul>", "", "<html><table></table>", "<pre></pre>"]
 
 
 @pytest.mark.parametrize(
     ("start", "times"),
-    [("<html><pre>", 1), ("<html>", 1), *((start, 1000) for start in LISTS), pytest.param("<html>", 1000, marks=UNSEEN)],
+    [("<html><pre>", 1), ("<html>", 1), *((start, 1000) for start in LISTS)],
 )
 def test_an_index_that_is_cut_short_may_come_with_a_length(winds, start, times):
     page, left = f"{start}{DAYS}</pre></html>".encode(), iter(range(times))
@@ -630,7 +600,7 @@ def test_an_index_that_is_cut_short_may_come_with_a_length(winds, start, times):
     assert winds[2] in done.stderr or (times > 1 and "incomplete" in done.stderr)
 
 
-@pytest.mark.parametrize(("page", "is_chunked"), [("<ul>{}", True), ("<body><pre>{}</body>", False), ("<pre>{}</pre>{} us", False), ("<pre>{}</pre><!-- {:x} -->", False)])
+@pytest.mark.parametrize(("page", "is_chunked"), [("<ul>{}</ul>", True), ("<body><pre>{}</body>", False), ("<pre>{}</pre>{} us", False), ("<pre>{}</pre><!-- {:x} -->", False)])
 def test_a_whole_index_may_be_sloppy_or_vary_in_size(winds, page, is_chunked):
     turns = iter(range(1000))
 
@@ -644,3 +614,20 @@ def test_a_whole_index_may_be_sloppy_or_vary_in_size(winds, page, is_chunked):
     with stores.unreliable(winds[0]) as server:
         server.intercept = intercept
         assert winds[2] in run(winds[1], f"{server.url}/days/*/*.nc").stderr
+
+
+def test_on_trust_an_index_that_omits_a_file(winds, tmp_path):
+    shutil.copytree(winds[0] / "days", tmp_path / "days", ignore=shutil.ignore_patterns("3"))
+
+    def page_of(root, omitted):
+        def intercept(request):
+            names = sorted(each.name for each in (root / "days").iterdir() if each.name != omitted)
+            links = "".join(f'<a href="{name}/">{name}/</a>' for name in names)
+            return request.reply(200, f"<html>{links}</html>".encode())
+
+        with stores.unreliable(root) as server:
+            server.intercept = intercept
+            with urlopen(f"{server.url}/days/") as answer:
+                return answer.read()
+
+    assert page_of(winds[0], "3") == page_of(tmp_path, None)

@@ -192,7 +192,7 @@ def test_a_files_projection_cannot_name_another_file(tmp_path):
         axes = {name: (name, 5e4 * np.arange(5), {"units": "m", "standard_name": f"projection_{name}_coordinate"}) for name in "xy"}
         axes["time"] = ("time", [0.0, 8.0], {"units": "hours since 2020-02-28"})
         xarray.Dataset({"u": wind("x_wind"), "v": wind("y_wind"), "crs": ((), 0, {"proj4": text})}, axes).to_netcdf(tmp_path / "w.nc")
-        job = write_job(tmp_path, replace(WINDS, seeds=np.array([[1, 1, 0]])), wind=["u", "v"])
+        job = write_job(tmp_path, replace(WINDS, seeds=np.array([[1, 1, 0]])), wind=["u", "v"], longest_interval="8h")
         tidewright("describe", job, expect=expect, cwd=tmp_path)
 
     (tmp_path / "private").write_text("<1> +proj=merc +R=6371229 <>\n")

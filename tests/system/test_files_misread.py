@@ -2,6 +2,8 @@
 
 import json
 import random
+import re
+import tomllib
 
 import h5py
 import netCDF4
@@ -14,6 +16,12 @@ from wind_files import assert_agree, check, edit, expected, flat_winds, globe_wi
 
 START = {"standard_name": "forecast_reference_time"}
 HOURS = "hours since 2020-02-28"
+
+
+def printed_keys(job):
+    """The lines that the job's refusal prints, each as a table."""
+    lines = re.findall(r'\[field\] (\w+ = (?:"[^"]*"|\[[^]]*\]))', tidewright("reference", job, expect=2).stderr)
+    return [tomllib.loads(line) for line in lines]
 
 
 def add(file, name, dimensions, values, type="f8", **attributes):
@@ -37,7 +45,8 @@ def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed)
             add(file, name := "reftime", [], 12, units=HOURS)
         for variable in "uvw" * listed:
             file[variable].coordinates = name
-    check(tmp_path, winds)
+    is_in_doubt = given == "valid times" and not listed
+    check(tmp_path, winds, **printed_keys(write_job(tmp_path, winds))[0] if is_in_doubt else {})
 
 
 @pytest.mark.parametrize("marks", [START, {}])
@@ -56,22 +65,22 @@ def test_a_valid_time_must_be_the_start_plus_the_step(tmp_path, step, marks, cal
     check(tmp_path, winds)
     for by in (-1, 9):
         write_moved(by)
-        refused(write_job(tmp_path, winds), '"valid_time" is not "time" plus "step"; set both')
-    write_moved(step)  # on to the valid time, as the refusal advises
-    check(tmp_path, winds)
+        refused(write_job(tmp_path, winds), '"valid_time" and "time"', "give other times; set both")
+        check(tmp_path, winds, time_coordinate="valid_time")
+    write_moved(0)
+    with edit(tmp_path / "a.nc") as file:
+        file["valid_time"][:] -= 5
+    assert {"time_coordinate": ["time", "step"]} in printed_keys(write_job(tmp_path, winds))
+    check(tmp_path, winds, time_coordinate=["time", "step"])
 
 
-STRAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
 VALID = {"standard_name": "time"}
 
 
 @pytest.mark.parametrize(
     ("marks", "step", "by"),
     [(VALID, None, 9), (VALID, None, -5), (VALID, 6, 9), ({}, None, 9), (START, None, 9)]
-    + [
-        pytest.param(*each, marks=STRAY)
-        for each in [({}, None, -5), (START, None, -5), (START, 0, "all but the first"), (START, 6, 0)]
-    ],
+    + [({}, None, -5), (START, None, -5), (START, 0, "all but the first"), (START, 6, 0)],
 )
 def test_a_time_that_was_moved_is_not_passed_over_for_the_old_valid_time(tmp_path, marks, step, by):
     """The last was an analysis, whose step was then set to 6."""
@@ -89,19 +98,21 @@ def test_a_time_that_was_moved_is_not_passed_over_for_the_old_valid_time(tmp_pat
     write_at(hours + (9 * (hours > hours[0]) if isinstance(by, str) else by), hours)
     assert "set both" in tidewright("describe", write_job(tmp_path, winds), expect=None).stderr
     write_at(hours, hours)
-    check(tmp_path, winds)
+    is_stale = marks == START and step  # the step still contradicts them
+    check(tmp_path, winds, **{"time_coordinate": "time"} if is_stale else {})
 
 
 @pytest.mark.parametrize(("valid", "start"), [("time", "analysis_time"), ("valid_time", "time")])
 @pytest.mark.parametrize("others", [[], ["date"]])
-def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start, others):
+def test_a_time_along_which_no_variable_lies_may_be_the_winds(tmp_path, valid, start, others):
     winds = exact_winds()
     truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
     units = {"units": f"seconds since {winds.epoch}"}
     for record, seconds in enumerate(winds.axes["time"]):
         times = {valid: (valid, [seconds], units | {"standard_name": "time"}), start: ((), seconds - 3600, units)}
         as_dataset(winds).isel(time=record, drop=True).assign_coords(times).assign(dict.fromkeys(others, (valid, [1]))).to_netcdf(tmp_path / f"{record}.nc")
-    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+    assert {"time_coordinate": valid} in printed_keys(write_job(tmp_path, winds, end_h=6))
+    assert Reference(write_job(tmp_path, winds, end_h=6, time_coordinate=valid)).digest == truth
 
 
 @pytest.mark.parametrize("hours_later", [-1, 0, 1])
@@ -117,7 +128,8 @@ def test_a_valid_time_that_nothing_names_must_agree_with_a_time_that_is_marked(t
     if hours_later == 0:
         assert Reference(write_job(tmp_path, winds, start_h=1, end_h=6)).digest == truth
     else:
-        refused(write_job(tmp_path, winds, start_h=1, end_h=6), '"valid_time"', 'its own time "time"')
+        keys = printed_keys(write_job(tmp_path, winds, start_h=1, end_h=6))[0]
+        assert Reference(write_job(tmp_path, winds, start_h=1, end_h=6, **keys)).digest == truth
 
 
 @pytest.mark.parametrize("hours_before", [0, 3])
@@ -135,7 +147,7 @@ def test_the_winds_own_time_may_be_rounded_beyond_its_valid_time(tmp_path, hours
     if hours_before == 0:
         assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
     else:
-        refused(write_job(tmp_path, winds, end_h=6), "is before its own time")
+        refused(write_job(tmp_path, winds, end_h=6), "give other times")
 
 
 def test_but_not_if_it_is_before_the_winds_own(tmp_path):
@@ -144,13 +156,18 @@ def test_but_not_if_it_is_before_the_winds_own(tmp_path):
     for record, seconds in enumerate(winds.axes["time"]):
         times = {"time": ("time", [seconds - 3600], units | {"standard_name": "time"}), "t": ((), seconds, units)}
         as_dataset(winds).isel(time=record, drop=True).assign_coords(times).to_netcdf(tmp_path / f"{record}.nc")
-    refused(write_job(tmp_path, winds, end_h=6), "is before its own time")
+    refused(write_job(tmp_path, winds, end_h=6), "give other times")
 
 
 def test_a_time_that_may_be_a_forecasts_start(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
         add(file, "step", [], 12, units="hours")
     refused(write_job(tmp_path, winds), "a.nc", '"time"', "valid times")
+    as_starts, as_valid = printed_keys(write_job(tmp_path, winds))
+    check(tmp_path, winds, **as_valid)
+    with edit(tmp_path / "a.nc") as file:
+        file["time"][:] -= 12 * 3600
+    check(tmp_path, winds, **as_starts)
 
 
 @pytest.mark.parametrize(
@@ -477,7 +494,9 @@ def test_labels_may_be_beyond_ascii_or_in_a_huge_chunk(tmp_path, version, type, 
     padded.number.encoding["chunks"] = (chunk,)
     write_zarr(tmp_path / "a.zarr", padded, version=version)
     write_zarr(tmp_path / "b.zarr", data[["v"]].assign_coords(number=labels.astype(object)), version=version)
-    assert Reference(write_job(tmp_path, winds, files=["*.zarr"], source="zarr")).digest == truth
+    job = lambda **keys: write_job(tmp_path, winds, files=["*.zarr"], source="zarr", **keys)
+    keys = printed_keys(job())[0] if chunk > 2 else {}  # too large to be read
+    assert Reference(job(**keys)).digest == truth
 
 
 @pytest.mark.parametrize("kind", ["strings", "characters", "classic", "auxiliary", "zarr 2", "zarr 3", "zarr 2 objects", "zarr 3 objects"])
@@ -487,7 +506,7 @@ def test_members_are_paired_by_their_labels(tmp_path, kind):
     data.drop_vars("number").to_netcdf(tmp_path / "all.nc")
     truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
 
-    def job_with(part):
+    def job_with(part, **keys):
         for name, each in {"a": labelled(data, "uw", labels, kind), "b": part}.items():
             if "zarr" in kind:
                 each = each.assign_coords(number=each.number.values.astype(object if "objects" in kind else str))
@@ -496,11 +515,12 @@ def test_members_are_paired_by_their_labels(tmp_path, kind):
             else:
                 encoding = {"number": {"dtype": "S1"}} if kind == "characters" else {}
                 each.to_netcdf(tmp_path / f"{name}.part", format="NETCDF3_64BIT" if kind == "classic" else "NETCDF4", encoding=encoding)
-        return write_job(tmp_path, winds, files=["*.part"], source="zarr" if "zarr" in kind else "netcdf")
+        return write_job(tmp_path, winds, files=["*.part"], source="zarr" if "zarr" in kind else "netcdf", **keys)
 
     assert Reference(job_with(labelled(data, "v", labels[::-1], kind))).digest == truth
     renamed = lambda *new: labelled(data.assign_coords(number=list(new)), "v", new, kind)
-    assert Reference(job_with(renamed("v1", "v3", "v2"))).digest == truth
+    (keys,) = printed_keys(job_with(others := renamed("v1", "v3", "v2")))
+    assert Reference(job_with(others, **keys)).digest == truth
     refused(job_with(renamed("warm", "control", "wet")), "lacks the member")
 
 
@@ -517,7 +537,8 @@ def test_a_variable_keeps_its_own_time_beside_anothers(tmp_path, name, dimension
             add(file, "rain", dimensions, 0, coordinates=name)
             if step:
                 add(file, "step", [], step, units="hours")
-    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+    keys = printed_keys(write_job(tmp_path, winds, end_h=6))[1] if step else {}
+    assert Reference(write_job(tmp_path, winds, end_h=6, **keys)).digest == truth
 
 
 @pytest.mark.parametrize(("kind", "chunk", "shard"), [(str, 1, 2), (object, 1, 3), (object, 2, 4), (str, 3, 3)])
@@ -541,15 +562,13 @@ def test_labels_that_repeat_or_stand_alone_may_agree(tmp_path, labels):
     for name, variables in {"a": ["u", "w"], "b": ["v"]}.items():
         data[variables].assign_coords(number=labels).to_netcdf(tmp_path / f"{name}.nc")
     truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
-    assert Reference(write_job(tmp_path, winds, files=["{a,b}.nc"])).digest == truth
-
-
-UNMATCHED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-26")
+    keys = printed_keys(write_job(tmp_path, winds, files=["{a,b}.nc"]))[0] if len(labels) > 1 else {}
+    assert Reference(write_job(tmp_path, winds, files=["{a,b}.nc"], **keys)).digest == truth
 
 
 @pytest.mark.parametrize(
     "labels",
-    [pytest.param(["cool", "hot"], marks=UNMATCHED), ["v cold", "v warm"], ["cold_v", "warm_v"], ["cold"], ["cold", "cold", "warm"], "sharded"],
+    [["cool", "hot"], ["v cold", "v warm"], ["cold_v", "warm_v"], ["cold"], ["cold", "cold", "warm"], "sharded"],
     ids=str,
 )
 def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(tmp_path, labels):
@@ -567,16 +586,31 @@ def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(t
     assert done.returncode == 2 or truth in done.stderr
 
 
-@pytest.mark.parametrize("end", ["_v", "_wind"])
-def test_a_label_may_be_the_beginning_of_the_others(tmp_path, end):
-    winds, labels = exact_winds(), ["ctrl", "ctrl_warm"]
-    data = as_dataset(winds, exact_winds(2), numbers=labels)
-    other = data[["v"]].assign_coords(number=[label + end for label in labels])
-    for name, part in {"a": data[["u", "w"]], "b": other, "c": other.isel(number=[1, 0]), "all": data}.items():
-        write_zarr(tmp_path / f"{name}.zarr", part)
-    job = lambda pattern: write_job(tmp_path, winds, source="zarr", files=[pattern])
-    assert Reference(job("{a,b}.zarr")).digest == Reference(job("all.zarr")).digest
-    refused(job("{a,c}.zarr"), "in another order")
+@pytest.mark.parametrize(
+    ("of_u", "of_v"), [(["u_m01", "u_m02"], ["v_m01", "v_m02"]), (None, None), (["a", "b"], None), ([0, 1], None), ([0, 1], ["a", "b"])], ids=str
+)
+@pytest.mark.parametrize("split", ["variable", "time"])
+def test_members_that_nothing_pairs_need_a_key(tmp_path, of_u, of_v, split):
+    data = as_dataset(winds := exact_winds(), exact_winds(2))
+    data.to_netcdf(tmp_path / "all.nc")
+    parts = [data[["u", "w"]], data[["v"]]] if split == "variable" else [data.isel(time=[0, 1]), data.isel(time=[2, 3])]
+    for name, part, labels in zip("ab", parts, (of_u, of_v), strict=True):
+        (part.assign_coords(number=labels) if labels else part).to_netcdf(tmp_path / f"{name}.nc")
+    truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
+    (keys,) = printed_keys(write_job(tmp_path, winds, files=["?.nc"]))
+    assert Reference(job := write_job(tmp_path, winds, files=["?.nc"], **keys)).digest == truth
+    assert "by the key pair_members" in tidewright("describe", job).stdout
+
+
+@pytest.mark.parametrize("split", [[[0], [1], [2]], [[0, 1], [2]]], ids=str)
+def test_labelled_members_may_lie_in_files_of_their_own(tmp_path, split):
+    data = as_dataset(winds := exact_winds(), exact_winds(2), exact_winds(3), numbers=["warm", "control", "cold"])
+    data = data.assign(t=data.u)
+    data.to_netcdf(tmp_path / "all.nc")
+    for name, members in enumerate(split):
+        data.isel(number=members).to_netcdf(tmp_path / f"{name}.nc")
+    job = lambda pattern: write_job(tmp_path, winds, files=[pattern], scalars=["t"])
+    assert Reference(job("all.nc")).digest == Reference(job("?.nc")).digest
 
 
 @pytest.mark.parametrize("hours_later", [0, 6])
@@ -588,12 +622,13 @@ def test_a_valid_time_may_have_lost_its_mention(tmp_path, hours_later):
         with edit(tmp_path / f"{record}.nc") as file:
             add(file, "valid_time", [], seconds, units=file["t"].units)
             file["t"][0] = seconds - 3600 * hours_later
-    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+    keys = printed_keys(write_job(tmp_path, winds, end_h=6))[1] if hours_later else {}
+    assert Reference(write_job(tmp_path, winds, end_h=6, **keys)).digest == truth
 
 
 @pytest.mark.parametrize(
     ("hours_later", "calendar"),
-    [(-1, "standard"), (-1, "proleptic_gregorian"), pytest.param(1, "standard", marks=STRAY), pytest.param(-1, "julian", marks=STRAY)],
+    [(-1, "standard"), (-1, "proleptic_gregorian"), (1, "standard"), (-1, "julian")],
 )
 def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path, hours_later, calendar):
     winds = exact_winds()
@@ -603,5 +638,36 @@ def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path
         with edit(tmp_path / f"{record}.nc") as file:
             add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["t"].units, calendar=calendar)
             add(file, "rain", [], 0)
-    done = tidewright("reference", write_job(tmp_path, winds, start_h=1, end_h=6), expect=None)
-    assert done.returncode == 2 or truth in done.stderr
+    keys = printed_keys(write_job(tmp_path, winds, start_h=1, end_h=6))[0]
+    assert Reference(job := write_job(tmp_path, winds, start_h=1, end_h=6, **keys)).digest == truth
+    assert 'time of snapshots: "t", by the key time_coordinate' in tidewright("describe", job).stdout
+
+
+def test_the_time_that_the_job_names_must_be_there(tmp_path):
+    write(tmp_path / "a.nc", winds := flat_winds())
+    refused(write_job(tmp_path, winds, time_coordinate="valid_tmie"), '"valid_tmie"', "time_coordinate")
+
+
+def test_a_scalar_time_that_only_the_file_names(tmp_path):
+    """As Mercator Ocean's daily files have it, once xarray has saved them."""
+    winds = exact_winds()
+    for record in range(4):
+        one = as_dataset(winds).isel(time=record).rename(time="time_counter")
+        for name in "uvw":
+            one[name].encoding["coordinates"] = "lon lat"
+        one.to_netcdf(tmp_path / f"{record}.nc")
+    truth = Reference(write_job(tmp_path, winds, files=[write(tmp_path / "all", winds).name])).digest
+    assert Reference(write_job(tmp_path, winds)).digest == truth
+    refused(write_job(tmp_path, winds, files=["0.nc"]), "2020-02-28", "steady = true")
+
+
+@pytest.mark.parametrize("node", ["u/zarr.json", "lat/zarr.json", "zarr.json"])
+@pytest.mark.parametrize("extension", [{"must_understand": False}, {"must_understand": True}, {}, 5], ids=str)
+def test_an_extension_of_zarr_must_be_understood_unless_it_says_otherwise(tmp_path, node, extension):
+    document = write_zarr(tmp_path / "a.zarr", as_dataset(winds := exact_winds())) / node
+    truth = Reference(job := write_job(tmp_path, winds, source="zarr", files=["a.zarr"])).digest
+    document.write_text(json.dumps(json.loads(document.read_text()) | {"origin": extension}))
+    if extension == {"must_understand": False}:
+        assert Reference(job).digest == truth
+    else:
+        refused(job, "a.zarr", '"origin"')

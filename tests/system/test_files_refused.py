@@ -242,7 +242,7 @@ def test_two_stars_that_would_miss_files_at_another_depth(tmp_path, folder):
     for each in ("2020", folder):
         (tmp_path / each).mkdir(exist_ok=True)
     write(tmp_path / "2020/a.nc", winds := flat_winds(), records=[0, 1, 4])
-    job = write_job(tmp_path, winds, files=["**/*.nc"])
+    job = write_job(tmp_path, winds, files=["**/*.nc"], longest_interval="6h")
     tidewright("reference", job)
     write(tmp_path / folder / "b.nc", winds, records=[2, 3])
     refused(job, "b.nc", "one level", "[field] files")

@@ -329,7 +329,7 @@ def test_particles_that_have_sunk_towards_10u_go_on_as_in_one_run(tmp_path, outs
         p.z -= 0.015 * dt
 
     def run(**keys):
-        return tw.trace(sink, tmp_path / "a.grib", wind=["u", "v"], step="10min", progress=False, **keys)
+        return tw.trace(sink, tmp_path / "a.grib", wind=["u", "v"], step="10min", longest_interval="3h", progress=False, **keys)
 
     write_heights(tmp_path / "a.grib", [80, 10], UV)
     whole, first = (run(lon=20, lat=0, z=80, runtime=runtime) for runtime in ("70min", "60min"))

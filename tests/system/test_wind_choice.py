@@ -61,7 +61,7 @@ def test_the_wind_is_found_in_grib(tmp_path, monkeypatch):
     for name in "uvw":
         (tmp_path / f"{name}.grib").write_bytes(b"".join(grib_messages(replace(winds, values={name: winds.values[name]}))))
     for form, wind in [("*.grib", ["u", "v", "w"]), (["u.grib", "v.grib"], ["u", "v"])]:
-        found, named = (tw.trace(tw.rk4, form, **HOUR, **options) for options in ({}, {"wind": wind}))
+        found, named = (tw.trace(tw.rk4, form, longest_interval="3h", **HOUR, **options) for options in ({}, {"wind": wind}))
         assert found.z.equals(named.z) and found.lon.equals(named.lon) and (last(found, "z") != 500) == ("w" in wind)
 
 

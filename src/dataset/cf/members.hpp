@@ -6,9 +6,12 @@
 namespace tidewright::dataset::cf {
 
 struct Members {
-  std::vector<double> numbers;            // in the file's order; empty if it gives none
-  std::vector<std::string> labels;        // if those numbers are only places, and it has strings for them
-  std::vector<std::string> loose_labels;  // or else strings that repeat, or the label of its only member
+  enum class Kind { numbered, labelled, unnamed };  // labels that repeat name nothing
+
+  Kind kind = Kind::unnamed;
+  std::string along;            // their dimension, or the number of the only one
+  std::vector<double> numbers;  // in the file's order; places unless they are numbered; empty if it has none
+  std::vector<std::string> labels;
 };
 
 Result<Members> read_members(const Variable& variable);

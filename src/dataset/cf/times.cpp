@@ -1,6 +1,7 @@
 #include "dataset/cf/times.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 #include <cfloat>
@@ -27,21 +28,41 @@ bool is_surely_valid_time(const Array& coordinate) {
   return coordinate.text("standard_name") == "time" || coordinate.name == "valid_time";
 }
 
+// One way to date a variable's snapshots.
+struct Reading {
+  const Array* dates = nullptr;
+  const Array* period = nullptr;  // if it has one, the dates are a forecast's starts
+
+  std::string text() const {
+    return period ? fmt::format(R"("{}" plus "{}")", dates->name, period->name)
+                  : fmt::format("\"{}\"", dates->name);
+  }
+  std::string line() const {
+    return "[field] time_coordinate = " +
+           (period ? fmt::format(R"(["{}", "{}"])", dates->name, period->name) : text());
+  }
+};
+
 // The coordinates that bear on a variable's time.
 class Candidates {
  public:
   explicit Candidates(const Variable& variable) : variable_(variable) {
-    const auto consider_if_it_fits = [&](const Array* other) {
-      if (other->type != Type::other && fits(*other)) consider(*other);
-    };
-    std::ranges::for_each(variable.attached(), consider_if_it_fits);
-    own_ = is_full(valid) ? valid : is_full(unmarked) ? unmarked : nullptr;
-    if (own_ != nullptr && !has_any_of(variable.units_of(*own_), {" since "})) own_ = nullptr;
+    for (const Array* other : variable.attached()) consider(*other);
+    if (const std::vector<const Array*> named = claims(); !named.empty() && is_dated(*named[0]))
+      own_ = named[0];
     // Tools often drop the `coordinates` attribute, and keep what it named.
     for (const Array& other : variable.container().arrays())
-      if (is_any_of(other.name, {"time", "valid_time", "step", "forecast_period"}) || is_start(other))
-        consider_if_it_fits(&other);
+      if (!is_attached(&other) &&
+          (is_any_of(other.name, {"time", "valid_time", "step", "forecast_period"}) || is_start(other)))
+        consider(other);
+    // xarray names a scalar in the file's own `coordinates`, if the variables' were given.
+    const std::map<std::string, Attribute>& of_file = variable.container().attributes();
+    if (const auto list = of_file.find("coordinates"); list != of_file.end() && dates_.empty())
+      for (const Array& other : variable.container().arrays())
+        if (other.dimensions.empty() && names(list->second.text, other) && !is_start(other)) consider(other);
   }
+
+  bool is_attached(const Array* other) const { return std::ranges::count(variable_.attached(), other) > 0; }
 
   // Has a value for each snapshot.
   bool is_full(const Array* coordinate) const {
@@ -49,16 +70,63 @@ class Candidates {
     return coordinate != nullptr && values_in(coordinate->shape()) == (along ? along->length : 1);
   }
 
-  const Array* own() const { return own_; }
+  // Those that may be the valid times, the most exact first. A date with no mark, such as the end of a mean,
+  // does not rival the variable's own.
+  std::vector<const Array*> claims() const {
+    const auto rank = [&](const Array* each) {
+      const bool is_own = each == variable_.coordinate(time);
+      if (is_surely_valid_time(*each)) return each->name == "valid_time" ? 0 : is_own ? 1 : 2;
+      return is_own ? 3 : each->name == "time" ? 4 : 5;
+    };
+    const bool has_own = std::ranges::any_of(dates_, [&](const Array* each) {
+      return is_full(each) && is_attached(each) && is_dated(*each) && rank(each) < 5;
+    });
+    std::vector<const Array*> all;
+    for (const Array* each : dates_)
+      if (is_full(each) && (rank(each) < 5 || !has_own)) all.push_back(each);
+    std::ranges::stable_sort(all, {}, rank);
+    return all;
+  }
 
-  const Array *valid = nullptr, *start = nullptr, *period = nullptr, *unmarked = nullptr;
-  const Array* anothers = nullptr;  // a time that has been passed over, since the variable has its own
+  // A forecast's start. Beside many steps, a single date is one.
+  const Array* start() const {
+    if (start_ != nullptr || !is_full(period_)) return start_;
+    const bool has_claims = !claims().empty();
+    for (const Array* each : dates_)
+      if (!is_full(each) && !(has_claims && is_surely_valid_time(*each))) return each;
+    return nullptr;
+  }
+
+  const Array* period() const { return period_; }
+
+  // What the job names, if this variable has it.
+  std::optional<Reading> chosen() const {
+    std::vector<const Array*> named;
+    for (const std::string& name : variable_.request().time_coordinate) {
+      named.push_back(variable_.container().find(name));
+      if (named.back() == nullptr || !fits(*named.back())) return std::nullopt;
+    }
+    if (std::ranges::none_of(named, [&](const Array* each) { return is_full(each); }) ||
+        (named.size() == 1 && is_anothers(*named[0])))
+      return std::nullopt;
+    return Reading{named[0], named.size() > 1 ? named[1] : nullptr};
+  }
+
+  const Array* any() const {
+    if (const std::optional<Reading> reading = chosen()) return reading->dates;
+    if (const std::vector<const Array*> all = claims(); !all.empty()) return all[0];
+    return start_ ? start_ : !dates_.empty() ? dates_[0] : period_;
+  }
 
  private:
-  static bool names(const Array& array, const Array& coordinate) {
+  static bool names(const std::string& list, const Array& coordinate) {
     std::vector<std::string> listed;
-    boost::split(listed, array.text("coordinates"), boost::is_any_of(" \t\n,"));
+    boost::split(listed, list, boost::is_any_of(" \t\n,"));
     return std::ranges::count(listed, coordinate.name) > 0;
+  }
+
+  bool is_dated(const Array& coordinate) const {
+    return has_any_of(variable_.units_of(coordinate), {" since "});
   }
 
   // Whether more than times and their bounds lie along it.
@@ -71,7 +139,7 @@ class Candidates {
 
   // It lies along another variable's dimension, or only variables with other times name it.
   bool is_anothers(const Array& coordinate) const {
-    if (own_ == nullptr || std::ranges::count(variable_.attached(), &coordinate) > 0) return false;
+    if (own_ == nullptr || is_attached(&coordinate)) return false;
     if (!coordinate.dimensions.empty())
       return std::ranges::none_of(coordinate.dimensions,
                                   [&](const Dimension& d) { return spans(variable_.array(), &d); }) &&
@@ -80,8 +148,8 @@ class Candidates {
                std::ranges::any_of(coordinate.dimensions, [&](const Dimension& d) { return has_data(d); })));
     bool is_named = false;
     for (const Array& other : variable_.container().arrays()) {
-      if (!names(other, coordinate)) continue;
-      if (names(other, *own_) || spans(other, variable_.dimension(time))) return false;
+      if (!names(other.text("coordinates"), coordinate)) continue;
+      if (names(other.text("coordinates"), *own_) || spans(other, variable_.dimension(time))) return false;
       is_named = true;
     }
     return is_named;
@@ -90,41 +158,30 @@ class Candidates {
   // It varies along the variable's dimension of time, or not at all.
   bool fits(const Array& coordinate) const {
     const Dimension* along = variable_.dimension(time);
-    return std::ranges::all_of(coordinate.dimensions,
+    return coordinate.type != Type::other &&
+           std::ranges::all_of(coordinate.dimensions,
                                [&](const Dimension& d) { return d.length == 1 || (along && d == *along); }) &&
            (is_full(&coordinate) || values_in(coordinate.shape()) == 1);
   }
 
   void consider(const Array& coordinate) {
     const bool is_own = &coordinate == variable_.coordinate(time);
-    if (!is_own && variable_.role_of(coordinate) != time) return;
-    const bool dated = has_any_of(variable_.units_of(coordinate), {" since "});
-    if (!is_own && !dated && !variable_.is_forecast_period(coordinate) && coordinate.name != "time") return;
-    const Array*& kind = !dated && variable_.is_forecast_period(coordinate) ? period
-                         : is_start(coordinate)                             ? start
-                         : is_surely_valid_time(coordinate)                 ? valid
-                                                                            : unmarked;
-    if ((&kind == &valid || &kind == &unmarked) && is_anothers(coordinate)) {
-      anothers = &coordinate;
-      return;
+    if (!fits(coordinate) || (!is_own && variable_.role_of(coordinate) != time)) return;
+    const bool is_period = !is_dated(coordinate) && variable_.is_forecast_period(coordinate);
+    if (!is_own && !is_dated(coordinate) && !is_period && coordinate.name != "time") return;
+    if (is_period || is_start(coordinate)) {
+      const Array*& kind = is_period ? period_ : start_;
+      if (kind == nullptr || (is_full(&coordinate) && (!is_full(kind) || is_own))) kind = &coordinate;
+    } else if (!is_anothers(coordinate)) {
+      dates_.push_back(&coordinate);
     }
-    const bool preferred = is_full(&coordinate) && (!is_full(kind) || coordinate.name == "valid_time" ||
-                                                    (is_own && kind->name != "valid_time"));
-    if (kind == nullptr || preferred) kind = &coordinate;
   }
 
   const Variable& variable_;
+  std::vector<const Array*> dates_;  // that are not marked as starts
+  const Array *start_ = nullptr, *period_ = nullptr;
   const Array* own_ = nullptr;  // the dates that the variable itself names, unless they are only starts
 };
-
-const Array* choose(const Candidates& found) {
-  if (found.is_full(found.valid)) return found.valid;
-  if (found.is_full(found.unmarked)) return found.unmarked;
-  return found.start      ? found.start
-         : found.unmarked ? found.unmarked
-         : found.valid    ? found.valid
-                          : found.period;
-}
 
 // An hour is no exact number of days. Undoes the rounding, so that files and jobs agree on times.
 Result<std::vector<double>> seconds_in(const Variable& variable, const Array& coordinate, double unit_s,
@@ -193,11 +250,15 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
         "under [field.units], such as {} = \"{} since 2020-01-01\"{}{}",
         units, coordinate.name, coordinate.name, unit, unit_s ? "" : " if it counts hours",
         values_in(coordinate.shape()) == 1 ? ", or set [field] steady = true" : ""));
-  Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, *epoch);
+  const double epoch_s = epoch.value_or(0);
+  Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, epoch_s);
   TW_TRY(seconds);
   if (variable.request().format == field::Format::grib && units == coordinate.text("units"))
     TW_TRY(count_again(variable, coordinate, *calendar, *seconds));
-  return Times{*calendar, std::move(*seconds)};
+  double furthest_s = 0;
+  for (const double moment : *seconds) furthest_s = std::max(furthest_s, std::abs(moment - epoch_s));
+  return Times{*calendar, std::move(*seconds),
+               coordinate.type == Type::f32 ? furthest_s * FLT_EPSILON / 2 : 0};
 }
 
 Result<std::vector<double>> read_periods(const Variable& variable, const Array& period) {
@@ -213,143 +274,168 @@ bool says_forecast(const Array& array) {
   return is_any_of(array.text("GRIB_dataType"), {"fc", "cf", "pf"}) || (!lead.empty() && lead[0] != 0);
 }
 
-// How far the first of a coordinate's dates may be from the one that was meant.
-Result<double> rounding_s_of(const Variable& variable, const Array& dates) {
-  constexpr double least_s = 300;  // a double may have been a float
-  if (dates.type != Type::f32) return least_s;
-  const Result<std::vector<double>> values = variable.values_of(dates);
-  TW_TRY(values);
-  const auto value = static_cast<float>(std::abs(values->front()));
-  const double step = std::nextafter(value, INFINITY) - value;
-  return std::max(least_s, step / 2 * unit_s_of(variable.units_of(dates)).value_or(0));
+Result<Times> read(const Variable& variable, const Reading& reading) {
+  Result<Times> times = read_dates(variable, *reading.dates);
+  if (!times || reading.period == nullptr) return times;
+  const Result<std::vector<double>> periods = read_periods(variable, *reading.period);
+  TW_TRY(periods);
+  std::vector<double>& seconds = times->seconds;
+  if (seconds.size() == 1) seconds.assign(periods->size(), double{seconds.front()});
+  for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i] += (*periods)[i % periods->size()];
+  return times;
 }
 
-// The two Gregorian calendars count the same seconds since 1970.
-bool are_comparable(const Times& one, const Times& other) {
+// What cannot be read as times contradicts nothing.
+Result<std::optional<Times>> read_if_sound(const Variable& variable, const Reading& reading) {
+  Result<Times> times = read(variable, reading);
+  if (!times && times.error().kind == Error::Kind::unavailable) return tl::unexpected(times.error());
+  return times ? std::optional(std::move(*times)) : std::nullopt;
+}
+
+// The first snapshot at which `other` is later than `valid`, or unless that is allowed, earlier.
+std::optional<std::size_t> first_difference(const Times& valid, const Times& other,
+                                            bool may_be_earlier = false) {
+  // The two Gregorian calendars count the same seconds since 1970.
   const auto counted = [](Calendar c) { return c == Calendar::proleptic_gregorian ? Calendar::standard : c; };
-  return counted(one.calendar) == counted(other.calendar);
-}
-
-// A valid time that the variable does not name outranks its own, which may be a forecast's start. But nothing
-// is valid before it starts, and a time that is marked as valid is no start.
-Result<> check_stray(const Variable& variable, const Candidates& found, const Times& valid) {
-  const auto is_named = [&](const Array* other) {
-    return std::ranges::count(variable.attached(), other) > 0;
-  };
-  const bool lies_along_it = std::ranges::any_of(
-      found.valid->dimensions, [&](const Dimension& d) { return spans(variable.array(), &d); });
-  const bool is_marked = found.own() != nullptr && is_surely_valid_time(*found.own());
-  const Array* dates = is_marked ? found.own() : found.unmarked;
-  if (found.start || found.period || lies_along_it || is_named(found.valid) || !found.is_full(dates) ||
-      !is_named(dates))
-    return {};
-  const Result<Times> own = read_dates(variable, *dates);
-  if (!own && own.error().kind == Error::Kind::unavailable) return tl::unexpected(own.error());
-  if (!own || !are_comparable(*own, valid)) return {};
-  const Result<double> rounding_s = rounding_s_of(variable, *dates);
-  TW_TRY(rounding_s);
-  const double lead_s = valid.seconds.front() - own->seconds.front();
-  if (lead_s >= -*rounding_s && (!is_marked || lead_s <= *rounding_s)) return {};
-  return variable.refuse(fmt::format(
-      "\"{}\" is {} its own time \"{}\", and may be another variable's; drop the one that is not its own",
-      found.valid->name, lead_s < 0 ? "before" : "after", dates->name));
-}
-
-// Whoever moves a forecast's "time" or "step" may leave its valid times as they were. They then fit no
-// snapshot.
-Result<> check_against_start(const Variable& variable, const Candidates& found, const Times& valid) {
-  const auto leads = [&](const Array* other) {
-    return other != nullptr && (other == variable.coordinate(time) || other->name == "time");
-  };
-  const Array* start = found.start      ? found.start
-                       : found.unmarked ? found.unmarked
-                                        : variable.coordinate(time);
-  const Request& request = variable.request();
-  if (start == nullptr || leads(found.valid) || !(leads(start) || leads(found.period)) ||
-      found.valid->has("bounds") ||  // the times of a mean have other sums
-      request.units.contains(found.valid->name) ||
-      (!request.calendar.empty() && variable.units_of(*start) != variable.units_of(*found.valid)))
-    return {};
-  const bool is_marked_valid = !found.start && is_surely_valid_time(*start);
-  const Dimension* along = variable.dimension(time);
-  const bool are_twins = spans(*start, along) && spans(*found.valid, along) && !start->has("bounds");
-  if (!found.start && (is_marked_valid || !found.period) && !are_twins) return {};
-  const auto unless_away = [](const Error& error) {
-    return error.kind == Error::Kind::unavailable ? Result<>(tl::unexpected(error)) : Result<>();
-  };
-  const Result<Times> starts = read_dates(variable, *start);
-  if (!starts) return unless_away(starts.error());
-  const Result<std::vector<double>> periods =
-      found.period ? read_periods(variable, *found.period) : std::vector{0.0};
-  if (!periods) return unless_away(periods.error());
-  if (!are_comparable(*starts, valid) || valid.seconds.empty()) return {};
-  const Result<double> one_s = rounding_s_of(variable, *start),
-                       other_s = rounding_s_of(variable, *found.valid);
-  TW_TRY(one_s);
-  TW_TRY(other_s);
-  const double rounding_s = std::max(*one_s, *other_s);
-  std::size_t equal = 0;
   for (std::size_t i = 0; i < valid.seconds.size(); ++i) {
-    const double lead_s = valid.seconds[i] - starts->seconds[i % starts->seconds.size()];
-    if (found.period ? std::abs(lead_s - (*periods)[i % periods->size()]) <= rounding_s
-                     : !is_marked_valid && lead_s >= -rounding_s)
-      return {};
-    if (std::abs(lead_s) <= rounding_s) ++equal;
+    if (counted(valid.calendar) != counted(other.calendar)) return i;
+    const double lead_s = valid.seconds[i] - other.seconds[i % other.seconds.size()];
+    // A double may have been a float, but rounding seldom makes a whole number of minutes.
+    const double slack_s =
+        std::max(valid.rounding_s + other.rounding_s, std::fmod(lead_s, 60) == 0 ? 0.0 : 300);
+    if (lead_s < -slack_s || (lead_s > slack_s && !may_be_earlier)) return i;
   }
-  // Any time may be the valid one: a start keeps its mark when it is moved on to that.
-  if (equal >= (found.start ? valid.seconds.size() : 1)) return {};
-  // Dropping the valid time is no remedy, since the step may then be added twice.
-  return variable.refuse(fmt::format(
-      R"("{0}" is {1} "{2}"{3}; set both "{0}" and "{2}" to the times at which the data is valid)",
-      found.valid->name, found.period || is_marked_valid ? "not" : "before", start->name,
-      found.period && !is_marked_valid ? " plus \"" + found.period->name + "\"" : ""));
+  return std::nullopt;
+}
+
+// Every other way to date the variable must give the same times as `valid`.
+Result<> check_rivals(const Variable& variable, const Candidates& found, const Array& valid,
+                      const Times& times) {
+  std::vector<Reading> rivals;
+  for (const Array* claim : found.claims())
+    if (claim != &valid) rivals.push_back({claim});
+  const Array* start = found.start();
+  const bool leads = &valid == variable.coordinate(time);
+  // The times of a mean have other sums. A start alone contradicts little, if the valid times are named.
+  if (start != nullptr && found.period() != nullptr && !valid.has("bounds"))
+    rivals.push_back({start, found.period()});
+  if (found.is_full(start) && found.period() == nullptr && !leads) rivals.push_back({start});
+  for (const Reading& rival : rivals) {
+    const auto others = read_if_sound(variable, rival);
+    TW_TRY(others);
+    const bool may_be_earlier =
+        rival.dates == start && !rival.period && (found.is_attached(&valid) || !found.is_attached(start));
+    const std::optional<std::size_t> at =
+        *others ? first_difference(times, **others, may_be_earlier) : std::nullopt;
+    if (!at) continue;
+    std::vector<std::string> lines;
+    const auto offer = [&](const Reading& reading, const Times& its) {
+      lines.push_back(fmt::format("{} ({}, {})", reading.line(),
+                                  to_string(date_at(its.seconds[*at % its.seconds.size()], its.calendar)),
+                                  name_of(its.calendar)));
+    };
+    // A start that has lost its mark is known by its sum.
+    if (!rival.period && found.period() != nullptr) {
+      const auto sums = read_if_sound(variable, {rival.dates, found.period()});
+      TW_TRY(sums);
+      if (*sums && !first_difference(times, **sums)) continue;
+      if (*sums && start == nullptr && !is_surely_valid_time(*rival.dates))
+        offer({rival.dates, found.period()}, **sums);
+    }
+    offer(rival, **others);
+    offer({&valid}, times);
+    // First comes what the variable names, and what users change.
+    if (leads || (rival.dates == start && !rival.period) ||
+        (found.is_attached(&valid) && rival.dates != variable.coordinate(time)))
+      std::ranges::rotate(lines, lines.end() - 1);
+    return variable.refuse(
+        fmt::format("{} and {} give other times; set both to when the data is valid, or choose by {}",
+                    Reading{&valid}.text(), rival.text(), fmt::join(lines, " or by ")));
+  }
+  return {};
+}
+
+struct Verdict {
+  Reading reading;
+  std::string evidence;
+};
+
+Result<Verdict> judge(const Variable& variable, const Candidates& found) {
+  if (const std::optional<Reading> chosen = found.chosen())
+    return Verdict{*chosen, "the key time_coordinate"};
+  const std::vector<const Array*> claims = found.claims();
+  const Array *start = found.start(), *period = found.period();
+  if (claims.empty()) {
+    if (start != nullptr && period != nullptr && (found.is_full(start) || found.is_full(period)))
+      return Verdict{{start, period}, "the forecast's start and step"};
+    if (found.is_full(start) && !says_forecast(variable.array()))
+      return Verdict{{start}, "its being the only time, with no step"};
+    TW_TRY(read_dates(variable, *found.any()));
+    return variable.refuse(fmt::format(
+        "\"{}\" may be a forecast's start, and nothing gives the time of each snapshot; add a coordinate of "
+        "valid "
+        "times, with the standard_name \"time\"{}",
+        found.any()->name,
+        found.is_full(start) ? ", or if it is the valid time, set " + Reading{start}.line() : ""));
+  }
+  const Array& valid = *claims[0];
+  if (is_surely_valid_time(valid))
+    return Verdict{{&valid}, valid.text("standard_name") == "time" ? "its standard_name" : "its name"};
+  if (start != nullptr || period == nullptr)
+    return Verdict{{&valid}, "its units, with no other time against it"};
+  const bool is_period_a_dimension = std::ranges::any_of(
+      variable.array().dimensions, [&](const Dimension& dimension) { return spans(*period, &dimension); });
+  if (is_period_a_dimension && valid.dimensions != period->dimensions)
+    return Verdict{{&valid, period}, "the step's being a dimension"};
+  const Result<std::vector<double>> periods = read_periods(variable, *period);
+  TW_TRY(periods);
+  if (std::ranges::none_of(*periods, std::identity{})) return Verdict{{&valid}, "its units, and a step of 0"};
+  return variable.refuse(
+      fmt::format("it is a forecast, and \"{}\" may be its starts or its valid times; for the first set {}, "
+                  "and for the second {}",
+                  valid.name, Reading{&valid, period}.line(), Reading{&valid}.line()));
+}
+
+// Nothing if they are no means, or their bounds make no sense.
+Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
+  const Array* bounds = variable.container().find(dates.text("bounds"));
+  if (bounds == nullptr || bounds->type == Type::other || !bounds->refusal.empty() ||
+      values_in(bounds->shape()) != 2 * times.seconds.size() || bounds->dimensions.back().length != 2 ||
+      !has_any_of(variable.array().text("cell_methods"), {"time: mean", (dates.name + ": mean").c_str()}))
+    return {};
+  const Result<std::vector<double>> values = variable.values_of(*bounds);
+  if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
+  const Result<std::vector<double>> centres = variable.values_of(dates);
+  TW_TRY(centres);
+  const double unit_s = unit_s_of(variable.units_of(dates)).value_or(0);
+  for (std::size_t t = 0; values && t < times.seconds.size(); ++t) {
+    const auto moment = [&](std::size_t end) {
+      return times.seconds[t] + ((*values)[2 * t + end] - (*centres)[t]) * unit_s;
+    };
+    times.means.push_back({moment(0), moment(1)});
+  }
+  return {};
 }
 
 }  // namespace
 
-const Array* time_coordinate(const Variable& variable) { return choose(Candidates(variable)); }
+const Array* time_coordinate(const Variable& variable) { return Candidates(variable).any(); }
 
 Result<Times> read_times(const Variable& variable) {
   const Candidates found(variable);
-  const Array* coordinate = choose(found);
-  Result<Times> times = read_dates(variable, *coordinate);
+  const Result<Verdict> verdict = judge(variable, found);
+  TW_TRY(verdict);
+  const auto& [reading, evidence] = *verdict;
+  Result<Times> times = read(variable, reading);
   TW_TRY(times);
-  const bool is_full = found.is_full(coordinate);
-  if (is_full && coordinate == found.valid) {
-    TW_TRY(check_stray(variable, found, *times));
-    TW_TRY(check_against_start(variable, found, *times));
+  times->are_named = found.chosen().has_value();
+  if (reading.period == nullptr) {
+    if (!times->are_named && !found.claims().empty() &&
+        !variable.request().units.contains(reading.dates->name))
+      TW_TRY(check_rivals(variable, found, *reading.dates, *times));
+    TW_TRY(add_means(variable, *reading.dates, *times));
   }
-  if (is_full && (coordinate == found.valid || (coordinate == found.unmarked && found.start))) return times;
-
-  const auto unsure = [&] {
-    return variable.refuse(
-        fmt::format("it is a forecast, and \"{}\" may be its start or the time at which it is valid; add a "
-                    "coordinate of valid times, with the standard_name \"time\"",
-                    coordinate->name));
-  };
-  if (found.period == nullptr) {
-    if (!is_full || (coordinate == found.start && says_forecast(variable.array()))) return unsure();
-    return times;
-  }
-  const Result<std::vector<double>> periods = read_periods(variable, *found.period);
-  TW_TRY(periods);
-  if (!is_full && !found.is_full(found.period)) return unsure();
-  const bool along_a_dimension =
-      std::ranges::any_of(variable.array().dimensions,
-                          [&](const Dimension& dimension) { return spans(*found.period, &dimension); });
-  const bool is_a_start = coordinate == found.start || !is_full ||
-                          (along_a_dimension && coordinate->dimensions != found.period->dimensions);
-  if (!is_a_start && std::ranges::any_of(*periods, std::identity{})) {
-    // Another variable's time may show which it is.
-    if (found.anothers == nullptr || !found.is_full(found.anothers)) return unsure();
-    Result<Times> others = read_dates(variable, *found.anothers);
-    TW_TRY(others);
-    const double lead = others->seconds.front() - times->seconds.front();
-    return lead == 0 || lead == periods->front() ? others : unsure();
-  }
-  std::vector<double>& seconds = times->seconds;
-  if (!is_full) seconds.assign(periods->size(), double{seconds.front()});
-  for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i] += (*periods)[i % periods->size()];
+  variable.decide({"time of snapshots", reading.text(), evidence});
   return times;
 }
 

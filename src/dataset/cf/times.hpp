@@ -6,14 +6,21 @@
 namespace tidewright::dataset::cf {
 
 struct Times {
+  struct Bounds {
+    double begin, end;
+  };
+
   field::Calendar calendar = field::Calendar::standard;
   std::vector<double> seconds;  // since 1970, in the file's order
+  double rounding_s = 0;        // by how much they may be off, for being floats
+  std::vector<Bounds> means;    // what each stands for, if the values are means with bounds
+  bool are_named = false;       // by [field] time_coordinate
 };
 
 // The coordinate that gives the times, or else the forecast's start. Null if there is none.
 const Array* time_coordinate(const Variable& variable);
 
-// There must be a time_coordinate().
+// There must be a time_coordinate(). All that may give its times must agree, unless the job chooses.
 Result<Times> read_times(const Variable& variable);
 
 // Whether its only snapshot holds at all times.

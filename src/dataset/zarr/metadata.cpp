@@ -7,6 +7,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
 
 namespace tidewright::dataset::zarr {
 namespace {
@@ -281,7 +282,22 @@ Metadata read_version_2(const std::string& name, const Json& array, const Json& 
   return metadata;
 }
 
+std::string unknown_extension(const Json& node) {
+  static const std::set<std::string> known{
+      "zarr_format", "node_type", "attributes",           "consolidated_metadata",
+      "shape",       "data_type", "chunk_grid",           "chunk_key_encoding",
+      "fill_value",  "codecs",    "storage_transformers", "dimension_names"};
+  for (const auto& [key, value] : node.items())
+    if (!known.contains(key) && !(value.is_object() && value.value("must_understand", Json()) == false))
+      return fmt::format(
+          "it has the extension \"{}\", which a reader must understand, and we do not; write it without that",
+          key);
+  return {};
+}
+
 Metadata read_version_3(const std::string& name, const Json& array) {
+  if (std::string why = unknown_extension(array); !why.empty())
+    return {{.name = name, .refusal = std::move(why)}};
   const Type type = array.at("data_type").is_string() ? type_named(array["data_type"]) : Type::other;
   const Json& grid = array.at("chunk_grid");
   if (name_of(grid) != "regular")

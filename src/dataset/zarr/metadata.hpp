@@ -36,4 +36,7 @@ Json parse_json(std::string_view text);
 Metadata read_version_2(const std::string& name, const Json& array, const Json& attributes);
 Metadata read_version_3(const std::string& name, const Json& array);
 
+// Why an array or a group of version 3 may not be read, if it has a field that forbids that.
+std::string unknown_extension(const Json& node);
+
 }  // namespace tidewright::dataset::zarr

@@ -220,12 +220,15 @@ class Store final : public Container {
     TW_TRY(text);
     Json all;
     bool is_group = true;
+    std::string why_not;
     TW_TRY(interpreting(key, [&] {
       Json root = parse_json(text->value_or("{}"));
       is_group = root.value("node_type", "group") == "group";
+      if (is_version_3_) why_not = unknown_extension(root);
       all = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
     }));
     if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
+    if (!why_not.empty()) return bad_input(path_ + ": " + why_not);
     TW_TRY(add_by_listing(objects, all));
     for (const char* usual :
          {"time", "valid_time", "step", "forecast_period", "forecast_reference_time", "lon", "longitude"})

@@ -78,15 +78,9 @@ Result<> add_matches(const std::string& folder, const std::string& part, std::ve
   return error ? check_absence(folder, error.value()) : Result<>();
 }
 
-struct Matches {
-  std::vector<std::string> paths;
-  std::string stem;  // the pattern's parts before the first that has a wildcard
-};
-
 // The pattern has no braces.
-Result<Matches> match(const std::string& pattern) {
+Result<std::vector<std::string>> match(const std::string& pattern) {
   std::vector<std::string> paths{""};
-  std::optional<std::string> stem;
   bool are_listed = false;
   for (std::size_t from = 0, to = 0; from <= pattern.size(); from = to + 1) {
     to = std::min(pattern.find('/', from), pattern.size());
@@ -95,17 +89,16 @@ Result<Matches> match(const std::string& pattern) {
     are_listed = !name;
     for (std::string& folder : std::exchange(paths, {})) {
       if (from > 0) folder += '/';
-      if (!name && !stem) stem = folder;
       if (name)
         paths.push_back(folder + *name);
       else
         TW_TRY(add_matches(folder, part, paths));
     }
   }
-  Matches matches{.stem = stem ? *stem : paths.front()};
+  std::vector<std::string> matches;
   for (std::string& path : paths) {
     if (struct stat status{}; are_listed || ::lstat(path.c_str(), &status) == 0)
-      matches.paths.push_back(std::move(path));
+      matches.push_back(std::move(path));
     else
       TW_TRY(check_absence(path));
   }
@@ -124,19 +117,7 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   return object_of(path, status);
 }
 
-Result<Globbed> FileStore::glob(const std::string& pattern) {
-  const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
-  TW_TRY(alternatives);
-  Gleanings gleanings;
-  for (const std::string& alternative : *alternatives) {
-    const Result<Matches> found = match(alternative);
-    TW_TRY(found);
-    gleanings.add(found->paths);
-    if (found->paths.empty() && !found->stem.empty() && ::access(found->stem.c_str(), F_OK) != 0)
-      gleanings.add_missing(found->stem);
-  }
-  return gleanings.all();
-}
+Result<Globbed> FileStore::glob(const std::string& pattern) { return match_alternatives(pattern, match); }
 
 Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)

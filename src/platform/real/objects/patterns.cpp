@@ -1,5 +1,7 @@
 #include "platform/real/objects/patterns.hpp"
 
+#include <set>
+
 namespace tidewright::platform {
 namespace {
 
@@ -21,8 +23,6 @@ std::vector<std::size_t> marks_of_braces(const std::string& pattern) {
   return outermost;
 }
 
-}  // namespace
-
 Result<std::vector<std::string>> expand_braces(const std::string& pattern) {
   std::vector<std::string> expanded, pending{pattern};
   while (!pending.empty()) {
@@ -39,17 +39,23 @@ Result<std::vector<std::string>> expand_braces(const std::string& pattern) {
   return expanded;
 }
 
-void Gleanings::add(const std::vector<std::string>& paths) {
-  paths_.insert(paths.begin(), paths.end());
-  if (!paths.empty()) trailing_.clear();
-}
+}  // namespace
 
-void Gleanings::add_missing(const std::string& name) {
-  if (missing_.insert(name).second) (paths_.empty() ? leading_ : trailing_).push_back(name);
-}
-
-Globbed Gleanings::all() const {
-  return {{paths_.begin(), paths_.end()}, {missing_.begin(), missing_.end()}, leading_, trailing_};
+Result<Globbed> match_alternatives(
+    const std::string& pattern,
+    const std::function<Result<std::vector<std::string>>(const std::string&)>& match) {
+  const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
+  TW_TRY(alternatives);
+  std::set<std::string> paths;
+  Globbed all;
+  for (const std::string& alternative : *alternatives) {
+    const Result<std::vector<std::string>> found = match(alternative);
+    TW_TRY(found);
+    paths.insert(found->begin(), found->end());
+    if (found->empty()) all.missing.push_back(alternative);
+  }
+  all.paths.assign(paths.begin(), paths.end());
+  return all;
 }
 
 }  // namespace tidewright::platform

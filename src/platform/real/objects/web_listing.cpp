@@ -164,21 +164,7 @@ Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
 
 Result<Globbed> WebStore::glob(const std::string& pattern) {
   TW_TRY(check_for_secrets(pattern));
-  const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
-  TW_TRY(alternatives);
-  Gleanings gleanings;
-  for (const std::string& alternative : *alternatives) {
-    const auto found = match(alternative);
-    TW_TRY(found);
-    gleanings.add(*found);
-    // A web server has said so itself if the folder is missing. In a bucket it only seems empty.
-    if (!found->empty() || !is_s3(pattern) || alternatives->size() == 1) continue;
-    const std::string stem = alternative.substr(0, alternative.rfind('/', first_wildcard(alternative)) + 1);
-    const Result<Listing> listing = list_bucket(stem, false);
-    TW_TRY(listing);
-    if (listing->objects.empty() && listing->folders.empty()) gleanings.add_missing(stem);
-  }
-  return gleanings.all();
+  return match_alternatives(pattern, [&](const std::string& alternative) { return match(alternative); });
 }
 
 }  // namespace tidewright::platform

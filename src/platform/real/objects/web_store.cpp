@@ -95,35 +95,23 @@ bool is_no_chunk(const HttpResponse& response) {
 }
 
 // A page with no length ends where its connection did, and a proxy passes that on as whole, even with a
-// length.
-enum class Wholeness : std::uint8_t { whole, unsure, cut };
-
-Wholeness wholeness_of(const HttpResponse& response, const std::string& text) {
+// length. So only a closing tag shows that no link is lost: the page's own, or if it is a
+// bare list, the list's.
+bool is_closed(const std::string& text) {
   const std::string page = boost::to_lower_copy(text);
-  if (boost::contains(page, "</html>") || boost::contains(page, "</body>")) return Wholeness::whole;
-  const auto is_open = [&](const std::string& start, const std::string& end) {
-    const std::size_t at = page.rfind(start);
-    return at != page.npos && page.find(end, at) == page.npos;
+  if (boost::contains(page, "</html>") || boost::contains(page, "</body>")) return true;
+  if (boost::contains(page, "<html") || boost::contains(page, "<body")) return false;
+  const std::size_t last_link = page.rfind("href=");
+  const auto closes = [&](const std::string& tag) {
+    const std::size_t end = page.rfind("</" + tag + ">");
+    return end != page.npos && (last_link == page.npos || end > last_link);
   };
-  // The ends of <html> and <body> may be left out. That of a list may not, but some servers give a bare
-  // <ul> without it, and say where the page ends.
-  const bool is_framed = !(response.header("content-length") + response.header("transfer-encoding")).empty();
-  const bool is_bare = !boost::contains(page, "<html") && !boost::contains(page, "<body");
-  const bool is_list_open = is_open("<pre", "</pre") || is_open("<table", "</table") ||
-                            (is_open("<ul", "</ul") && !(is_bare && is_framed));
-  const bool is_cut = is_open("<", ">") || is_open("<title", "</title") || is_list_open;
-  return is_cut ? Wholeness::cut : Wholeness::unsure;
-}
-
-// How many links a page has, and how many tags follow the last. Their text may have the time of day, or a
-// token.
-std::string ending_of(const std::string& page) {
-  std::size_t links = 0, last = 0;
-  for (std::size_t at = page.find("href="); at != page.npos; at = page.find("href=", at + 1))
-    ++links, last = at;
-  std::string rest = page.substr(last);
-  std::erase_if(rest, !boost::is_any_of("<>"));
-  return fmt::format("{} {}", links, rest);
+  const std::array<std::string, 4> lists{"pre", "table", "ul", "ol"};
+  const auto is_open = [&](const std::string& tag) {
+    const std::size_t start = page.rfind("<" + tag);
+    return start != page.npos && page.find("</" + tag + ">", start) == page.npos;
+  };
+  return std::ranges::any_of(lists, closes) && std::ranges::none_of(lists, is_open);
 }
 
 // The last part of a URL's path, with the slash that may follow it.
@@ -364,7 +352,6 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
 
 Result<std::string> WebStore::get_text(const std::string& path, const std::string& query,
                                        const std::function<bool(const std::string&, bool)>& will_do) {
-  std::optional<std::string> last_ending;
   for (Tries tries(path);;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
@@ -381,13 +368,12 @@ Result<std::string> WebStore::get_text(const std::string& path, const std::strin
     // Some servers answer 500 for every folder. It is believed only at the last try.
     bool has_none = status >= 400 && status <= 501 && status != 408 && status != 429;
     if (status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
-      const Wholeness wholeness = is_s3(path) ? Wholeness::whole : wholeness_of(*response, text);
-      const bool is_repeated = std::exchange(last_ending, ending_of(text)) == ending_of(text);
-      if (wholeness == Wholeness::whole || (wholeness == Wholeness::unsure && is_repeated)) {
-        if (will_do(text, !keeps_name(*request, *response))) return text;
-        tries.note("the server's answer is not a list of what it holds", true);
-        has_none = true;
-      }
+      const bool is_list = will_do(text, !keeps_name(*request, *response));
+      if (is_list && (is_s3(path) || is_closed(text))) return text;
+      tries.note(is_list ? "the index is incomplete, as it lacks its closing tag"
+                         : "the server's answer is incomplete, or not a list of what it holds",
+                 true);
+      has_none = true;
     }
     if (tries.rest()) continue;
     return has_none && !is_s3(path) ? bad_input(tries.error().value().message) : tries.error();

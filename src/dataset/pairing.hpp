@@ -1,0 +1,42 @@
+// Which members of one variable and file are those of another: by number, by label, or by the job's key.
+#pragma once
+
+#include <map>
+
+#include "dataset/cf/survey.hpp"
+
+namespace tidewright::dataset {
+
+struct MemberId {
+  bool is_labelled = false;
+  double number = 0;  // or its place; or its label's, among all labels in the order in which they were seen
+
+  auto operator<=>(const MemberId&) const = default;
+};
+
+// For the files of one entry of [field] files.
+class Pairing {
+ public:
+  explicit Pairing(const Request& request) : is_by_place_(request.members_by_place) {}
+
+  // In the file's order. None if it has no members.
+  Result<std::vector<MemberId>> identify(const cf::Survey& found, bool is_wind);
+
+  std::string name_of(MemberId member) const;
+  // To end a message on what a member lacks. Empty unless labels that differ may be the cause.
+  std::string advice() const;
+  std::optional<field::Decision> decision() const;
+
+ private:
+  struct First {
+    cf::Members::Kind kind;
+    std::string path, name, along;
+  };
+
+  bool is_by_place_;
+  std::optional<First> first_;
+  std::map<std::string, double> places_of_labels_;
+  bool have_labels_differed_ = false;
+};
+
+}  // namespace tidewright::dataset
