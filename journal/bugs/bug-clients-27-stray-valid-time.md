@@ -1,8 +1,10 @@
 # clients-27: a stray `valid_time` is taken for the wind's
 
+**Closed in 0.9.0.** All candidate times must agree at every snapshot, or a key chooses: see [the decision](../whole-series.md). The rest is as of 0.8.0.
+
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_files_misread.py::test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_files_misread.py::test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds`
 - Found by: a developer, going through the limits of files-41
 
 **How it showed.** Each file had one snapshot at `t`, and a scalar `valid_time` of an hour later, which was the rain's. No variable named it, or the wind did too. The wind was dated an hour late.
