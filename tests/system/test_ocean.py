@@ -210,7 +210,7 @@ def test_still_land_and_a_depth_with_no_time(tmp_path, files):
     parts = {"one": [sea], "a copy in each": [sea.isel(time=[0]), sea.isel(time=[1, 2])], "its own": [sea[["h"]], sea[["u", "v"]]]}
     for n, part in enumerate(parts[files]):
         part.to_netcdf(tmp_path / f"{n}.nc")
-    field = {"files": ["*.nc"], "scalars": ["h"], "land": "still"}
+    field = {"files": ["*.nc"], "scalars": ["h"], "land": "still", "longest_interval": "6d"}
     job = write_job(tmp_path, field, [[4000, 1500]], "10min", physics=reading(tmp_path, "h"))
     time, x, _, _, depth = traced(job)[1:, 1:].T
     np.testing.assert_allclose(x, np.where(time < 5e5, 4000 + time / 100, 10e3 - 1e3 * np.exp(5 - time / 1e5)), atol=0.01)

@@ -119,7 +119,7 @@ def test_batches_have_the_bits_of_the_definition(tmp_path, start_cluster, kind, 
     sea = sea.assign_coords({a[0]: a for a in [*levels, axis("time", [0, 3.3, DAYS], "days since 1970-01-01")]})
     (tmp_path / "reads.py").write_text(EVERY_READ)
     seeds = np.concatenate([OVER_SEAM, OVER_POLE, seeds_through(displaced, (0, 240), (10, 90), 100)])
-    field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"][:components], "scalars": ["heat", "h"]}
+    field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"][:components], "scalars": ["heat", "h"], "longest_interval": "7d"}
     seeds = np.c_[seeds, np.linspace(0, 20, len(seeds))]
     job = write_job(tmp_path, field, seeds, physics={"source": "reads.py"}, tuning={"brick": [30, 20, 2]})
     definition = Reference(job)

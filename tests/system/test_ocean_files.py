@@ -46,7 +46,7 @@ def on_day(dataset, day):
 def series(folder, *datasets):
     for day, dataset in zip((0, 1, DAYS), datasets, strict=True):
         on_day(dataset, day).to_netcdf(folder / f"day{day}.nc")
-    return {"files": ["day*.nc"]}
+    return {"files": ["day*.nc"], "longest_interval": f"{DAYS - 1}d"}
 
 
 @pytest.mark.parametrize("blank", ["a point", "a row", "a column", "a row from elsewhere"])

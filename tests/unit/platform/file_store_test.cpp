@@ -44,8 +44,10 @@ TEST_F(FileStore, APatternPassesOverNothingThatMayBeThere) {
     EXPECT_EQ(glob(pattern).value().paths, std::vector({a, b})) << pattern;
   EXPECT_EQ(glob(R"(2/\{a,b\}\[1\].nc)").value().paths, std::vector({odd}));
   EXPECT_EQ(glob("[0R]*/").value().paths, std::vector<std::string>({folder.path / "0/"}));
-  for (const auto& [pattern, name] :
-       {std::pair{"{0,1,2}/w.nc", "1/w.nc"}, {"{0,1,2}/*.nc", "1/*.nc"}, {"0/w*.{nc,nc4}", "0/w*.nc4"}, {"0/{v,w}.nc", "0/v.nc"}})
+  for (const auto& [pattern, name] : {std::pair{"{0,1,2}/w.nc", "1/w.nc"},
+                                      {"{0,1,2}/*.nc", "1/*.nc"},
+                                      {"0/w*.{nc,nc4}", "0/w*.nc4"},
+                                      {"0/{v,w}.nc", "0/v.nc"}})
     EXPECT_EQ(glob(pattern).value().missing, std::vector<std::string>({folder.path / name}));
   EXPECT_TRUE(glob("{0,2}/w*.nc").value().missing.empty());
   std::string nested = "{{0,2}";
