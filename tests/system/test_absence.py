@@ -499,9 +499,6 @@ def test_a_note_that_is_served_in_ranges_is_neither_a_change_nor_the_object(wind
         assert winds[2] in run(winds[1], f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-24")
-
-
 def with_coefficient(folder, name, is_marked=False):
     """A job, and w.zarr, whose levels only that array shows to be hybrid. old.zarr lacks it."""
     data = as_dataset(values := exact_winds())

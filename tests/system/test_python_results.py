@@ -76,7 +76,7 @@ def test_a_mask_selects_trajectories(job):
 @pytest.mark.parametrize(("first", "second", "days"), [("2020", "2120", 25000), ("1850", "1750", -25000)])
 def test_times_beyond_numpys_years_are_kept(first, second, days):
     calm = box(np.array(["1400", "1900", "2200", "2500"], "M8[s]"), **dict.fromkeys("uvw", (0.0, "m/s")))
-    run = {"runtime": f"{4 * days}d", "step": "1000d", "record_every": "25000d"}
+    run = {"runtime": f"{4 * days}d", "step": "1000d", "record_every": "25000d", "longest_interval": "183000d"}
     result = tw.trace(tw.rk4, calm, x=5e5, y=5e5, z=50, time=np.array([first, second], "M8[s]"), **run, **QUIET)
     assert [str(time)[:10] for time in result.time.values[0]] == [str(np.datetime64(first, "D") + days * n) for n in range(5)]
     assert result.time[1, -1].isnull()
