@@ -49,30 +49,42 @@ def _is_within(array: xr.DataArray, origin: Origin) -> bool:
     """Whether that file has room for it, and has either its labels or its very values."""
     with unreadable_ignored(), open_raw(origin.source) as raw:
         stored = raw[origin.name]
-        is_longer = any(array.sizes.get(axis, 0) > length for axis, length in stored.sizes.items())
-        if is_longer or array.size > stored.size or array.squeeze().ndim > stored.squeeze().ndim:
+        covers = {name: _cover_of(labels, raw) for name, labels in array.coords.items()}
+        # Between the file's own labels there is room for any number, as after an interpolation.
+        matched = {axis: cover.dims for axis in array.dims if (cover := covers.get(axis)) is not None}
+        ours = {axis: length for axis, length in array.sizes.items() if axis not in matched and length > 1}
+        theirs = {axis: n for axis, n in stored.sizes.items() if not any(axis in dims for dims in matched.values())}
+        if len(ours) > len(theirs) or any(length > theirs.get(axis, length) for axis, length in ours.items()):
             return False
-        if all(_has_labels(raw, stored, labels) for labels in array.coords.values()):
-            return True
-        return array.size == stored.size and any(
+        if any(a > b for a, b in zip(sorted(ours.values(), reverse=True), sorted(theirs.values(), reverse=True))):
+            return False
+        # Longitudes and latitudes do not count, since they are often turned.
+        telling = [name for name in covers if _are_dates(array[name]) or name in stored.dims[:-2] and name in raw]
+        return all(covers[name] is not None for name in telling) or any(
             np.array_equal(np.sort(array.values, None), np.sort(form.values, None), equal_nan=True)
             for form in (decoded(raw, origin.name), stored.variable)
+            if form.size == array.size
         )
     return False
 
 
-def _has_labels(raw: xr.Dataset, stored: xr.DataArray, labels: xr.DataArray) -> bool:
-    """Longitudes and latitudes do not count, since they are often turned. Dates may have been renamed."""
-    if labels.dtype.kind == "M" or labels.size and hasattr(labels.values.flat[0], "calendar"):
-        names = [name for name, each in raw.variables.items() if " since " in str(each.attrs.get("units"))]
-    elif labels.name in stored.dims[:-2] and labels.name in raw:
-        names = [labels.name]
-    else:
-        return True
-    for name in names:
-        alone = xr.Dataset({"labels": raw.variables[name].to_base_variable()})
-        for how in ({"decode_times": False}, {"decode_timedelta": True}):
+def _are_dates(labels: xr.DataArray) -> bool:
+    return labels.dtype.kind == "M" or labels.size > 0 and hasattr(labels.values.flat[0], "calendar")
+
+
+def _cover_of(labels: xr.DataArray, raw: xr.Dataset) -> xr.Variable | None:
+    """The file's coordinate between whose ends they all lie. Dates may have been renamed."""
+    if labels.ndim > 1 and not _are_dates(labels):
+        return None
+    for name, own in raw.variables.items():
+        if name != labels.name and not (" since " in str(own.attrs.get("units")) and _are_dates(labels)):
+            continue
+        for decodes in (False, True):
             with contextlib.suppress(ValueError, TypeError, OverflowError):
-                if np.isin(labels.values, xr.decode_cf(alone, **how)["labels"].values).all():
-                    return True
-    return False
+                alone = xr.Dataset({"labels": own.to_base_variable()})
+                theirs = xr.decode_cf(alone, decode_times=decodes, decode_timedelta=decodes)["labels"].values
+                ours = labels.values
+                is_inside = theirs.dtype.kind in "iufmMO" and theirs.min() <= ours.min() and ours.max() <= theirs.max()
+                if is_inside and (theirs.dtype.kind == "m") == (ours.dtype.kind == "m") or np.array_equal(ours, theirs):
+                    return own
+    return None

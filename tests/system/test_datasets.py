@@ -110,6 +110,13 @@ def test_one_packed_file_is_no_join_whatever_is_done_to_its_coordinates(tmp_path
         opened.assign_coords(time=pd.date_range("2021-01-01", periods=4)).transpose("x", ...),
     ):
         assert statuses(form) == [MISSING_DATA, REACHED_END]
+    whole = limited(tmp_path / "b.nc", -1)
+    for form in (whole.coarsen(time=2).mean(keep_attrs=True), whole.resample(time="6h").ffill()):
+        assert statuses(form) == [REACHED_END, REACHED_END]
+    members = xr.concat([whole.isel(z=[0, 1]), opened.isel(z=[0, 1])], "member")
+    for form in (members, xr.concat([whole, opened.assign_coords(x=opened.x + 1.1e6)], "x")):
+        with pytest.raises(tw.BadInput, match=JOINED):
+            statuses(form)
 
 
 @pytest.mark.parametrize(("beyond", "is_refused"), [(-1.2, False), (-20, True)])
