@@ -101,6 +101,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Nodes read the mesh whole, and PROJ runs only at submit](where-a-mesh-comes-from.md)
 - [Python physics is data that the engine interprets](python-physics.md)
 - [The step, the modules and the seeds are chosen on evidence](steps-modules-and-seeds.md)
+- [The program chooses the wind, and Python asks it](the-wind-and-datasets.md)
 - [One call and one install](one-call-and-one-install.md)
 - [The bundle is edited to run on an older glibc](an-older-glibc.md)
 - [Python and plots go through the program](python-and-plots.md)

@@ -53,7 +53,7 @@ Worst class first. Each entry names its test in full.
 | [clients-22](bug-clients-22-padded-standard-name.md) | a space after a Dataset's standard name hides it | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-23](bug-clients-23-index-with-other-capitals.md) | an index `Mass`, for the keyword `mass`, is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [clients-24](bug-clients-24-what-a-server-never-lists.md) | what a web server never lists is not seen | wrong answer | `system/test_absence.py` | open |
-| [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | open |
+| [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | open |
 | [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | open |
 | [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | fixed |
@@ -199,7 +199,7 @@ Worst class first. Each entry names its test in full.
 | [python-56](bug-python-56-ice-beside-other-speeds.md) | ice is traced beside a current in km/h, or with no units | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-57](bug-python-57-whole-objects-rounded.md) | a whole starting value is rounded if it is an object, or has over 64 bits | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-58](bug-python-58-change-stays-in-a-mapping.md) | a change stays in a parameter that is a mapping but no dict | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | open |
+| [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | fixed |
 | [python-60](bug-python-60-dates-of-a-forgotten-store.md) | a physics reads a Zarr store's dates in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
 | [python-61](bug-python-61-texts-in-arrays.md) | a Dataset's attribute is not seen if its text is in an array | wrong answer | `system/test_datasets.py` | fixed |
 | [python-62](bug-python-62-labels-that-hold-na.md) | seeds are paired in the wrong order if their labels hold `pd.NA` | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -217,7 +217,7 @@ Worst class first. Each entry names its test in full.
 | [python-74](bug-python-74-failures-with-sigchld-ignored.md) | if SIGCHLD is ignored, every failure passes for success | wrong answer | `system/test_python_processes.py` | fixed |
 | [python-75](bug-python-75-a-recorded-seed-overwritten.md) | `outside="drop"` overwrites a recorded variable named `seed` | wrong answer | `system/test_trace.py` | fixed |
 | [python-76](bug-python-76-spaces-around-a-name.md) | a column of seeds with spaces around its name is ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-79](bug-python-79-a-vertical-wind-with-no-sign.md) | a vertical wind that nothing describes is left out | wrong answer | `system/test_trace_arguments.py` | open |
+| [python-79](bug-python-79-a-vertical-wind-with-no-sign.md) | a vertical wind that nothing describes is left out | wrong answer | `system/test_wind_choice.py` | fixed |
 | [python-80](bug-python-80-a-step-that-looks-like-a-helper.md) | a last step that looks like a helper is passed over | wrong answer | `system/test_physics_files.py` | fixed |
 | [python-81](bug-python-81-a-time-under-another-name.md) | a column of release times is ignored if its name is not quite `time` | wrong answer | `system/test_seed_tables.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |

@@ -1,9 +1,11 @@
 # python-59: some missing values of joined files that are packed differently cannot be seen
 
 - Class: wrong answer
-- State: open
+- State: fixed
 - Test: `tests/system/test_datasets.py::test_an_invalid_value_of_another_packing_that_the_first_could_hold_is_not_wind`
 - Found by: an independent tester of the fixes to Python and files
+
+**Closed.** A join of packed files is refused if xarray does not mask all their marks. Files that were unpacked after their join equal a sound join, and are taken on trust ([why](../the-wind-and-datasets.md)). What follows describes 0.8.0.
 
 **How it showed.** The second file had half the first's `scale_factor`, and only codes beyond its `valid_range`. Their Dataset was traced at 16 m/s.
 

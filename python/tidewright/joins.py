@@ -49,8 +49,9 @@ def _is_within(array: xr.DataArray, origin: Origin) -> bool:
     """Whether that file has room for it, and has either its labels or its very values."""
     with unreadable_ignored(), open_raw(origin.source) as raw:
         stored = raw[origin.name]
-        covers = {name: _cover_of(labels, raw) for name, labels in array.coords.items()}
-        # Between the file's own labels there is room for any number, as after an interpolation.
+        # A mean or an interpolation gives labels between the file's own, and unlike a join drops the encoding.
+        is_computed = "dtype" not in array.encoding
+        covers = {name: _cover_of(labels, raw, is_computed) for name, labels in array.coords.items()}
         matched = {axis: cover.dims for axis in array.dims if (cover := covers.get(axis)) is not None}
         ours = {axis: length for axis, length in array.sizes.items() if axis not in matched and length > 1}
         theirs = {axis: n for axis, n in stored.sizes.items() if not any(axis in dims for dims in matched.values())}
@@ -72,8 +73,8 @@ def _are_dates(labels: xr.DataArray) -> bool:
     return labels.dtype.kind == "M" or labels.size > 0 and hasattr(labels.values.flat[0], "calendar")
 
 
-def _cover_of(labels: xr.DataArray, raw: xr.Dataset) -> xr.Variable | None:
-    """The file's coordinate between whose ends they all lie. Dates may have been renamed."""
+def _cover_of(labels: xr.DataArray, raw: xr.Dataset, may_lie_between: bool) -> xr.Variable | None:
+    """The file's coordinate that has them all, or has them between its ends. Dates may have been renamed."""
     if labels.ndim > 1 and not _are_dates(labels):
         return None
     for name, own in raw.variables.items():
@@ -84,7 +85,10 @@ def _cover_of(labels: xr.DataArray, raw: xr.Dataset) -> xr.Variable | None:
                 alone = xr.Dataset({"labels": own.to_base_variable()})
                 theirs = xr.decode_cf(alone, decode_times=decodes, decode_timedelta=decodes)["labels"].values
                 ours = labels.values
-                is_inside = theirs.dtype.kind in "iufmMO" and theirs.min() <= ours.min() and ours.max() <= theirs.max()
-                if is_inside and (theirs.dtype.kind == "m") == (ours.dtype.kind == "m") or np.array_equal(ours, theirs):
+                if (theirs.dtype.kind == "m") != (ours.dtype.kind == "m"):
+                    continue
+                if np.isin(ours, theirs).all() and len(np.unique(ours)) == ours.size:
+                    return own
+                if may_lie_between and theirs.min() <= ours.min() and ours.max() <= theirs.max():
                     return own
     return None

@@ -1,4 +1,4 @@
-// Which variables are the wind, for a job that does not say. docs/wind-files.md has the rule.
+// Which variables are the wind, for a job that does not say. docs/producers.md has the rule.
 #pragma once
 
 #include "dataset/listing.hpp"

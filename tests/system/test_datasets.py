@@ -111,10 +111,12 @@ def test_one_packed_file_is_no_join_whatever_is_done_to_its_coordinates(tmp_path
     ):
         assert statuses(form) == [MISSING_DATA, REACHED_END]
     whole = limited(tmp_path / "b.nc", -1)
-    for form in (whole.coarsen(time=2).mean(keep_attrs=True), whole.resample(time="6h").ffill()):
+    for form in (whole.coarsen(time=2).mean(keep_attrs=True), whole.resample(time="6h").ffill().astype("f4")):
         assert statuses(form) == [REACHED_END, REACHED_END]
     members = xr.concat([whole.isel(z=[0, 1]), opened.isel(z=[0, 1])], "member")
-    for form in (members, xr.concat([whole, opened.assign_coords(x=opened.x + 1.1e6)], "x")):
+    tiles = xr.concat([whole, opened.assign_coords(x=opened.x + 1.1e6)], "x")
+    between = xr.concat([whole, opened.isel(time=[0]).assign_coords(time=[pd.Timestamp("2020-01-01T12")])], "time")
+    for form in (members, tiles, between.sortby("time")):
         with pytest.raises(tw.BadInput, match=JOINED):
             statuses(form)
 
@@ -261,6 +263,21 @@ def test_the_units_that_are_advised_for_saved_durations_keep_their_lengths(tmp_p
     for form in (path, xr.load_dataset(path)):
         with pytest.raises(tw.BadInput, match='units={"time": "minutes since 2020-01-01"}'):
             statuses(form)
+
+
+def test_a_refusal_spells_its_advice_as_python_does_and_following_it_works():
+    def follow(field, advice, **more):
+        with pytest.raises(tw.BadInput) as refusal:
+            tw.trace(tw.rk4, field, **DAY | more)
+        assert advice in str(refusal.value)
+        return tw.trace(tw.rk4, field, **DAY | more, **eval(f"dict({advice})")).isel(trajectory=0, obs=-1)
+
+    bare, deep = box()[["u", "v"]], box()
+    bare.u.attrs, bare.v.attrs, deep.z.attrs["positive"] = {}, {}, "down"
+    assert follow(box().isel(time=0), "steady=True").x == 2e5 - 86400
+    assert follow(bare, 'units={"u": "m/s", "v": "m/s"}').x == 2e5 - 86400
+    assert follow(deep, 'w_positive="up"', z=500).z == pytest.approx(500 - 86.4)
+    assert follow(box().rename(w="lift"), 'wind=["u", "v", "lift"]').z == pytest.approx(50 + 86.4)
 
 
 def test_attributes_that_no_file_can_hold_do_no_harm():

@@ -4,17 +4,14 @@ import collections
 import contextlib
 import importlib
 import sys
-from dataclasses import replace
 
 import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
-import stores
 import tidewright as tw
 import xarray as xr
 from harness import tidewright, write_job
-from other_formats import exact_winds, grib_messages
 from python_fields import JET, QUIET, box, globe
 
 DAY = {"x": 5e5, "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
@@ -145,71 +142,6 @@ def test_values_beyond_limits_are_marks_or_else_refused():
         tw.trace(tw.rk4, field, **DAY)
 
 
-def test_the_vertical_wind_is_found_in_any_file(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    box()[["w"]].to_netcdf("data_0.nc")
-    box()[["u", "v"]].to_netcdf("data_1.nc")
-    for form in ("data_*.nc", "data_{0,1}.nc", ["data_1.nc", "{data_0,dat{a,?}_0}.nc"], box().rename(w="wo")):
-        assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
-    with pytest.raises(tw.BadInput, match="^wind: say which"):
-        tw.trace(tw.rk4, ["data_1.nc", "http://127.0.0.1:1/w.nc"], **DAY)
-    with pytest.raises(tw.BadInput, match="`w`"):
-        tw.trace(tw.rk4, [box().drop_vars("w"), box()], **DAY)
-
-
-def test_the_wind_is_found_at_a_url(tmp_path):
-    (root := tmp_path / "root").mkdir()
-    field = box()
-    field[["u", "v"]].to_netcdf(root / "uv.nc")
-    field[["w"]].to_netcdf(root / "w.nc")
-    field.to_zarr(root / "a.zarr", zarr_format=2, consolidated=True)
-    field[["u", "v"]].to_zarr(root / "uv.zarr", zarr_format=2, consolidated=True)
-    field[["w"]].to_zarr(root / "unlisted.zarr", zarr_format=2, consolidated=False)
-    (root / "unlisted.zarr/index.html").write_text("<html></html>")
-    field.rename(w="lift").to_netcdf(root / "unknown.nc")
-    for name, meaning in zip("uvw", ["eastward_wind", "northward_wind", "upward_air_velocity"]):
-        field[name].attrs["standard_name"] = meaning
-    field.rename(u="a", v="b", w="c").to_netcdf(root / "standard.nc")
-    with stores.nginx(root, tmp_path / "nginx") as url:
-        for form in (f"{url}/{{uv,w}}.nc", [root / "uv.nc", f"{url}/w.nc"], f"{url}/a.zarr", f"{url}/standard.nc"):
-            assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
-        assert last(tw.trace(tw.rk4, f"{url}/uv.nc", **DAY), "z") == 50
-        for name in ("{uv,unlisted}.zarr", "unknown.nc", "absent.nc"):
-            with pytest.raises(tw.BadInput, match="^wind: say which"):
-                tw.trace(tw.rk4, f"{url}/{name}", **DAY)
-
-
-def test_the_wind_is_found_in_grib(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    winds = exact_winds()
-    for name in "uvw":
-        (tmp_path / f"{name}.grib").write_bytes(b"".join(grib_messages(replace(winds, values={name: winds.values[name]}))))
-    for form, wind in [("*.grib", ["u", "v", "w"]), (["u.grib", "v.grib"], ["u", "v"])]:
-        found, named = (tw.trace(tw.rk4, form, longest_interval="3h", **HOUR, **options) for options in ({}, {"wind": wind}))
-        assert found.z.equals(named.z) and found.lon.equals(named.lon) and (last(found, "z") != 500) == ("w" in wind)
-
-
-def test_what_is_only_named_like_a_vertical_wind_is_not_taken_for_one():
-    for name, attributes in [
-        ("W", {"standard_name": "wind_speed"}),
-        ("W", {"long_name": "Wind speed"}),
-        ("OMEGA", {"units": "s-1"}),
-        ("wo", {"units": "m3/s"}),
-    ]:
-        field = box().rename(w=name)
-        field[name].attrs.update(attributes)
-        assert last(tw.trace(tw.rk4, field, **DAY), "z") == 50
-    assert last(tw.trace(tw.rk4, box().rename(w="W").isel(z=0, drop=True), **DAY | {"z": None}), "x") == 5e5 - 86400
-
-
-def test_the_drift_of_ice_is_not_taken_for_a_current_of_unknown_name():
-    field = box(a=(1.0, "m/s"), b=(1.0, "m/s")).drop_vars("w").rename(u="ui", v="vi")
-    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
-    with pytest.raises(tw.BadInput, match="^wind: say which"):
-        tw.trace(tw.rk4, field, **DAY)
-    assert last(tw.trace(tw.rk4, field[["ui", "vi"]], **DAY), "x") == 5e5 - 86400
-
-
 def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
     def seen(folder, rate, module="settings"):
         (folder := tmp_path / folder).mkdir(exist_ok=True)
@@ -301,7 +233,7 @@ def test_a_method_of_the_field_never_passes_for_a_variable(tmp_path):
     field.to_netcdf(tmp_path / "a.nc")
     listed = {"source": "netcdf", "files": [str(tmp_path / "a.nc")], "wind": ["u", "v"], "scalars": ["air_temperature"]}
     for form in (field, tmp_path / "a.nc", listed):
-        with pytest.raises(tw.BadInput, match="does not read the variable `air_temperature`"):
+        with pytest.raises(tw.BadInput, match=r"air_temperature\(\) is built in, and does not read"):
             tw.trace(temperature, form, **HOUR)
         assert last(tw.trace(temperature, form, **HOUR, temperature="air_temperature"), "seen") == 280
 
@@ -459,14 +391,6 @@ def test_a_column_that_is_a_keyword_but_for_its_capitals_is_not_dropped():
         assert mass(mass=3.0, **{name: 7.0}) == 3
 
 
-@pytest.mark.parametrize("units", ["meters per second", "M/S", "m s^{-1}", "knots"])
-def test_a_current_of_unknown_name_is_seen_however_its_units_are_spelt(units):
-    field = box(a=(1.0, units), b=(1.0, units)).drop_vars("w").rename(u="ui", v="vi")
-    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
-    with pytest.raises(tw.BadInput, match="^wind: say which"):
-        tw.trace(tw.rk4, field, **DAY)
-
-
 def test_the_labels_of_a_table_are_compared_with_those_of_a_dimension_of_their_name():
     table = pd.DataFrame({"x": [4e5, 5e5], "y": 5e5}).rename_axis("site")
     mass = xr.DataArray([2.0, 3], {"site": [0, 1]})
@@ -553,23 +477,6 @@ def test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places(
     assert masses(x.to_xarray(), pd.Series([1.0, 2, 3, 4], pd.Index(range(4), "Int64"))) == [1, 2, 3, 4]
     with pytest.raises(tw.BadInput, match="different orders"):
         masses(stacked * 1e5, stacked.to_series()[::-1])
-
-
-@pytest.mark.parametrize(
-    ("attributes", "is_current"),
-    [({"units": units}, True) for units in ("km/h", "km day-1", "m s⁻¹", "meter_per_second")]
-    + [({"units": "meters/day"}, True), ({"units": "meters"}, False), ({"units": "kilometres"}, False)]
-    + [({}, True), ({"units": "cm/day", "long_name": "basal ice melt"}, False), ({"units": "1"}, False)],
-)
-def test_ice_is_not_traced_beside_what_may_be_a_current(attributes, is_current):
-    field = box(ucur=(1.0, ""), vcur=(1.0, "")).drop_vars("w").rename(u="ui", v="vi")
-    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
-    field.ucur.attrs = field.vcur.attrs = attributes
-    if is_current:
-        with pytest.raises(tw.BadInput, match="^wind: say which"):
-            tw.trace(tw.rk4, field, **DAY)
-    else:
-        assert last(tw.trace(tw.rk4, field, **DAY), "x") == 5e5 - 86400
 
 
 @pytest.mark.parametrize("tag", [np.array([2**60 + 1], object), 2**70 + 1, str(2**60 + 1)])
@@ -674,113 +581,6 @@ def test_only_columns_without_names_go_by_their_places(tmp_path):
     for seeds in (named.T, xr.DataArray(named.T), [named.iloc[0], (0.5, 0.125)]):
         with pytest.raises(tw.BadInput, match="^seeds: .*rows"):
             starts_of(seeds, tmp_path)
-
-
-def with_pair(field, names, standard_name=None, **only):
-    """Adds two components at rest. `{}` in the standard name stands for their direction."""
-    for name, way in zip(names.split(), ("eastward", "northward")):
-        said = {"standard_name": standard_name.format(way)} if standard_name else {}
-        field = field.assign({name: xr.zeros_like(box().u.isel(only, drop=True)).assign_attrs(said)})
-    return field
-
-
-def described(**attributes):
-    field = box()
-    field.u.attrs.update(attributes)
-    return field
-
-
-@pytest.mark.parametrize(
-    "field",
-    [
-        with_pair(box(), "uo vo"),
-        with_pair(box(), "uwnd vwnd"),
-        with_pair(box(), "a b", "{}_sea_water_velocity"),
-        with_pair(described(standard_name="eastward_wind"), "uo vo", z=0),
-        with_pair(described(long_name="U component of wind"), "a b", "surface_{}_sea_water_velocity", z=0),
-        with_pair(described(standard_name="sea_ice_x_velocity"), "a b", "{}_sea_water_velocity"),
-    ],
-)
-def test_of_two_flows_none_is_chosen_silently(tmp_path, field):
-    field[["u", "v", "w"]].to_netcdf(tmp_path / "a.nc")
-    field.drop_vars(["u", "v", "w"]).to_netcdf(tmp_path / "b.nc")
-    for form in (field, [tmp_path / "a.nc", tmp_path / "b.nc"]):
-        with pytest.raises(tw.BadInput, match="^wind: say which"):
-            tw.trace(tw.rk4, form, **DAY)
-    assert last(tw.trace(tw.rk4, field, wind=["u", "v"], **DAY), "x") == 5e5 - 86400
-
-
-@pytest.mark.parametrize(
-    "field",
-    [
-        with_pair(described(standard_name="eastward_wind"), "u10 v10", "{}_wind", z=0),  # ERA5
-        with_pair(box(), "ubar vbar", "barotropic_{}_sea_water_velocity", z=0),  # ROMS
-        with_pair(described(long_name="u-momentum component"), "u_eastward v_northward", "{}_sea_water_velocity"),
-        with_pair(described(standard_name="sea_water_x_velocity"), "Uwind Vwind", "{}_wind", z=0),
-        with_pair(box(), "ua va", z=0),  # POM's means over depth
-        with_pair(box().rename(u="uo", v="vo"), "utotal vtotal", "surface_{}_sea_water_velocity"),
-        box(U=(1.0, "Sv"), V=(1.0, "Sv")),
-    ],
-)
-def test_the_flow_is_found_beside_its_usual_companions(field):
-    assert last(tw.trace(tw.rk4, field, **DAY), "x") == 5e5 - 86400
-
-
-def with_vertical(name, **attributes):
-    field = globe(**{name: (0.1, "Pa/s")})
-    field[name].attrs.update(attributes)
-    return field
-
-
-@pytest.mark.parametrize("alias", ["omega", "vertical_air_velocity_expressed_as_tendency_of_pressure"])
-def test_the_vertical_wind_is_found_by_its_older_standard_names(alias):
-    assert last(tw.trace(tw.rk4, with_vertical("a", standard_name=alias), **HOUR), "z") == pytest.approx(503.6)
-
-
-@pytest.mark.parametrize(
-    ("name", "attributes"),
-    [
-        ("Omega", {}),
-        ("vvel", {}),
-        ("VVEL", {"long_name": "Vertical velocity"}),
-        ("a", {"long_name": "Lagrangian tendency of air pressure"}),
-        ("wz", {"long_name": "Geometric vertical velocity", "units": "m s**-1"}),
-        ("dzdt", {"units": "m/s"}),
-        ("VerticalVelocity", {"units": "m/s"}),
-        ("vertVelocityTop", {"units": "m s-1"}),
-    ],
-)
-def test_a_vertical_wind_of_unknown_name_is_not_left_out_silently(name, attributes):
-    field = with_vertical(name, **attributes)
-    with pytest.raises(tw.BadInput, match=f"^wind: `{name}` may be the vertical"):
-        tw.trace(tw.rk4, field, **HOUR)
-    assert last(tw.trace(tw.rk4, field, wind=["u", "v"], **HOUR), "z") == 500
-    assert last(tw.trace(tw.rk4, field.assign(w=globe(w=(0.1, "Pa/s")).w), **HOUR), "z") == pytest.approx(503.6)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-79")
-def test_nor_is_one_that_nothing_describes():
-    with pytest.raises(tw.BadInput, match="may be the vertical"):
-        tw.trace(tw.rk4, with_vertical("VVEL", units="m/s"), **HOUR)
-
-
-@pytest.mark.parametrize("units", ["pascal", "Pascals", "Pa s"])
-def test_a_pressure_is_not_taken_for_a_vertical_wind(units):
-    assert last(tw.trace(tw.rk4, with_vertical("a", units=units), **HOUR), "z") == 500
-
-
-def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():
-    for said, units in [
-        ("vertical eddy diffusivity", "m2/s"),
-        ("tendency of vertical velocity", "m s-2"),
-        ("vertical shear of the wind", "m/s"),
-        ("upward flux of water", "mm/day"),
-        ("vertical settling velocity", "m/s"),
-        ("standard deviation of vertical velocity", "m/s"),
-        ("wind speed on z levels", "m/s"),
-        ("", "m/s"),
-    ]:
-        assert last(tw.trace(tw.rk4, with_vertical("a", long_name=said, units=units), **HOUR), "z") == 500
 
 
 @pytest.mark.parametrize(

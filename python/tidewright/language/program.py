@@ -213,12 +213,6 @@ def compile_physics(
     return json.dumps(program, separators=(",", ":"))
 
 
-def operations_in(program: str) -> set[str]:
-    """Those that have no text, as `builtin=True` gives them."""
-    parts = json.loads(program)
-    return {each[0] for each in parts["seed"] + parts["step"] + parts["record"] if not parts["texts"][each[3]]}
-
-
 def variables_in(program: str) -> list[str]:
     """The names of the field's variables that it reads."""
     parts = json.loads(program)
