@@ -43,7 +43,7 @@ std::vector<Phrase> make_phrases() {
       }
     for (const char* name :
          {"ward velocity", "ward air velocity", "ward sea water velocity", "ward water velocity",
-          "ward vertical velocity", "ward wind", "ward current", "welling velocity"})
+          "ward vertical velocity", "ward wind", "ward speed", "ward current", "welling velocity"})
       add(std::string(way) + name, said);
   }
   for (const char* words :
