@@ -77,7 +77,8 @@ def _units(random, truth, name):
         list((PRESSURE_RATES if (name, truth.vertical) == ("w", "pressure") else SPEEDS).items())
     )
     if name != "w" or truth.vertical == "pressure" or random.random() < 0.5:
-        return {"units": units}, factor
+        is_in_doubt = (name, truth.vertical) == ("w", "depth")
+        return {"units": units} | ({"positive": "down"} if is_in_doubt else {}), factor
     way = random.choice(["up", "down"])
     told = random.choice([{"standard_name": f"{way}ward_air_velocity"}, {"positive": way}, {"long_name": f"{way}ward speed"}])
     return {"units": units} | told, factor if (way == "up") == (truth.vertical == "height") else -factor
