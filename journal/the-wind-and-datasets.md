@@ -45,8 +45,8 @@ same names as in the original file, and Python no longer lists those that they l
 A join remembers its first file alone. If that is packed, and has a valid range or a fill value that xarray does not mask, the join is refused, whatever its values.
 
 The hard part is to know a join. My first test was that the Dataset has more values or other dates than its file. Of 603 runs after everyday operations on real files, that
-newly refused three: means in time of one Copernicus file. But a mean or an interpolation drops the encoding, and its labels lie between the file's own. A join keeps the
-encoding, or reaches beyond them. The other 600 runs had the bits or the refusal of 0.8.0.
+newly refused three: means in time of one Copernicus file. But the labels of a mean or an interpolation lie between the file's own. A join reaches beyond them, or keeps its encoding
+and mixes them with others. Only one that lies within its first file's dates and was changed as well passes for an interpolation. The other 600 runs had the bits or the refusal of 0.8.0.
 
 HYCOM gives each file its own extremes as `valid_range`. If the first file's wind reaches both its limits and never passes them, they mark nothing, and the join is traced.
 Values further out than the range is wide are still refused.

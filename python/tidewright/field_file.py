@@ -80,7 +80,9 @@ def write_field(
     for key, variable in copy.variables.items():
         name = str(key)
         if isinstance(variable.dtype, pd.DatetimeTZDtype):
-            raise BadInput(f"field: `{key}` has a time zone; give it in UTC without one, as pandas' tz_convert(None) does")
+            raise BadInput(
+                f"field: `{key}` has a time zone; give it in UTC without one, as pandas' tz_convert(None) does"
+            )
         is_sampled = key in copy.data_vars and key in sampled
         own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
         origins = origins_of(name, dataset, own_first) if is_sampled else []

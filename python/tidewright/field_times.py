@@ -42,7 +42,7 @@ def recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Ori
     said = {each for each in said if re.fullmatch(pattern, each[0])}
     is_described = variable.attrs.keys() & {"standard_name", "long_name"}  # or it may as well be the user's own
     if len(said) == 1 and (is_described or not origins[0].is_guess):
-        variable.encoding = variable.encoding | dict(zip(("units", "calendar"), said.pop()))
+        variable.encoding = variable.encoding | dict(zip(("units", "calendar"), said.pop(), strict=True))
     elif said or not is_date or has_lost_file:
         raise BadInput(
             f"field: `{name}` holds {'dates' if is_date else 'durations'}, and nothing tells in which units a physics "

@@ -49,15 +49,14 @@ def _is_within(array: xr.DataArray, origin: Origin) -> bool:
     """Whether that file has room for it, and has either its labels or its very values."""
     with unreadable_ignored(), open_raw(origin.source) as raw:
         stored = raw[origin.name]
-        # A mean or an interpolation gives labels between the file's own, and unlike a join drops the encoding.
-        is_computed = "dtype" not in array.encoding
+        is_computed = "dtype" not in array.encoding  # a join keeps it
         covers = {name: _cover_of(labels, raw, is_computed) for name, labels in array.coords.items()}
         matched = {axis: cover.dims for axis in array.dims if (cover := covers.get(axis)) is not None}
         ours = {axis: length for axis, length in array.sizes.items() if axis not in matched and length > 1}
         theirs = {axis: n for axis, n in stored.sizes.items() if not any(axis in dims for dims in matched.values())}
         if len(ours) > len(theirs) or any(length > theirs.get(axis, length) for axis, length in ours.items()):
             return False
-        if any(a > b for a, b in zip(sorted(ours.values(), reverse=True), sorted(theirs.values(), reverse=True))):
+        if np.greater(sorted(ours.values()), sorted(theirs.values())[len(theirs) - len(ours) :]).any():
             return False
         # Longitudes and latitudes do not count, since they are often turned.
         telling = [name for name in covers if _are_dates(array[name]) or name in stored.dims[:-2] and name in raw]
@@ -73,7 +72,7 @@ def _are_dates(labels: xr.DataArray) -> bool:
     return labels.dtype.kind == "M" or labels.size > 0 and hasattr(labels.values.flat[0], "calendar")
 
 
-def _cover_of(labels: xr.DataArray, raw: xr.Dataset, may_lie_between: bool) -> xr.Variable | None:
+def _cover_of(labels: xr.DataArray, raw: xr.Dataset, is_computed: bool) -> xr.Variable | None:
     """The file's coordinate that has them all, or has them between its ends. Dates may have been renamed."""
     if labels.ndim > 1 and not _are_dates(labels):
         return None
@@ -89,6 +88,8 @@ def _cover_of(labels: xr.DataArray, raw: xr.Dataset, may_lie_between: bool) -> x
                     continue
                 if np.isin(ours, theirs).all() and len(np.unique(ours)) == ours.size:
                     return own
+                # Means and interpolations lie between the file's own. A join has some of those, and others.
+                may_lie_between = is_computed or not np.isin(ours, theirs).any()
                 if may_lie_between and theirs.min() <= ours.min() and ours.max() <= theirs.max():
                     return own
     return None

@@ -36,7 +36,9 @@ def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[O
 
     def origin(source: str, stored: xr.DataArray) -> Origin:
         fill = stored.encoding.get("fill_value") if os.path.isdir(source) else own_fill(source, str(stored.name))
-        return Origin(source, str(stored.name), stored.attrs | {"dtype": stored.dtype, "fill_value": fill}, stored.name != name)
+        return Origin(
+            source, str(stored.name), stored.attrs | {"dtype": stored.dtype, "fill_value": fill}, stored.name != name
+        )
 
     for source in sources:
         with unreadable_ignored(), open_raw(source) as raw:

@@ -42,14 +42,18 @@ def test_the_wind_is_found_at_a_url(tmp_path):
     field[["w"]].to_zarr(root / "unlisted.zarr", zarr_format=2, consolidated=False)
     (root / "unlisted.zarr/index.html").write_text("<html></html>")
     field.rename(w="lift").to_netcdf(root / "unknown.nc")
-    for name, meaning in zip("uvw", ["eastward_wind", "northward_wind", "upward_air_velocity"]):
+    for name, meaning in zip("uvw", ["eastward_wind", "northward_wind", "upward_air_velocity"], strict=True):
         field[name].attrs["standard_name"] = meaning
     field.rename(u="a", v="b", w="c").to_netcdf(root / "standard.nc")
     with stores.nginx(root, tmp_path / "nginx") as url:
         for form in (f"{url}/{{uv,w}}.nc", [root / "uv.nc", f"{url}/w.nc"], f"{url}/a.zarr", f"{url}/standard.nc"):
             assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
         assert last(tw.trace(tw.rk4, f"{url}/uv.nc", **DAY), "z") == 50
-        refusals = {"{uv,unlisted}.zarr": "^wind: say which", "unknown.nc": "^wind: `lift` may be", "absent.nc": "absent.nc"}
+        refusals = {
+            "{uv,unlisted}.zarr": "^wind: say which",
+            "unknown.nc": "^wind: `lift` may be",
+            "absent.nc": "absent.nc",
+        }
         for name, why in refusals.items():
             with pytest.raises(tw.BadInput, match=why):
                 tw.trace(tw.rk4, f"{url}/{name}", **DAY)
@@ -59,9 +63,13 @@ def test_the_wind_is_found_in_grib(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     winds = exact_winds()
     for name in "uvw":
-        (tmp_path / f"{name}.grib").write_bytes(b"".join(grib_messages(replace(winds, values={name: winds.values[name]}))))
+        (tmp_path / f"{name}.grib").write_bytes(
+            b"".join(grib_messages(replace(winds, values={name: winds.values[name]})))
+        )
     for form, wind in [("*.grib", ["u", "v", "w"]), (["u.grib", "v.grib"], ["u", "v"])]:
-        found, named = (tw.trace(tw.rk4, form, longest_interval="3h", **HOUR, **options) for options in ({}, {"wind": wind}))
+        found, named = (
+            tw.trace(tw.rk4, form, longest_interval="3h", **HOUR, **options) for options in ({}, {"wind": wind})
+        )
         assert found.z.equals(named.z) and found.lon.equals(named.lon) and (last(found, "z") != 500) == ("w" in wind)
 
 
@@ -117,7 +125,7 @@ def test_ice_is_not_traced_beside_what_may_be_a_current(attributes, is_current):
 
 def with_pair(field, names, standard_name=None, **only):
     """Adds two components at rest. `{}` in the standard name stands for their direction."""
-    for name, way in zip(names.split(), ("eastward", "northward")):
+    for name, way in zip(names.split(), ("eastward", "northward"), strict=True):
         said = {"standard_name": standard_name.format(way)} if standard_name else {}
         field = field.assign({name: xr.zeros_like(box().u.isel(only, drop=True)).assign_attrs(said)})
     return field
@@ -249,7 +257,10 @@ def test_the_vertical_current_of_mom_is_found(tmp_path):
 @pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
 def test_a_job_file_needs_neither_source_nor_wind_and_is_told_the_line_to_add(tmp_path, name):
     def describe(field, line="", expect=0):
-        field.to_zarr(tmp_path / name, mode="w", zarr_format=2) if name == "a.zarr" else field.to_netcdf(tmp_path / name)
+        if name == "a.zarr":
+            field.to_zarr(tmp_path / name, mode="w", zarr_format=2)
+        else:
+            field.to_netcdf(tmp_path / name)
         (tmp_path / "job.toml").write_text(f'[field]\nfiles = ["{name}"]\n{line}\n')
         return tidewright("describe", tmp_path / "job.toml", expect=expect)
 
