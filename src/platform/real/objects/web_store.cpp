@@ -224,7 +224,6 @@ Result<HttpRequest> WebStore::request_for(const std::string& path) {
   Result<HttpRequest> request =
       is_s3(path) ? aws_.request(bucket, key) : HttpRequest{percent_encoded(path, "%:/?[]@!$&'()*+,;=")};
   if (!request) return unavailable(fmt::format("{} cannot be read: {}", path, request.error().message));
-  if (request->ca_file.empty()) request->ca_file = first_variable({"CURL_CA_BUNDLE", "SSL_CERT_FILE"});
   return request;
 }
 
