@@ -42,7 +42,8 @@ TIDEWRIGHT_PHYSICS(Wordy)
 TRACE = """import os, tidewright as tw
 from carry import carry
 assert os.confstr("CS_GNU_LIBC_VERSION") == "glibc 2.28"
-ds = tw.trace(carry, "a.nc", lon=range(-90, 90), lat=10, z=600, runtime="8h", step="10min", record_every="1h")
+times = dict(runtime="8h", step="10min", record_every="1h", longest_interval="8h")
+ds = tw.trace(carry, "a.nc", lon=range(-90, 90), lat=10, z=600, **times)
 tw.plot(ds).savefig("picture.png")
 """
 

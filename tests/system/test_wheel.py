@@ -24,7 +24,8 @@ from carry import carry
 
 warnings.filterwarnings("error", "no coastlines")
 assert not shutil.which("g++") and not shutil.which("etcd")
-ds = tw.trace(carry, "a.nc", lon=range(-90, 90), lat=10, z=600, runtime="8h", step="10min", record_every="1h")
+times = dict(runtime="8h", step="10min", record_every="1h", longest_interval="8h")
+ds = tw.trace(carry, "a.nc", lon=range(-90, 90), lat=10, z=600, **times)
 tw.plot(ds).savefig("picture.png")
 for source, file in (("netcdf", "a.nc"), ("zarr", "a.zarr"), ("grib", "a.grib")):
     print(tw.reference("job.toml", {"field.source": source, "field.files": [file]}).tidewright_digest)
