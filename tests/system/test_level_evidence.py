@@ -198,3 +198,8 @@ def test_a_third_wind_needs_the_direction_of_z(tmp_path, data, way, end):
     line = advised(job_of(tmp_path, data), "z_positive", way)
     assert records(job_of(tmp_path, data, **line)).z.iloc[-1] == pytest.approx(end)
     assert_on_the_middle_level(job_of(tmp_path, data.drop_vars("w")))
+
+
+@pytest.mark.parametrize("key", [{"level_one": "top"}, {"z_positive": "up"}])
+def test_a_key_that_does_not_fit_the_levels_is_not_ignored(tmp_path, key):
+    refused(job_of(tmp_path, globe(units="hPa"), **key), f"leave out [field] {next(iter(key))}")

@@ -247,7 +247,7 @@ def test_a_known_producer_says_where_level_one_is(tmp_path, case, kind):
     *ends, options = NUMBERINGS[case]
     numbered(tmp_path / "a.nc", *ends, kind, **options)
     assert_true(job := write_job(tmp_path))
-    assert re.search(rf"level 1 of lev: at the {ends[0]}, by (ECMWF|NCEP)", tidewright("describe", job).stdout)
+    assert re.search(rf"level 1: at the {ends[0]}, by (ECMWF|NCEP)", tidewright("describe", job).stdout)
 
 
 @pytest.mark.parametrize("kind", ["full", "half", "pv"])

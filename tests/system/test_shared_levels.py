@@ -2,8 +2,11 @@
 
 from dataclasses import replace
 
+import model_levels as model
 import numpy as np
 import pytest
+import tidewright as tw
+import xarray as xr
 from harness import Reference, tidewright
 from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
 from wind_files import write_job
@@ -126,3 +129,42 @@ def test_jobs_on_other_levels_of_one_file_share_no_slabs(cluster, tmp_path):
         as_dataset(cut(places, "w")).to_netcdf(tmp_path / f"w{number}.nc")
         job = write_job(tmp_path, cut(places), files=[["uv.nc", f"w{number}.nc"]])
         assert cluster.status(cluster.trace(job))["digest"] == expected
+
+
+def test_on_a_dimension_of_its_own_in_a_dataset():
+    """As netCDF-Java serves GFS."""
+    places = SETS["scattered"]
+    both = as_dataset(cut(slice(None), "uv")).merge(as_dataset(cut(places, "w")).rename(level="isobaric4"))
+    how = {"lon": [10, 50], "lat": 20, "z": 600, "runtime": "6h", "step": "1h", "wind": list("uvw"), "progress": False}
+    ours, theirs = (tw.trace(tw.rk4, xr.decode_cf(data), **how) for data in (both, as_dataset(cut(places))))
+    assert ours.z.equals(theirs.z) and ours.lon.equals(theirs.lon)
+
+
+@pytest.mark.parametrize("places", SETS)
+def test_on_a_curvilinear_grid(tmp_path, places):
+    def curved(winds):
+        data = as_dataset(winds).isel(lat=slice(3, -3), lon=slice(20)).rename(lat="j", lon="i")
+        lat, lon = xr.broadcast(data.j, data.i)
+        sheets = {"lon": (("j", "i"), (lon + lat / 10).values, data.i.attrs), "lat": (("j", "i"), lat.values, data.j.attrs)}
+        return data.drop_vars(["i", "j"]).assign_coords(sheets)
+
+    winds = cut(SETS[places])
+    winds = replace(winds, seeds=winds.seeds * [0.2, 0.5, 1] + [90, 0, 0])
+    curved(winds).to_netcdf(tmp_path / "truth.cdf")
+    curved(cut(slice(None), "uv")).to_netcdf(tmp_path / "uv.nc")
+    curved(cut(SETS[places], "w")).to_netcdf(tmp_path / "w.nc")
+    jobs = (write_job(tmp_path, winds, files=[name], wind_along="east and north") for name in ("truth.cdf", "*.nc"))
+    assert len({Reference(job).digest for job in jobs}) == 1
+
+
+def test_on_hybrid_levels(tmp_path):
+    def write(name, names, levels):
+        arrays = [("ap", ["lev"], model.AP[levels], "Pa"), ("b", ["lev"], model.B[levels], "1")]
+        model.write(tmp_path / name, model.NOMINAL_HPA / 1000, names, levels, arrays, formula_terms="ap: ap b: b ps: ps")
+
+    places = [1, 2, 4, 5, 7]
+    write("truth.cdf", ["u", "v", "w", "ps"], places)
+    write("uv.nc", ["u", "v", "ps"], slice(None))
+    write("w.nc", ["w"], places)
+    jobs = (model.write_job(tmp_path, field={"files": [name]}) for name in ("truth.cdf", "*.nc"))
+    assert len({Reference(job).digest for job in jobs}) == 1

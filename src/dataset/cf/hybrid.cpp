@@ -211,8 +211,7 @@ class Finder {
   // of a table are too often false, so they can only contradict it. `start` is where the table in use begins.
   End find_level_one(End start) const {
     const auto decide = [&](const Sign& sign) {
-      variable_.decide({fmt::format("level 1 of {}", level_.name),
-                        fmt::format("at the {}", word_for(sign.first)), sign.what});
+      variable_.decide({"level 1", fmt::format("at the {}", word_for(sign.first)), sign.what});
       return sign.first;
     };
     if (const std::optional<End> key = level_one_of_the_job()) return decide({*key, "[field] level_one"});

@@ -216,7 +216,7 @@ Result<> take_as_hybrid(const Variable& variable, Survey& found, const std::stri
   }
   Result<Hybrid> hybrid = find_hybrid(variable, axis.points, evidence);
   TW_TRY(hybrid);
-  variable.decide({fmt::format("levels of {}", axis.name), "hybrid", evidence});
+  variable.decide({"kind of levels", "hybrid", evidence});
   axis = {axis.name, "Pa", hybrid->pressures(), "down"};
   found.hybrid = std::move(*hybrid);
   return {};
@@ -250,9 +250,16 @@ Result<> read_levels(const Variable& variable, Survey& found) {
   const Request& request = variable.request();
   const bool are_several = axis.points.size() > 1;
   const auto take_as_labelled = [&](const std::string& evidence) -> Result<> {
-    if (are_several) variable.decide({fmt::format("levels of {}", axis.name), "as labelled", evidence});
+    if (are_several && !request.level_one.empty())
+      return variable.refuse(fmt::format(
+          R"("{}" does not number model levels; leave out [field] level_one, or set [field] levels = "hybrid")",
+          axis.name));
+    if (are_several) variable.decide({"kind of levels", "as labelled", evidence});
     return {};
   };
+  if (are_several && request.z_positive == "up" && is_pressure(axis.units))
+    return variable.refuse(
+        fmt::format("\"{}\" holds pressures, which grow downward; leave out [field] z_positive", axis.name));
   if (request.levels_as_labelled) {
     if (are_several && axis.units.empty()) axis.units = std::string("1");
     return take_as_labelled("[field] levels");
