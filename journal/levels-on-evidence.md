@@ -47,3 +47,9 @@ A layout lists the places of the field's levels in the file. The reader asks for
 and slabs, bricks and kernels know nothing of it. Reading the covering range instead would have needed scratch for every level that is skipped.
 The list is part of a slab's identity on disk. It is empty if the levels are the file's first, as in GFS and NCEP, and such jobs are stored and read as before.
 With a list, slabs may straddle chunks of several levels, which are then decoded twice. That was not measured.
+
+## Checks
+
+Of 76 jobs on real files from public test collections, 49 kept the bits of 0.8.0 and 27 are refused by both; none was newly refused.
+A real GFS forecast, with omega on 21 of 26 levels, gives the digest that 0.8.0 gives on a copy cut to those levels.
+ERA5 from the CDS names no centre, and was at first refused; the path of ECMWF's converter in its `history` now marks it.

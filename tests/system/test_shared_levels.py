@@ -17,7 +17,7 @@ LEVELS = [100, 150, 200, 300, 500, 700, 850, 1000]
 
 def on_eight_levels():
     rows = np.random.default_rng(1).integers(0, 5, (3, 8))
-    values = {name: np.roll(BASE.values[name][:, row], 1, 0) + np.arange(8, dtype="f4")[:, None, None] * (name != "w") for name, row in zip("uvw", rows)}
+    values = {name: np.roll(BASE.values[name][:, row], 1, 0) + np.arange(8, dtype="f4")[:, None, None] * (name != "w") for name, row in zip("uvw", rows, strict=True)}
     return replace(BASE, axes=BASE.axes | {"level": np.array(LEVELS)}, values=values)
 
 
@@ -135,7 +135,7 @@ def test_on_a_dimension_of_its_own_in_a_dataset():
     """As netCDF-Java serves GFS."""
     places = SETS["scattered"]
     both = as_dataset(cut(slice(None), "uv")).merge(as_dataset(cut(places, "w")).rename(level="isobaric4"))
-    how = {"lon": [10, 50], "lat": 20, "z": 600, "runtime": "6h", "step": "1h", "wind": list("uvw"), "progress": False}
+    how = {"lon": [10, 50], "lat": 20, "z": 600, "runtime": "6h", "step": "1h", "wind": list("uvw"), "longest_interval": "3h", "progress": False}
     ours, theirs = (tw.trace(tw.rk4, xr.decode_cf(data), **how) for data in (both, as_dataset(cut(places))))
     assert ours.z.equals(theirs.z) and ours.lon.equals(theirs.lon)
 
