@@ -56,5 +56,5 @@ Values further out than the range is wide are still refused.
 Two tests on values remain, because 0.8.0's manual promised them and their results were right. A listed mark such as -999 or 1e20, ten times beyond all else, is missing if
 it is also beyond the variable's limits, or if it is in a wind that has forgotten its Zarr store's fill value.
 
-Three inputs equal sound ones in all that xarray keeps, and each has a test that shows it: files that are unpacked after their join, a mark after arithmetic, and an unusual
+Five inputs equal sound ones in all that xarray keeps, and each has a test that shows it: files that are unpacked after their join, a changed join within its first file's dates, a later file's narrower limits after one that records its extremes, a mark after arithmetic, and an unusual
 fill value of Zarr 3 in a changed scalar ([clients-25](bugs/bug-clients-25-what-xarray-leaves-no-sign-of.md)).

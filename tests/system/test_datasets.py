@@ -207,6 +207,25 @@ def test_on_trust_files_that_were_unpacked_after_their_join_equal_a_sound_join_o
     assert sound.u[-1].min() == -8.5 and statuses(sound) == [REACHED_END, REACHED_END]
 
 
+def test_on_trust_a_changed_join_within_its_first_files_dates_equals_that_file_with_a_gap_filled(tmp_path):
+    first, noon = limited(tmp_path / "a.nc", -1), [pd.Timestamp("2020-01-01T12")]
+    other = limited(tmp_path / "b.nc", 2, slice(1)).assign_coords(time=noon)
+    joined = xr.concat([first, other], "time").sortby("time")
+    filled = first.reindex(time=joined.time).fillna(other.isel(time=0, drop=True))
+    assert_twins(*(each.assign_coords(joined.coords).where(joined.x >= 0) for each in (joined, filled)))
+
+
+def test_on_trust_a_join_is_the_same_whatever_the_limits_of_its_later_files(tmp_path):
+    def joined(later_limits):
+        for day, (least, limits) in enumerate([(-1.1, [-1.1, -0.9]), (-1.2, later_limits)]):
+            field = box().isel(time=[day])
+            field.u[:, :, 0], field.u[:, :, -1], field.u.attrs["valid_range"] = least, -0.9, limits
+            field.to_netcdf(tmp_path / f"{day}.nc")
+        return xr.concat([xr.load_dataset(tmp_path / f"{day}.nc") for day in range(2)], "time")
+
+    assert_twins(joined([-1.1, -0.9]), joined([-1.2, -0.9]))
+
+
 def test_a_change_beside_invalid_packed_values_does_not_make_them_good(tmp_path):
     field = limited(tmp_path / "a.nc", 7)
     field.u[..., -1] = 4.0
