@@ -32,11 +32,15 @@ def test_a_field_alone_has_no_word_on_the_rest(tmp_path):
     ],
 )
 def test_what_a_grids_weight_is(tmp_path, more, expected):
-    assert ("decided", f'weight of the grid "near": {expected}') in described(tmp_path, f'[[grid]]\nname = "near"\n{more}\n')
+    assert ("decided", f'weight of the grid "near": {expected}') in described(
+        tmp_path, f'[[grid]]\nname = "near"\n{more}\n'
+    )
 
 
 def test_which_function_is_the_step(tmp_path):
-    (tmp_path / "own.py").write_text("import tidewright as tw\n@tw.physics()\ndef drift(p, field, dt):\n    p.move(1, 0)\n")
+    (tmp_path / "own.py").write_text(
+        "import tidewright as tw\n@tw.physics()\ndef drift(p, field, dt):\n    p.move(1, 0)\n"
+    )
     lines = described(tmp_path, '[physics]\nsource = "own.py"\n')
     (step,) = [text for _, text in lines if text.startswith("the step: ")]
     assert "drift" in step and ", by " in step
@@ -45,9 +49,13 @@ def test_which_function_is_the_step(tmp_path):
 def test_many_scalars_take_a_few_short_lines(tmp_path):
     axes = {name: (name, [0.0, 1], {"units": "m"}) for name in "yx"}
     units = {"u": "m/s", "v": "m/s"} | {f"tracer{n}": ["K", "kg"][n % 2] for n in range(30)}
-    xr.Dataset({name: (("y", "x"), np.zeros((2, 2)), {"units": each}) for name, each in units.items()}, axes).to_netcdf(tmp_path / "a.nc")
+    xr.Dataset({name: (("y", "x"), np.zeros((2, 2)), {"units": each}) for name, each in units.items()}, axes).to_netcdf(
+        tmp_path / "a.nc"
+    )
     (tmp_path / "job.toml").write_text(f'[field]\nfiles = ["a.nc"]\nwind = ["u", "v"]\nscalars = {list(units)[2:]}\n')
-    lines = [line for line in tidewright("describe", tmp_path / "job.toml").stdout.splitlines() if line.startswith("scalar")]
+    lines = [
+        line for line in tidewright("describe", tmp_path / "job.toml").stdout.splitlines() if line.startswith("scalar")
+    ]
     assert len(lines) == 4 and max(map(len, lines)) <= 102
     shown = {}
     for line in lines:

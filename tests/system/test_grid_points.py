@@ -22,7 +22,10 @@ def end_of(folder, field, seed):
 
 
 @pytest.mark.parametrize("way", [1, -1])
-@pytest.mark.parametrize(("count", "spacing"), [(256, 1.406), (512, 0.703), (128, 2.8), (128, 2.813), (2160, 0.1666), (4320, 0.0833), (256, 1.4)])
+@pytest.mark.parametrize(
+    ("count", "spacing"),
+    [(256, 1.406), (512, 0.703), (128, 2.8), (128, 2.813), (2160, 0.1666), (4320, 0.0833), (256, 1.4)],
+)
 def test_a_global_grid_with_a_rounded_spacing_goes_round(tmp_path, count, spacing, way):
     end = end_of(tmp_path, saved(tmp_path, globe(np.float32(np.arange(count) * spacing)[::way])), [355, 0])
     assert end[1] == RUN
@@ -41,7 +44,9 @@ def test_a_region_does_not_go_round(tmp_path, lon):
     assert end_of(tmp_path, saved(tmp_path, globe(lon)), [lon[-1] - 1, 0])[1] < RUN
 
 
-@pytest.mark.parametrize("lat", [np.arange(-9, 92, 2), np.arange(91, -10, -2), np.arange(-91, 10, 2), np.arange(-91, 92, 2)])
+@pytest.mark.parametrize(
+    "lat", [np.arange(-9, 92, 2), np.arange(91, -10, -2), np.arange(-91, 10, 2), np.arange(-91, 92, 2)]
+)
 def test_an_empty_row_beyond_a_pole(tmp_path, lat):
     data = globe(lat=lat)
     data.u.values[:] = 1 + lat[:, None] / 100
@@ -94,7 +99,13 @@ def test_a_moving_nest_is_refused_though_its_winds_do_not_name_their_points(tmp_
 
 def test_a_mesh_file_that_moves_is_refused(tmp_path):
     nest([0, 1, 2]).to_netcdf(tmp_path / "mesh.nc")
-    refused(tmp_path, SURFACE | NAMED | saved(tmp_path, nest([0, 0])) | {"mesh": "mesh.nc"}, "mesh.nc", "its grid moves", seeds=[[3, 0]])
+    refused(
+        tmp_path,
+        SURFACE | NAMED | saved(tmp_path, nest([0, 0])) | {"mesh": "mesh.nc"},
+        "mesh.nc",
+        "its grid moves",
+        seeds=[[3, 0]],
+    )
 
 
 def harbour():
@@ -102,7 +113,9 @@ def harbour():
     on, ways = ("N", "M"), (("u", 0.001, "eastward"), ("v", 0, "northward"))
     winds = {name: current(on, 0 * i + speed, standard_name=f"{way}_sea_water_velocity") for name, speed, way in ways}
     places = (("XZETA", 0.8 * i - 0.6 * j, "x"), ("YZETA", 0.6 * i + 0.8 * j, "y"))
-    return xr.Dataset(winds, {name: (on, at, {"units": "m", "standard_name": f"projection_{a}_coordinate"}) for name, at, a in places})
+    return xr.Dataset(
+        winds, {name: (on, at, {"units": "m", "standard_name": f"projection_{a}_coordinate"}) for name, at, a in places}
+    )
 
 
 def test_a_curvilinear_grid_in_metres(tmp_path):
@@ -120,7 +133,9 @@ def test_moms_axes_are_in_doubt_in_the_arctic_alone(tmp_path):
         return saved(tmp_path, globe(lat=lat).rename(lon="xu_ocean", lat="yu_ocean"))
 
     assert end_of(tmp_path, mom(np.arange(0, 61, 5)), [5, 0])[1] == RUN
-    refused(tmp_path, field := mom(np.arange(0, 86, 5)), "may be nominal", '[field] projection = "ignore"', seeds=[[5, 0]])
+    refused(
+        tmp_path, field := mom(np.arange(0, 86, 5)), "may be nominal", '[field] projection = "ignore"', seeds=[[5, 0]]
+    )
     assert end_of(tmp_path, field | {"projection": "ignore"}, [5, 0])[1] == RUN
 
 

@@ -58,7 +58,9 @@ def test_a_dimension_is_z_on_evidence(tmp_path, name, attributes):
     assert_on_the_middle_level(job_of(tmp_path, globe(name, **attributes)))
 
 
-@pytest.mark.parametrize(("name", "units"), [("age", "a"), ("theta", "K"), ("representative", "K"), ("clever", "%"), ("k", None)])
+@pytest.mark.parametrize(
+    ("name", "units"), [("age", "a"), ("theta", "K"), ("representative", "K"), ("clever", "%"), ("k", None)]
+)
 def test_a_place_among_the_dimensions_is_no_evidence(tmp_path, name, units):
     data = globe(name, **({"units": units} if units else {}))
     refused(job := job_of(tmp_path, data), f'"{name}"', "select one")
@@ -156,7 +158,11 @@ def test_a_store_that_cannot_be_listed_needs_a_standard_name_or_the_key(tmp_path
         server.intercept = lambda request: request.path.endswith("/") and request.reply(404, b"")
 
         def job(name, **field):
-            return write_job(tmp_path, SEED, field={"source": "zarr", "files": [f"{server.url}/{name}.zarr"], "wind": ["u", "v"]} | field)
+            return write_job(
+                tmp_path,
+                SEED,
+                field={"source": "zarr", "files": [f"{server.url}/{name}.zarr"], "wind": ["u", "v"]} | field,
+            )
 
         refused(job("hybrid"), "cannot be listed")
         assert_on_the_middle_level(job("plain", **advised(job("plain"), "levels")))

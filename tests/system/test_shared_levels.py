@@ -17,7 +17,10 @@ LEVELS = [100, 150, 200, 300, 500, 700, 850, 1000]
 
 def on_eight_levels():
     rows = np.random.default_rng(1).integers(0, 5, (3, 8))
-    values = {name: np.roll(BASE.values[name][:, row], 1, 0) + np.arange(8, dtype="f4")[:, None, None] * (name != "w") for name, row in zip("uvw", rows, strict=True)}
+    values = {
+        name: np.roll(BASE.values[name][:, row], 1, 0) + np.arange(8, dtype="f4")[:, None, None] * (name != "w")
+        for name, row in zip("uvw", rows, strict=True)
+    }
     return replace(BASE, axes=BASE.axes | {"level": np.array(LEVELS)}, values=values)
 
 
@@ -45,7 +48,10 @@ FORMS = {
 
 
 def save(data, path, source):
-    chunks = tuple({"level": 3, "lat": 7}.get(name, 2 if name == "time" else size) for name, size in next(iter(data.values())).sizes.items())
+    chunks = tuple(
+        {"level": 3, "lat": 7}.get(name, 2 if name == "time" else size)
+        for name, size in next(iter(data.values())).sizes.items()
+    )
     if source == "zarr":
         write_zarr(path, data, chunks=chunks)
     elif source == "classic":
@@ -69,7 +75,9 @@ def test_a_vertical_wind_on_fewer_levels(tmp_path, places, form, source):
 @pytest.mark.parametrize("places", SETS)
 def test_in_one_grib_file(tmp_path, places):
     (tmp_path / "cut.grib").write_bytes(b"".join(grib_messages(cut(SETS[places]))))
-    (tmp_path / "gfs.grib").write_bytes(b"".join([*grib_messages(cut(slice(None), "uv")), *grib_messages(cut(SETS[places], "w"))]))
+    (tmp_path / "gfs.grib").write_bytes(
+        b"".join([*grib_messages(cut(slice(None), "uv")), *grib_messages(cut(SETS[places], "w"))])
+    )
     jobs = (write_job(tmp_path, cut(SETS[places]), source="grib", files=[name]) for name in ("cut.grib", "gfs.grib"))
     assert len({Reference(job).digest for job in jobs}) == 1
 
@@ -117,7 +125,9 @@ def test_a_scalar_takes_no_levels_from_the_field_unless_the_job_says_so(tmp_path
     scalar(slice(None)).to_netcdf(tmp_path / "q.nc")
     assert Reference(recording(tmp_path, lower, ["*.nc"])).digest == digests[0]
     scalar(SETS["scattered"]).to_netcdf(tmp_path / "q.nc")
-    assert "[field] shared_levels = true" in tidewright("describe", recording(tmp_path, both, ["*.nc"]), expect=2).stderr
+    assert (
+        "[field] shared_levels = true" in tidewright("describe", recording(tmp_path, both, ["*.nc"]), expect=2).stderr
+    )
     assert Reference(recording(tmp_path, both, ["*.nc"], shared_levels=True)).digest == digests[1]
 
 
@@ -135,7 +145,16 @@ def test_on_a_dimension_of_its_own_in_a_dataset():
     """As netCDF-Java serves GFS."""
     places = SETS["scattered"]
     both = as_dataset(cut(slice(None), "uv")).merge(as_dataset(cut(places, "w")).rename(level="isobaric4"))
-    how = {"lon": [10, 50], "lat": 20, "z": 600, "runtime": "6h", "step": "1h", "wind": list("uvw"), "longest_interval": "3h", "progress": False}
+    how = {
+        "lon": [10, 50],
+        "lat": 20,
+        "z": 600,
+        "runtime": "6h",
+        "step": "1h",
+        "wind": list("uvw"),
+        "longest_interval": "3h",
+        "progress": False,
+    }
     ours, theirs = (tw.trace(tw.rk4, xr.decode_cf(data), **how) for data in (both, as_dataset(cut(places))))
     assert ours.z.equals(theirs.z) and ours.lon.equals(theirs.lon)
 
@@ -145,7 +164,10 @@ def test_on_a_curvilinear_grid(tmp_path, places):
     def curved(winds):
         data = as_dataset(winds).isel(lat=slice(3, -3), lon=slice(20)).rename(lat="j", lon="i")
         lat, lon = xr.broadcast(data.j, data.i)
-        sheets = {"lon": (("j", "i"), (lon + lat / 10).values, data.i.attrs), "lat": (("j", "i"), lat.values, data.j.attrs)}
+        sheets = {
+            "lon": (("j", "i"), (lon + lat / 10).values, data.i.attrs),
+            "lat": (("j", "i"), lat.values, data.j.attrs),
+        }
         return data.drop_vars(["i", "j"]).assign_coords(sheets)
 
     winds = cut(SETS[places])
@@ -160,7 +182,9 @@ def test_on_a_curvilinear_grid(tmp_path, places):
 def test_on_hybrid_levels(tmp_path):
     def write(name, names, levels):
         arrays = [("ap", ["lev"], model.AP[levels], "Pa"), ("b", ["lev"], model.B[levels], "1")]
-        model.write(tmp_path / name, model.NOMINAL_HPA / 1000, names, levels, arrays, formula_terms="ap: ap b: b ps: ps")
+        model.write(
+            tmp_path / name, model.NOMINAL_HPA / 1000, names, levels, arrays, formula_terms="ap: ap b: b ps: ps"
+        )
 
     places = [1, 2, 4, 5, 7]
     write("truth.cdf", ["u", "v", "w", "ps"], places)

@@ -22,7 +22,11 @@ SEED, RISE = [[2, 2, 50]], 25.92  # in ten days
 def sea(name="w", levels="level", axis_way="down", sign=1, **said):
     """An A-grid whose water rises, if w is positive upward and `sign` is 1."""
     on, ones = (levels, "lat", "lon"), np.ones((6, 5, 5))
-    axes = [axis(levels, np.arange(6) * 20, positive=axis_way), axis("lat", range(5), "degrees_north"), axis("lon", range(5), "degrees_east")]
+    axes = [
+        axis(levels, np.arange(6) * 20, positive=axis_way),
+        axis("lat", range(5), "degrees_north"),
+        axis("lon", range(5), "degrees_east"),
+    ]
     winds = {"u": (on, 0 * ones, {"units": "m/s"}), "v": (on, 0 * ones, {"units": "m/s"})}
     return xr.Dataset(winds | {name: (on, sign * 3e-5 * ones, {"units": "m/s"} | said)}, {a[0]: a for a in axes})
 
@@ -77,7 +81,9 @@ def test_a_known_producers_w_needs_no_key(tmp_path, producer, data):
 
 
 def test_a_file_overrules_its_producers_convention(tmp_path):
-    assert last_z(tmp_path, field_of(tmp_path, sea("WVEL", "z_t", sign=-1).pipe(positive_down, "WVEL"))) == pytest.approx(50 - RISE)
+    assert last_z(
+        tmp_path, field_of(tmp_path, sea("WVEL", "z_t", sign=-1).pipe(positive_down, "WVEL"))
+    ) == pytest.approx(50 - RISE)
 
 
 def positive_down(data, name="w"):
@@ -88,7 +94,9 @@ def positive_down(data, name="w"):
 IN_DOUBT = {
     "undescribed against depth": lambda sign: sea(sign=sign),
     "POP's words alone": lambda sign: sea("WVEL", sign=sign, long_name="Vertical Velocity"),
-    "a model named in prose": lambda sign: sea(sign=sign).assign_attrs(title="Compared with ROMS", source="like MITgcm"),
+    "a model named in prose": lambda sign: sea(sign=sign).assign_attrs(
+        title="Compared with ROMS", source="like MITgcm"
+    ),
     "not the producer's own": lambda sign: sea("w_mine", "z_t", sign=sign),
     "a producer's, described anew": lambda sign: sea("WVEL", "z_t", sign=sign, comment="times -1"),
     "unlisted words against height": lambda sign: sea(axis_way="up", sign=sign, long_name="rate of descent"),
@@ -118,7 +126,10 @@ def test_an_undescribed_w_on_heights_is_upward(tmp_path, said):
 
 def test_negative_depths_are_told_the_key_that_makes_them_heights(tmp_path):
     data = sea(standard_name="upward_sea_water_velocity")
-    field, seeds = field_of(tmp_path, data.assign_coords(level=axis("level", -data.level, positive="down"))), [[2, 2, -50]]
+    field, seeds = (
+        field_of(tmp_path, data.assign_coords(level=axis("level", -data.level, positive="down"))),
+        [[2, 2, -50]],
+    )
     (line,) = lines_offered(tmp_path, field, seeds)
     assert traced(write_job(tmp_path, field | line, seeds))[-1, 4] == pytest.approx(RISE - 50)
 
@@ -133,7 +144,9 @@ def test_the_key_in_python():
 def test_the_key_overrules_all_files_or_none(tmp_path):
     def write(*days):
         for day, data in zip((0, 10), days, strict=True):
-            data.expand_dims("time").assign_coords(time=axis("time", [day], "days since 1970-01-01")).to_netcdf(tmp_path / f"{day}.nc")
+            data.expand_dims("time").assign_coords(time=axis("time", [day], "days since 1970-01-01")).to_netcdf(
+                tmp_path / f"{day}.nc"
+            )
         return {"files": ["*.nc"], "wind": ["u", "v", "w"], "w_positive": "up"}
 
     assert last_z(tmp_path, write(positive_down(sea()), positive_down(sea()))) == pytest.approx(50 - RISE)
@@ -144,7 +157,9 @@ def test_the_key_needs_a_vertical_wind(tmp_path):
     refused(tmp_path, saved(tmp_path, sea()) | {"w_positive": "up"}, "no vertical component", seeds=SEED)
 
 
-@pytest.mark.parametrize(("names", "marks"), [(["UVEL", "VVEL"], {"grid_loc": "3221"}), (["U10", "V10"], {"MemoryOrder": "XY "})])
+@pytest.mark.parametrize(
+    ("names", "marks"), [(["UVEL", "VVEL"], {"grid_loc": "3221"}), (["U10", "V10"], {"MemoryOrder": "XY "})]
+)
 def test_a_known_producers_winds_follow_its_grid(tmp_path, names, marks):
     data = a_grid(patch, 80, 70, True).rename(dict(zip("uv", names, strict=True)))
     for name in names:
@@ -152,10 +167,14 @@ def test_a_known_producers_winds_follow_its_grid(tmp_path, names, marks):
     assert error_km(tmp_path, field := saved(tmp_path, data) | {"wind": names}, IN_PATCH) < A_GRID_KM
     assert "horizontal wind: along the grid, by the convention of" in decided(tmp_path, field, IN_PATCH)
     # It may have been regridded since.
-    assert {"wind_along": "grid"} in lines_offered(tmp_path, field | saved(tmp_path, data.assign_attrs(CDO="2.4.0")), IN_PATCH)
+    assert {"wind_along": "grid"} in lines_offered(
+        tmp_path, field | saved(tmp_path, data.assign_attrs(CDO="2.4.0")), IN_PATCH
+    )
 
 
-@pytest.mark.parametrize(("names", "marks"), [(["UVEL", "VVEL"], {"grid_loc": "3221"}), (["U10", "V10"], {"MemoryOrder": "XY "})])
+@pytest.mark.parametrize(
+    ("names", "marks"), [(["UVEL", "VVEL"], {"grid_loc": "3221"}), (["U10", "V10"], {"MemoryOrder": "XY "})]
+)
 def test_such_winds_on_longitudes_and_latitudes_may_not_have_been_turned(tmp_path, names, marks):
     data = sea().drop_vars("w").rename(dict(zip("uv", names, strict=True)))
     for name in names:
@@ -192,8 +211,15 @@ def test_on_a_curvilinear_grid_only_what_cdo_read_from_grib_is_in_doubt(tmp_path
 @pytest.mark.skipif(not shutil.which("cdo"), reason="CDO is not installed")
 def test_on_trust_winds_that_cdo_regridded_from_a_map(tmp_path):
     """Whether or not they lay along the map, the bytes are the same."""
-    (tmp_path / "grid").write_text("gridtype = lonlat\nxsize = 5\nysize = 5\nxfirst = 252\nxinc = 1\nyfirst = 33\nyinc = 1\n")
-    lambert_keys = {"Nx": 20, "Ny": 20, "latitudeOfFirstGridPointInDegrees": 30, "longitudeOfFirstGridPointInDegrees": 250}
+    (tmp_path / "grid").write_text(
+        "gridtype = lonlat\nxsize = 5\nysize = 5\nxfirst = 252\nxinc = 1\nyfirst = 33\nyinc = 1\n"
+    )
+    lambert_keys = {
+        "Nx": 20,
+        "Ny": 20,
+        "latitudeOfFirstGridPointInDegrees": 30,
+        "longitudeOfFirstGridPointInDegrees": 250,
+    }
     lambert_keys |= {"LaDInDegrees": 38.5, "LoVInDegrees": 262.5, "Latin1InDegrees": 38.5, "Latin2InDegrees": 38.5}
     lambert_keys |= {"DxInMetres": 60_000, "DyInMetres": 60_000, "jScansPositively": 1, "shapeOfTheEarth": 6}
     sources, regridded = [], []
@@ -208,7 +234,9 @@ def test_on_trust_winds_that_cdo_regridded_from_a_map(tmp_path):
                 assert eccodes.codes_get(message, "uvRelativeToGrid") == flag
                 eccodes.codes_write(message, file)
                 eccodes.codes_release(message)
-        subprocess.run(["cdo", "-s", "--no_history", "-f", "nc", "remapbil,grid", "map.grib2", "out.nc"], cwd=tmp_path, check=True)
+        subprocess.run(
+            ["cdo", "-s", "--no_history", "-f", "nc", "remapbil,grid", "map.grib2", "out.nc"], cwd=tmp_path, check=True
+        )
         sources.append((tmp_path / "map.grib2").read_bytes())
         regridded.append((tmp_path / "out.nc").read_bytes())
     assert sources[0] != sources[1]
