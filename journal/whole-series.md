@@ -12,7 +12,7 @@ A lost file leaves no trace but a longer interval. So each interval that the run
 |---|---|
 | The shortest interval within the run | Rejected. A run that lies inside the gap has one interval, and passes. |
 | The most common interval | Rejected. If most files are lost, the gap is the most common. |
-| The shortest in the whole series | Chosen. A first or last interval outside the run does not count if there are at least four, since models write an initial state beside means, or a last dump. |
+| The shortest in the whole series | Chosen. Models also write an initial state beside means, or a last dump. The first version passed over any odd end outside the run, and so took days 0, 1, 3, 5, 7 for whole from day 1. Now an end counts if it divides the next interval, unless bounds show that one to be whole. |
 
 | What is the key? | Outcome |
 |---|---|
@@ -44,6 +44,7 @@ The key is `time_coordinate`, because `time=` in Python is the seeds' time.
 
 Equal numbers or equal, unique labels pair members, and so does one dimension in one file. All else needs `pair_members = "by place"`, even dimensions with no coordinate in any file.
 The code that stripped common beginnings and ends from labels went. A label is now an identity like a number, so labelled members may lie in files of their own, which was refused before.
+A variable that was selected by its label keeps that as a scalar, and no longer serves the other members.
 
 ## Index pages
 

@@ -1,8 +1,10 @@
 # clients-24: what a web server never lists is not seen
 
+**Closed in 0.9.0.** An index page [must have its closing tag](../whole-series.md), and levels in a store that cannot be listed [need a standard name or a key](../levels-on-evidence.md). A whole page that omits files is taken on trust. The rest is as of 0.8.0.
+
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_absence.py::test_coefficients_are_asked_for_by_name_if_a_store_has_no_index`, `tests/system/test_absence.py::test_stale_metadata_on_a_web_server_hides_no_coefficients`, `tests/system/test_absence.py::test_an_index_that_is_cut_short_may_come_with_a_length` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_absence.py::test_an_index_that_is_cut_short_may_come_with_a_length`
 - Found by: a developer, going through the limits of clients-09 and clients-11
 
 **How it showed.** Hybrid levels pass for pressures if their coefficients have an unusual name on a server with no working index, or are missing from a store's stale consolidated metadata on such a server. Files drop out of a wildcard if the index is cut at the same place twice running, between tags, and nothing shows it: its links are in no list, or in a bare `<ul>` to which a proxy gives a length. Other lists are mended (files-63).

@@ -149,6 +149,7 @@ class Describer {
       for (const auto& [number, its_records] : records[v])
         if (number) numbers.insert(number);
     if (numbers.empty()) numbers.emplace();
+    TW_TRY(pairing_.check(numbers.size()));
     if (field_.files.members.size() + numbers.size() > members_max)
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
     for (const std::optional<MemberId> number : numbers)
@@ -225,10 +226,10 @@ class Describer {
             !firsts_[dated_]->steady ? field_.files.stretch(member, dated_, snapshot).file : ~0u;
         copy = std::ranges::lower_bound(copies, file, {}, &Record::file);
         if (copy == copies.end() || copy->file != file)
-          return cf::refusal(
-              path_of(copies[1].file), names_[v],
-              fmt::format("it has no time, and is also in {}; add a time coordinate, or keep it in one file",
-                          path_of(copies[0].file)));
+          return cf::refusal(path_of(copies[1].file), names_[v],
+                             fmt::format("it has no time, and is also in {}; name its time in [field] "
+                                         "time_coordinate, add one, or keep it in one file",
+                                         path_of(copies[0].file)));
       }
       records.push_back(*copy);
       records.back().time = field_.times[snapshot];

@@ -13,7 +13,8 @@ constexpr const char* key_advice =
 }  // namespace
 
 Result<std::vector<MemberId>> Pairing::identify(const cf::Survey& found, bool is_wind) {
-  const auto& [kind, along, numbers, labels] = found.members;
+  const auto& [kind, along, numbers, labels, is_selected] = found.members;
+  if (is_selected && (is_wind || !found.steady)) selected_ = {kind, found.path, found.name};
   std::vector<MemberId> members;
   if (numbers.empty()) return members;
   // The control's scalar, such as its land, may serve members of any kind.
@@ -35,6 +36,13 @@ Result<std::vector<MemberId>> Pairing::identify(const cf::Survey& found, bool is
   }
   have_labels_differed_ |= known > 0 && places_of_labels_.size() == known + members.size();
   return members;
+}
+
+Result<> Pairing::check(std::size_t members) const {
+  if (!selected_ || members == 1) return {};
+  return cf::refusal(selected_->path, selected_->name,
+                     "its label shows that it is of one member, and the wind has several; give it all the "
+                     "members, or drop the label if it serves all");
 }
 
 std::string Pairing::name_of(MemberId member) const {

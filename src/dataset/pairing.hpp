@@ -22,6 +22,9 @@ class Pairing {
   // In the file's order. None if it has no members.
   Result<std::vector<MemberId>> identify(const cf::Survey& found, bool is_wind);
 
+  // Once all files are seen.
+  Result<> check(std::size_t members) const;
+
   std::string name_of(MemberId member) const;
   // To end a message on what a member lacks. Empty unless labels that differ may be the cause.
   std::string advice() const;
@@ -35,6 +38,7 @@ class Pairing {
 
   bool is_by_place_;
   std::optional<First> first_;
+  std::optional<First> selected_;  // a variable that was selected from labelled members
   std::map<std::string, double> places_of_labels_;
   bool have_labels_differed_ = false;
 };

@@ -37,14 +37,18 @@ double Series::slack_of(double step) const {
   return std::max({step / 50, std::min(step / 8, 900.0), std::min(step / 3, 2 * rounding_s_)});
 }
 
+bool Series::are_adjacent_means(double from, double to) const {
+  const auto one = means_.find(from), next = means_.find(to);
+  return one != means_.end() && next != means_.end() &&
+         std::abs(next->second.begin - one->second.end) <= slack_of(to - from);
+}
+
 bool Series::is_one_step(double from, double to, double step) const {
   const double interval = to - from;
   if (interval <= step + slack_of(step)) return true;
   if (months_in(step) > 0 && months_in(interval) == months_in(step)) return true;
   // Means of five or of ten days are stretched to fit the year. Tools also make up bounds that span a gap.
-  const auto one = means_.find(from), next = means_.find(to);
-  return one != means_.end() && next != means_.end() && interval < 1.5 * step &&
-         std::abs(next->second.begin - one->second.end) <= slack_of(step);
+  return interval < 1.5 * step && are_adjacent_means(from, to);
 }
 
 tl::expected<field::Decision, Series::Gap> Series::check(std::span<const double> times, double early,
@@ -52,11 +56,18 @@ tl::expected<field::Decision, Series::Gap> Series::check(std::span<const double>
                                                          std::optional<double> longest_interval) const {
   const auto interval = [&](std::size_t t) { return times[t + 1] - times[t]; };
   const auto is_crossed = [&](std::size_t t) { return times[t] < late && times[t + 1] > early; };
-  // A model's first or last record may be off its step, as an initial state is beside means.
   const std::size_t count = times.size() - 1;
+  // A model's first or last record may be off its step, as an initial state is beside means. But if its
+  // interval divides the next, that may be what is left of a finer series.
+  const auto is_odd_end = [&](std::size_t t) {
+    if (count < 4 || (t > 0 && t + 1 < count) || is_crossed(t)) return false;
+    const std::size_t next = t == 0 ? 1 : t - 1;
+    return std::abs(std::remainder(interval(next), interval(t))) > slack_of(interval(t)) ||
+           are_adjacent_means(times[next], times[next + 1]);
+  };
   double step = INFINITY;
   for (std::size_t t = 0; t < count; ++t)
-    if (is_crossed(t) || count < 4 || (t > 0 && t + 1 < count)) step = std::min(step, interval(t));
+    if (!is_odd_end(t)) step = std::min(step, interval(t));
   std::string evidence = "the shortest interval between snapshots";
   // Two snapshots alone cannot show the step.
   if (const auto mean = means_.find(times[0]); count == 1 && mean != means_.end())

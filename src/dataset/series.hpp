@@ -25,6 +25,7 @@ class Series {
 
  private:
   double slack_of(double step) const;
+  bool are_adjacent_means(double from, double to) const;
   bool is_one_step(double from, double to, double step) const;
 
   std::map<double, cf::Times::Bounds> means_;  // by their times

@@ -648,17 +648,42 @@ def test_the_time_that_the_job_names_must_be_there(tmp_path):
     refused(write_job(tmp_path, winds, time_coordinate="valid_tmie"), '"valid_tmie"', "time_coordinate")
 
 
-def test_a_scalar_time_that_only_the_file_names(tmp_path):
+@pytest.mark.parametrize("sign", ["the file", "its mark", "the job"])
+def test_a_scalar_time_that_no_variable_names(tmp_path, sign):
     """As Mercator Ocean's daily files have it, once xarray has saved them."""
     winds = exact_winds()
     for record in range(4):
         one = as_dataset(winds).isel(time=record).rename(time="time_counter")
         for name in "uvw":
             one[name].encoding["coordinates"] = "lon lat"
-        one.to_netcdf(tmp_path / f"{record}.nc")
+        one.time_counter.attrs |= VALID if sign == "its mark" else {}
+        (one if sign == "the file" else one.reset_coords()).to_netcdf(tmp_path / f"{record}.nc")
     truth = Reference(write_job(tmp_path, winds, files=[write(tmp_path / "all", winds).name])).digest
-    assert Reference(write_job(tmp_path, winds)).digest == truth
-    refused(write_job(tmp_path, winds, files=["0.nc"]), "2020-02-28", "steady = true")
+    if keys := {"time_coordinate": "time_counter"} if sign == "the job" else {}:
+        refused(write_job(tmp_path, winds), "time_coordinate")
+    assert Reference(write_job(tmp_path, winds, **keys)).digest == truth
+    refused(write_job(tmp_path, winds, files=["0.nc"], **keys), "2020-02-28", "steady = true")
+
+
+def test_nemos_snapshots_in_a_file_of_means(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"].setncatts(VALID)
+        add(file, "time_instant", ["time"], file["time"][:], units=file["time"].units, **VALID)
+        file["time"][:] -= 1800
+        for name in "uvw":
+            file[name].coordinates = "time_instant"
+    check(tmp_path, winds, **printed_keys(write_job(tmp_path, winds))[0])
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT"])
+def test_a_member_that_was_selected_by_its_label_does_not_serve_the_others(tmp_path, format):
+    data = as_dataset(winds := exact_winds(), exact_winds(2), numbers=["warm", "cold"])
+    parts = {"u": data[["u", "w"]], "v": data[["v"]].sel(number="cold"), "cold": data.sel(number="cold"), "bare": as_dataset(exact_winds(2))}
+    for name, part in parts.items():
+        part.to_netcdf(tmp_path / f"{name}.nc", format=format)
+    job = lambda pattern: write_job(tmp_path, winds, files=[pattern])
+    refused(job("?.nc"), "v.nc", "of one member")
+    assert Reference(job("cold.nc")).digest == Reference(job("bare.nc")).digest
 
 
 @pytest.mark.parametrize("node", ["u/zarr.json", "lat/zarr.json", "zarr.json"])

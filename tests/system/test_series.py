@@ -92,9 +92,12 @@ def test_a_gap_outside_the_run(tmp_path, start_h, end_h):
 
 
 def test_a_first_and_a_last_record_that_are_off_the_step(tmp_path):
-    data = turning([0, 12, 36, 60, 84, 85])
-    assert "series: 1d" in described(job_on(tmp_path, data, 12, 84))
-    refused(job_on(tmp_path, data, 0, 84), "longest_interval")
+    data = turning(hours := np.array([0, 12, 36, 60, 84, 91]))
+    refused(job_on(tmp_path / "a", data, 12, 84), "its step is 12h")  # which may be what is left of one
+    assert "series: 1d" in described(job_on(tmp_path / "b", as_means(data, hours - 12, hours + 12), 12, 84))
+    data = turning([2, 12, 36, 60, 84, 91])
+    assert "series: 1d" in described(job_on(tmp_path / "c", data, 12, 84))
+    refused(job_on(tmp_path / "c", data, 2, 84), "longest_interval")
 
 
 @pytest.mark.parametrize("calendar", ["standard", "noleap", "all_leap", "julian", "360_day"])

@@ -34,7 +34,10 @@ Result<Members> read_members(const Variable& variable) {
     TW_TRY(numbers);
     return Members{Members::Kind::numbered, along ? along->name : coordinate->name, std::move(*numbers)};
   }
-  if (!along) return Members{};
+  const auto is_label = [&](const Array* other) {
+    return other->type == Type::other && variable.role_of(*other) == member;
+  };
+  if (!along) return Members{.is_selected = std::ranges::any_of(variable.attached(), is_label)};
   Result<std::vector<std::string>> labels = read_labels(variable, *along);
   TW_TRY(labels);
   std::vector<double> places(along->length > 1 ? along->length : labels->size());

@@ -12,6 +12,7 @@ struct Members {
   std::string along;            // their dimension, or the number of the only one
   std::vector<double> numbers;  // in the file's order; places unless they are numbered; empty if it has none
   std::vector<std::string> labels;
+  bool is_selected = false;  // it has no members, but a label shows that it was one
 };
 
 Result<Members> read_members(const Variable& variable);

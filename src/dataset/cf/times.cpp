@@ -55,11 +55,9 @@ class Candidates {
       if (!is_attached(&other) &&
           (is_any_of(other.name, {"time", "valid_time", "step", "forecast_period"}) || is_start(other)))
         consider(other);
-    // xarray names a scalar in the file's own `coordinates`, if the variables' were given.
-    const std::map<std::string, Attribute>& of_file = variable.container().attributes();
-    if (const auto list = of_file.find("coordinates"); list != of_file.end() && dates_.empty())
+    if (dates_.empty() && start_ == nullptr)
       for (const Array& other : variable.container().arrays())
-        if (other.dimensions.empty() && names(list->second.text, other) && !is_start(other)) consider(other);
+        if (is_the_files_time(other)) consider(other);
   }
 
   bool is_attached(const Array* other) const { return std::ranges::count(variable_.attached(), other) > 0; }
@@ -127,6 +125,17 @@ class Candidates {
 
   bool is_dated(const Array& coordinate) const {
     return has_any_of(variable_.units_of(coordinate), {" since "});
+  }
+
+  // A scalar that the file's own `coordinates` names, as xarray writes it, or that is marked and no one's.
+  bool is_the_files_time(const Array& other) const {
+    if (!other.dimensions.empty() || !is_dated(other)) return false;
+    const Container& file = variable_.container();
+    const auto list = file.attributes().find("coordinates");
+    return (list != file.attributes().end() && names(list->second.text, other)) ||
+           (is_surely_valid_time(other) && std::ranges::none_of(file.arrays(), [&](const Array& each) {
+              return names(each.text("coordinates"), other);
+            }));
   }
 
   // Whether more than times and their bounds lie along it.
@@ -345,8 +354,9 @@ Result<> check_rivals(const Variable& variable, const Candidates& found, const A
     offer(rival, **others);
     offer({&valid}, times);
     // First comes what the variable names, and what users change.
-    if (leads || (rival.dates == start && !rival.period) ||
-        (found.is_attached(&valid) && rival.dates != variable.coordinate(time)))
+    // Beside means, NEMO's own dimension has their times, and only "time_instant" those of a snapshot.
+    if ((leads && rival.dates->name != "time_instant") || (rival.dates == start && !rival.period) ||
+        (!leads && found.is_attached(&valid) && rival.dates != variable.coordinate(time)))
       std::ranges::rotate(lines, lines.end() - 1);
     return variable.refuse(
         fmt::format("{} and {} give other times; set both to when the data is valid, or choose by {}",
