@@ -94,6 +94,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Near a pole, only the step changes coordinates](the-poles.md)
 - [Hybrid levels are sampled as they are, in whole columns](hybrid-levels.md)
 - [Levels are taken on evidence, and a field has those that its winds share](levels-on-evidence.md)
+- [A series is whole, and members pair, only on evidence](whole-series.md)
 - [A study of the atmosphere is a job file](a-study-without-code.md)
 - [A weight is declared, and a carried value is tried](weights-and-carried-values.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)

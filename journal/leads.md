@@ -26,7 +26,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A member of etcd needed 88 s to vote, and it is stopped after 90 | By reading, the time doubles at each stop, so it gets through. |
 | A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed | At 2 Mbit/s a job went on after a home was killed. That run showed core-36. |
 | A volume is mounted over a running node's folder | Twelve runs lost nothing. Since durable-60 the node leaves it alone until it is restarted. |
-| An index page that is cut at the same place twice may pass for whole | It did: files-63. What is left, for a page with no list or a bare `<ul>`, is open as part of clients-24. |
+| An index page that is cut at the same place twice may pass for whole | It did: files-63. What is left, for a page with no list or a bare `<ul>`, was closed with clients-24. |
 | A C++ `step` returns its new position. A last Python step takes the kernel as a default argument | Both gave wrong answers: guest-47 and python-69. |
 | The search for a batch's fault has no limit on its time | It had none: guest-48. |
 | An A-grid that is cut just short of its fold's row is joined across the gap | It was: ocean-41. |
@@ -48,7 +48,6 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - Under links that keep being reset, jobs with grids crawl through recounts.
 - By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
 - By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
-- A lost folder `sfc/` among `{pl300,pl500,sfc}/*.grib` is passed over, as it may hold other variables only. Like files-45, it looks like a choice.
 - If one reader opened each file first, a file that crashes nodes would take only two (core-34).
 - If all of etcd is killed in its first second, before it has settled its version, and only one of five members keeps its log, etcd refuses the blank ones and gets no quorum. That was seen in 3 of 72 such starts. No job can be there yet, so all its folders can be removed.
 - With four of five members of etcd wiped, one that is frozen as it starts holds up the rest until it goes on.

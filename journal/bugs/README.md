@@ -52,10 +52,10 @@ Worst class first. Each entry names its test in full.
 | [clients-20](bug-clients-20-one-answer-is-believed.md) | a cut index with a length, or an excuse with no telling type, is believed | wrong answer | `system/test_absence.py` | fixed |
 | [clients-22](bug-clients-22-padded-standard-name.md) | a space after a Dataset's standard name hides it | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-23](bug-clients-23-index-with-other-capitals.md) | an index `Mass`, for the keyword `mass`, is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [clients-24](bug-clients-24-what-a-server-never-lists.md) | what a web server never lists is not seen | wrong answer | `system/test_absence.py` | open |
+| [clients-24](bug-clients-24-what-a-server-never-lists.md) | what a web server never lists is not seen | wrong answer | `system/test_absence.py` | fixed |
 | [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | open |
-| [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | open |
+| [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | fixed |
+| [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | fixed |
 | [clients-29](bug-clients-29-numbers-lose-their-class.md) | a number that is chosen per particle loses its class | wrong answer | `system/test_python_language.py` | fixed |
 | [clients-30](bug-clients-30-stale-metadata-on-the-web.md) | stale consolidated metadata on a web server hides an array | wrong answer | `system/test_absence.py` | fixed |
@@ -96,7 +96,7 @@ Worst class first. Each entry names its test in full.
 | [files-42](bug-files-42-missing-hour-in-braces.md) | a whole hour of the day is missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
 | [files-43](bug-files-43-one-level-left-in-braces.md) | all levels but one are missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
 | [files-44](bug-files-44-first-file-behind-another-variable.md) | a run begins late if another variable's file is named before the missing first one | wrong answer | `system/test_absence.py` | fixed |
-| [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | open |
+| [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | fixed |
 | [files-51](bug-files-51-the-only-level-with-a-decimal-point.md) | a lost level is passed over if it alone has a decimal point | wrong answer | `system/test_absence.py` | fixed |
 | [files-53](bug-files-53-a-stray-valid-time-outranks-a-marked-time.md) | a stray `valid_time` outranks a time that is marked as the wind's | wrong answer | `system/test_files_misread.py` | fixed |
 | [files-54](bug-files-54-labels-with-a-prefix-in-another-order.md) | members are paired by their place though their labels show another order | wrong answer | `system/test_files_misread.py` | fixed |

@@ -665,6 +665,13 @@ def test_a_scalar_time_that_no_variable_names(tmp_path, sign):
     refused(write_job(tmp_path, winds, files=["0.nc"], **keys), "2020-02-28", "steady = true")
 
 
+def test_a_mean_that_has_kept_only_its_forecasts_step_is_steady(tmp_path):
+    mean = as_dataset(winds := exact_winds()).mean("time", keep_attrs=True)
+    mean.to_netcdf(tmp_path / "bare.nc")
+    mean.assign_coords(step=((), 6, {"units": "hours", "standard_name": "forecast_period"})).to_netcdf(tmp_path / "a.nc")
+    assert len({Reference(write_job(tmp_path, winds, files=[name])).digest for name in ("a.nc", "bare.nc")}) == 1
+
+
 def test_nemos_snapshots_in_a_file_of_means(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
         file["time"].setncatts(VALID)

@@ -452,7 +452,9 @@ Result<Times> read_times(const Variable& variable) {
 bool is_steady(const Variable& variable) {
   const Dimension* along = variable.dimension(time);
   if (variable.request().steady) return !along || along->length == 1;
-  return !along && !time_coordinate(variable);
+  // A mean over a forecast's starts keeps their step, which dates nothing.
+  const Candidates found(variable);
+  return !along && (found.any() == nullptr || found.any() == found.period());
 }
 
 }  // namespace tidewright::dataset::cf
