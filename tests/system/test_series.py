@@ -66,7 +66,9 @@ def test_lost_files_are_not_bridged(tmp_path, start_h, end_h):
     refused(job, "5.nc", "between 2020-01-01T05:00:00Z and 2020-01-01T18:00:00Z", 'longest_interval = "13h"')
 
 
-@pytest.mark.parametrize("hours", [[0, 1, 24], [0, 11, 24], [0, 2, 4, 6, 7, 8, 10], [0, 1, 2, 3, 6, 9, 12], [0, 0.25, 0.5, 1, 1.25]], ids=str)
+@pytest.mark.parametrize(
+    "hours", [[0, 1, 24], [0, 11, 24], [0, 2, 4, 6, 7, 8, 10], [0, 1, 2, 3, 6, 9, 12], [0, 0.25, 0.5, 1, 1.25]], ids=str
+)
 def test_the_printed_line_lets_an_uneven_series_be_traced(tmp_path, hours):
     data, end_h = turning(hours), int(hours[-1])
     data.u[:] = np.array(hours)[:, None, None]
