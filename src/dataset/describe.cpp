@@ -270,11 +270,7 @@ class Describer {
       const Result<std::uint32_t> layout = admit(v, found, contents.variables[v]->layout);
       TW_TRY(layout);
       for (const field::Decision& decision : found.decisions) field::add(field_.decisions, decision);
-      if (v < request_.wind.size()) {
-        const auto [alike, is_new] = directions_[v].try_emplace(found.direction.toward);
-        if (is_new) alike->second.first = found;
-        alike->second.files.insert(file);
-      }
+      if (v < 2) directions_[v].try_emplace(found.direction.toward, found);
       if (v == 0) series_.add(found.times);
       is_time_named_ |= found.times.are_named;
       const Result<std::vector<MemberId>> members = pairing_.identify(found, v < request_.wind.size());

@@ -120,9 +120,9 @@ class MeshFinder {
   Result<> check_directions(Winds winds) const {
     if (!u_.curved || request_.along_grid) return {};
     for (int a = 0; a < 2; ++a)
-      for (const auto& [toward, some] : directions_[a])
-        if (winds == Winds::east_and_north ? cf::is_any_of(toward, {"x", "y"}) : is_geographic(some.first))
-          return some.first.refuse(fmt::format(
+      for (const auto& [toward, first] : directions_[a])
+        if (winds == Winds::east_and_north ? cf::is_any_of(toward, {"x", "y"}) : is_geographic(first))
+          return first.refuse(fmt::format(
               "it points east or north in only one of this file and {}; turn them all one way, or if they "
               "are mislabelled, set [field] wind_along = \"grid\" or [field] wind_along = \"east and north\"",
               surveys_[a]->path));

@@ -1,7 +1,7 @@
 // Curvilinear grids, maps and C-grids: which kind the files are on, and where its points are.
 #pragma once
 
-#include <set>
+#include <map>
 #include <span>
 
 #include "dataset/cf/survey.hpp"
@@ -12,12 +12,8 @@ namespace tidewright::dataset {
 // Each variable as its first file has it: the wind, then the scalars.
 using Surveys = std::span<const std::optional<cf::Survey>>;
 
-// For each of the wind's components, and each Survey::toward that it has: the files in which it has that.
-struct SaidAlike {
-  cf::Survey first;
-  std::set<std::uint32_t> files;
-};
-using Directions = std::array<std::map<std::string, SaidAlike>, 3>;
+// For each horizontal wind, and each Direction::toward that it has: the first file with that.
+using Directions = std::array<std::map<std::string, cf::Survey>, 2>;
 
 bool needs_mesh(const Request& request, Surveys surveys);
 
