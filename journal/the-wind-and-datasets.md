@@ -24,7 +24,7 @@ On 134 real files, each given alone and without `wind`:
 | Newly asked, in the first version | 5 |
 
 Those five were a wrong guess of mine. I took any array without units for a possible speed, and ROMS's `salt` has none. CF says that such a variable is a pure number.
-Now one counts only if it has no description, or one that speaks of the vertical, or if the wind has no units either.
+Now one counts only if it has no description, or one that speaks of the vertical, or if the wind has no units either. One of the five is still asked about.
 
 The customary names are not in the table of producers, since a Dataset that a user builds has no producer. Taking every name of that table without its mark would have
 made `u10` a rival of `uo`, and refused oceans that carry their forcing.

@@ -299,6 +299,11 @@ def test_a_refusal_spells_its_advice_as_python_does_and_following_it_works():
     assert follow(box().rename(w="lift"), 'wind=["u", "v", "lift"]').z == pytest.approx(50 + 86.4)
 
 
+def test_a_step_that_a_mean_over_time_left_over_dates_nothing():
+    field = box().assign_coords(step=((), np.timedelta64(0, "ns"), {"standard_name": "forecast_period"}))
+    assert tw.trace(tw.rk4, field.mean("time", keep_attrs=True), **DAY).x[0, -1] == 2e5 - 86400
+
+
 def test_attributes_that_no_file_can_hold_do_no_harm():
     assert statuses(box().assign_attrs(made=None, checked=True, by={"name": "me"})) == [REACHED_END, REACHED_END]
 
