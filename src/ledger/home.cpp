@@ -21,7 +21,7 @@ constexpr Step stretches_max = 8;
 }  // namespace
 
 Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self, Bytes seeds,
-           const store::Checkpoint& checkpoint, Bytes& released, Instant now)
+           ByteView survivors, Instant now)
     : job_(job),
       next_(first),
       end_leg_(end_leg),
@@ -30,12 +30,11 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
                      divide_up(divide_up(job.plan.leg_steps, job.timeline.record_every), stretches_max)),
       range_(job.trajectories_of(first.shard)),
       leg_bytes_(job::leg_bytes(job)),
-      tally_(checkpoint.tally),
-      released_(released),
       seeds_(std::move(seeds)),
       last_closed_(now) {
   const std::size_t size = job.particle_bytes();
   TW_CHECK(seeds_.size() == range_.size() * size && first.leg < end_leg);
+  released_.reserve(first.leg == 0 ? seeds_.size() : survivors.size());
   auto releases = std::make_shared<std::vector<Step>>(range_.size());
   for (std::size_t i = 0; i < range_.size(); ++i) {
     (*releases)[i] = load<ParticleHeader>(&seeds_[i * size]).step;
@@ -48,7 +47,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
 
   auto before = std::make_shared<Arrivals>(range_.size(), checkpoint_bytes(job));
   Bytes saved;
-  for (ByteView rest = checkpoint.particles; !rest.empty(); rest = rest.subspan(size)) {
+  for (ByteView rest = survivors; !rest.empty(); rest = rest.subspan(size)) {
     const auto header = load<ParticleHeader>(rest.data());
     saved.clear();
     append(saved, bytes_of(header.position));
@@ -87,6 +86,54 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
   OpenLeg& open = legs_[leg - legs_.front().leg.number()];
   open.last_news = now;
   return &open.leg;
+}
+
+// Calls take_one(i, rest of the item), which returns a Leg::Verdict.
+Result<> Home::take_each(const Bundle& bundle, auto&& take_one) {
+  const std::size_t size = item_bytes(job_, bundle.head.kind);
+  const auto first_id = static_cast<ParticleId>(range_.first % job_.seeding.count);
+  for (ByteView rest = bundle.items; !rest.empty(); rest = rest.subspan(size)) {
+    const std::size_t i = load<ParticleId>(rest.data()) - first_id;
+    if (take_one(i, rest.first(size).subspan(sizeof(ParticleId))) == Leg::Verdict::differs)
+      return tl::unexpected(differing_results(job_, range_.first + i, job_.leg_end(bundle.head.leg)));
+  }
+  return {};
+}
+
+Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) {
+  const BundleHead head = bundle.head;
+  Leg* const leg = open(head.leg, ahead_max, now);
+  if (leg == nullptr) return {};
+  const Step leg_end = job_.leg_end(head.leg);
+  switch (head.kind) {
+    case ResultKind::record: {
+      note_sign(head.step);
+      const std::optional<std::size_t> row = leg->row_of(head.step);
+      return take_each(bundle, [&](std::size_t i, ByteView values) {
+        return row ? leg->take_record(i, *row, values) : Leg::Verdict::differs;
+      });
+    }
+    case ResultKind::odd_record:
+      return take_each(bundle, [&](std::size_t i, ByteView rest) {
+        note_odd_sign(load<Step>(rest.data()));
+        return leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
+      });
+    case ResultKind::ending:
+      return take_each(bundle, [&](std::size_t i, ByteView rest) {
+        return leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
+      });
+    case ResultKind::checkpoint:
+    case ResultKind::returned:
+      note_sign(leg_end);
+      return take_each(bundle, [&](std::size_t i, ByteView checkpoint) {
+        const Leg::Verdict verdict = leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
+        if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
+          note_returned(head.leg, i, now);
+        return verdict;
+      });
+    case ResultKind::sums: break;
+  }
+  return {};
 }
 
 // The end of a leg counts as its last stretch.
@@ -139,21 +186,19 @@ void Home::note_returned(std::uint32_t leg, std::size_t i, Instant now) {
   release(next.leg, i, 0);
 }
 
-Home::Closed Home::close(Instant now) {
+Leg Home::close(Instant now) {
   if (legs_.size() == 1 && next_.leg < end_leg_) open_next(legs_.back().leg.arrivals(), now);
   keeps_losing_ &= legs_.front().attempts > 0;
-  Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
+  Leg closed = std::move(legs_.front().leg);
   legs_.pop_front();
-  released_in_.erase(closed.leg.number());
+  released_in_.erase(closed.number());
   if (released_in_.empty()) seeds_ = Bytes();
-  ++unstored_;
   last_closed_ = now;
   return closed;
 }
 
 // Returns whether a stretch has just become deserted.
-bool Home::review_stretches(OpenLeg& open, const job::Occupancy& occupancy, Duration quiet,
-                            Instant now) const {
+bool Home::review_stretches(OpenLeg& open, const Survey& survey, Duration quiet, Instant now) const {
   const std::uint32_t number = open.leg.number(), member = job_.member_of_shard(next_.shard);
   const Step begin = job_.leg_begin(number), last = std::max(job_.leg_end(number), begin + 1) - 1;
   bool any = false;
@@ -161,10 +206,11 @@ bool Home::review_stretches(OpenLeg& open, const job::Occupancy& occupancy, Dura
   for (Stretch& stretch : open.stretches) {
     const auto until = static_cast<Step>(
         std::min<std::uint64_t>((first / stretch_steps_ + std::uint64_t{1}) * stretch_steps_ - 1, last));
-    const bool is_occupied = stretch.has_sign || occupancy.overlaps(member, {first, until});
+    const bool is_occupied = stretch.has_sign || survey.occupancy.overlaps(member, {first, until});
     if (std::exchange(stretch.has_sign, false)) stretch.last_sign = now;
     stretch.deserted_surveys = is_occupied ? 0 : stretch.deserted_surveys + 1;
-    const bool is = stretch.deserted_surveys >= deserted_surveys_min && now - stretch.last_sign >= quiet;
+    const bool is =
+        stretch.deserted_surveys >= deserted_surveys_min && survey.heard_at - stretch.last_sign >= quiet;
     any |= !std::exchange(stretch.is_deserted, is) && is;
     first = until + 1;
   }
@@ -202,7 +248,10 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
 
 // A queued particle looks just like a lost one. What tells them apart is that no node has work left at the
 // steps that the lost one had reached.
-std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Duration still, Instant now) {
+std::size_t Home::chase(const Survey& survey, Instant now) {
+  const auto limit = survey.limits.find(job_.member_of_shard(next_.shard));
+  const bool is_held = limit == survey.limits.end() || oldest_leg() >= limit->second;
+  const Duration still = is_held ? Duration() : survey.still;
   // A particle may be lost before any result has opened its leg.
   if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
     open_next(legs_.back().leg.arrivals(), now);
@@ -210,14 +259,14 @@ std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Duratio
   std::size_t count = 0;
   for (OpenLeg& open : legs_) {
     const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
-    const bool changed = review_stretches(open, occupancy, quiet * backoff, now);
+    const bool changed = review_stretches(open, survey, survey.quiet * backoff, now);
     if (!open.leg.is_owed_anything()) continue;
 
-    const Duration silence = std::min(still, now - std::max(open.last_news, last_closed_));
+    const Duration silence = std::min(still, survey.heard_at - std::max(open.last_news, last_closed_));
     const bool forsaken = &open == &legs_.front() && silence >= job::stillness_borne(open.silences);
     open.silences += forsaken ? 1 : 0;
     if (changed || forsaken || std::ranges::all_of(open.stretches, &Stretch::is_deserted))
-      count += release_lost(open, occupancy, forsaken, now);
+      count += release_lost(open, survey.occupancy, forsaken, now);
   }
   return count;
 }

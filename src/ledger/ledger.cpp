@@ -10,8 +10,14 @@ constexpr std::uint32_t audited_shards = 4;
 constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
 // A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
 constexpr std::size_t unstored_bytes_max = 16 * MiB;
+constexpr std::size_t unstored_legs_max = 4;  // of a shard
 constexpr std::uint32_t open_legs_max = 24;
 constexpr std::size_t held_bytes_unfelt = 4 * MiB;
+constexpr std::size_t posting_bytes = MiB;  // about half a millisecond's work
+// Of results that wait for tasks. Beyond the wanted amount none waits for company.
+constexpr std::size_t waiting_bytes_min = MiB, waiting_share = 32;
+constexpr std::size_t swamped_at = 4;  // times that
+constexpr std::size_t dropped_bytes_min = 48 * MiB;
 
 }  // namespace
 
@@ -40,7 +46,10 @@ void Ledger::abandon(std::uint32_t shard) {
   if (found == shards_.end()) return;
   if (found->second.admitted) trajectories_ -= job_.trajectories_of(shard).size();
   unstored_bytes_ -= found->second.unstored_bytes;
+  held_bytes_ -= found->second.held_bytes;
+  mail_bytes_ -= found->second.mail.bytes;
   shards_.erase(found);
+  postable_.erase(shard);
   closable_.erase(shard);
   std::erase(waiting_, shard);
   std::erase(unseeded_, shard);
@@ -61,6 +70,7 @@ void Ledger::admit(std::size_t memory_bytes) {
     trajectories_ = with_it;
     Shard& shard = shards_.at(number);
     shard.admitted = std::make_shared<bool>();
+    shard.oldest_leg = shard.order.first_leg;
     if (shard.order.first_leg == 0) {
       unseeded_.push_back(number);
       continue;
@@ -81,8 +91,6 @@ void Ledger::admit(std::size_t memory_bytes) {
       job::open_legs_within(job_, memory_bytes / std::max<std::size_t>(trajectories_, 1)), job::open_legs_min,
       open_legs_max);
   memory_bytes_ = memory_bytes;
-  held_bytes_ = 0;
-  for (const auto& [number, shard] : shards_) held_bytes_ += shard.home ? shard.home->held_bytes() : 0;
 }
 
 std::size_t Ledger::reserved_bytes() const { return trajectories_ * job::trajectory_bytes_min(job_); }
@@ -107,91 +115,121 @@ void Ledger::put_back(Seeding seeding) {
 void Ledger::take_seeded(Seeding seeding) {
   if (seeding.admitted.expired()) return;
   Shard& shard = shards_.at(seeding.shard);
-  const TraceOrder& order = shard.order;
-  shard.home = std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg,
-                                      self_, std::move(seeding.particles),
-                                      std::exchange(shard.checkpoint, {}), released_, platform_.clock.now());
-  if (job_.physics.builtin.empty() && order.first_leg == 0 && order.shard < audited_shards)
-    shard.home->audit();
-  closable_.insert(order.shard);
+  shard.seeded = std::move(seeding.particles);
+  shard.is_seeded = true;
+  shard.tally = shard.checkpoint.tally;
+  postable_.insert(seeding.shard);
 }
 
-// Nodes learn late that the limit has fallen, so results from a little beyond it are taken too, while there
-// is room.
-inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, const BundleHead& head) {
-  std::optional<Addressee>& known = addressees_[shard % addressees_.size()];
-  if (known && known->shard == shard) return *known;
-  const auto found = shards_.find(shard);
-  Home* home = found == shards_.end() ? nullptr : found->second.home.get();
-  const bool has_room = held_bytes_ < std::max(memory_bytes_ / 4 * 3, held_bytes_unfelt);
-  known = {shard, home,
-           home == nullptr ? nullptr : home->open(head.leg, (has_room ? 2 : 1) * open_legs_, now_)};
-  if (known->leg == nullptr) return *known;
-  closable_.insert(shard);
-  if (head.kind == ResultKind::record) home->note_sign(head.step);
-  if (head.kind == ResultKind::checkpoint || head.kind == ResultKind::returned)
-    home->note_sign(job_.leg_end(head.leg));
-  return *known;
+std::size_t Ledger::waiting_bytes_wanted() const {
+  return std::max(memory_bytes_ / waiting_share, waiting_bytes_min);
 }
 
-// Calls take_one(addressee, i, rest of the item), which returns a Leg::Verdict.
-void Ledger::take_each(const BundleHead& head, ByteView items, auto&& take_one) {
-  const std::size_t size = item_bytes(job_, head.kind);
-  const std::uint32_t shard_size = job_.plan.shard_size, first_shard = head.member * job_.shards_per_member();
-  for (; items.size() >= size; items = items.subspan(size)) {
-    const auto id = load<ParticleId>(items.data());
-    if (id >= job_.seeding.count) continue;
-    const Addressee& to = addressee(first_shard + id / shard_size, head);
-    if (to.leg == nullptr) continue;
-    if (take_one(to, id % shard_size, items.first(size).subspan(sizeof id)) != Leg::Verdict::differs)
-      continue;
-    failure_ = differing_results(job_, head.member * job_.seeding.count + id, job_.leg_end(head.leg));
-    return;
+bool Ledger::is_swamped() const { return waiting_bytes() > swamped_at * waiting_bytes_wanted(); }
+
+void Ledger::take(Bundle bundle) {
+  if (!failure_) inbox_.add(std::move(bundle), platform_.clock.now());
+}
+
+void Ledger::receive(const BundleHead& head, ByteView items) {
+  if (waiting_bytes() < std::max(memory_bytes_ / 2, dropped_bytes_min))
+    take({head, {items.begin(), items.end()}});
+}
+
+std::optional<Sorting> Ledger::next_sorting(bool is_idle) {
+  return inbox_.next_sorting(is_idle || is_swamped(), platform_.clock.now());
+}
+
+void Ledger::take_sorted(Sorting sorting) {
+  for (Sorting& batch : inbox_.take_sorted(std::move(sorting))) {
+    for (auto& [number, mail] : batch.by_shard) {
+      const auto found = shards_.find(number);
+      if (found == shards_.end() || !found->second.is_seeded) continue;
+      mail_bytes_ += mail.bytes;
+      found->second.mail.add(std::move(mail));
+      postable_.insert(number);
+    }
   }
 }
 
-void Ledger::take(const BundleHead& head, ByteView items) {
-  if (failure_ || head.member >= job_.field.members || head.leg >= job_.legs()) return;
-  now_ = platform_.clock.now();
-  addressees_.fill(std::nullopt);
-  const Step leg_end = job_.leg_end(head.leg);
-  switch (head.kind) {
-    case ResultKind::record: {
-      std::optional<std::size_t> row;
-      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView values) {
-        if (!row) row = to.leg->row_of(head.step);
-        return row ? to.leg->take_record(i, *row, values) : Leg::Verdict::differs;
-      });
-    }
-    case ResultKind::odd_record:
-      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
-        to.home->note_odd_sign(load<Step>(rest.data()));
-        return to.leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
-      });
-    case ResultKind::ending:
-      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
-        return to.leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
-      });
-    case ResultKind::sums: return;
-    case ResultKind::checkpoint:
-    case ResultKind::returned:
-      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView checkpoint) {
-        const Leg::Verdict verdict = to.leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
-        if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
-          to.home->note_returned(head.leg, i, now_);
-        return verdict;
-      });
+Posting::Part Ledger::lend(Shard& shard, bool with_survey) {
+  const TraceOrder& order = shard.order;
+  Posting::Part part{.shard = order.shard,
+                     .admitted = shard.admitted,
+                     .home = std::move(shard.home),
+                     .mail = std::exchange(shard.mail, {}),
+                     .survey = with_survey ? std::move(shard.survey) : nullptr};
+  shard.is_away = true;
+  if (shard.has_begun) return part;
+  part.make_home = [&job = job_, first = store::ChunkKey{id_, order.shard, order.first_leg},
+                    end_leg = order.end_leg, self = self_, seeds = std::move(shard.seeded),
+                    survivors = std::move(shard.checkpoint.particles)](platform::Instant now) mutable {
+    auto home = std::make_unique<Home>(job, first, end_leg, self, std::move(seeds), survivors, now);
+    if (job.physics.builtin.empty() && first.leg == 0 && first.shard < audited_shards) home->audit();
+    return home;
+  };
+  return part;
+}
+
+std::optional<Posting> Ledger::next_posting(bool is_idle) {
+  // Nodes learn late that the limit has fallen, so results from a little beyond it are taken too, while there
+  // is room.
+  const bool has_room = held_bytes_ < std::max(memory_bytes_ / 4 * 3, held_bytes_unfelt);
+  Posting posting{.ahead_max = (has_room ? 2 : 1) * open_legs_, .now = platform_.clock.now()};
+  const bool at_once = is_idle || waiting_bytes() > waiting_bytes_wanted();
+  std::size_t bytes = 0;
+  for (auto next = postable_.begin(); next != postable_.end() && bytes < posting_bytes;) {
+    const auto here = next++;
+    Shard& shard = shards_.at(*here);
+    const bool chases = shard.survey && inbox_.batches_sorted() >= shard.survey_batch;
+    const bool has_mail_due =
+        shard.mail.bytes >= (at_once ? 1 : posting_bytes) || shard.mail.is_overdue(posting.now);
+    if (shard.is_away || (shard.has_begun && !chases && !has_mail_due)) continue;
+    bytes += shard.mail.bytes + shard.seeded.size() + (chases ? job_.trajectories_of(*here).size() : 0);
+    posting.parts.push_back(lend(shard, chases));
+    if (!shard.survey) postable_.erase(here);
+  }
+  return posting.parts.empty() ? std::nullopt : std::optional(std::move(posting));
+}
+
+void Ledger::look_at_home(Shard& shard) {
+  shard.oldest_leg = shard.home->oldest_leg();
+  held_bytes_ -= std::exchange(shard.held_bytes, shard.home->held_bytes());
+  held_bytes_ += shard.held_bytes;
+}
+
+void Ledger::take_posted(Posting& posting) {
+  if (!posting.outcome && !failure_) failure_ = posting.outcome.error();
+  if (posting.lost > 0)
+    platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
+                       posting.lost);
+  for (Posting::Part& part : posting.parts) {
+    mail_bytes_ -= part.mail.bytes;
+    if (part.admitted.expired()) continue;
+    Shard& shard = shards_.at(part.shard);
+    shard.home = std::move(part.home);
+    shard.is_away = false;
+    shard.has_begun = true;
+    // A survey that came meanwhile could not find those particles.
+    if (part.has_released) shard.survey.reset();
+    look_at_home(shard);
+    if (shard.home->can_close()) closable_.insert(part.shard);
   }
 }
 
 std::optional<Ledger::Sealing> Ledger::next_sealing() {
-  while (!closable_.empty() && unstored_bytes_ + sealing_bytes_ < unstored_bytes_max) {
+  while (!failure_ && !closable_.empty() && unstored_bytes_ + sealing_bytes_ < unstored_bytes_max) {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
-    const Shard& shard = shards_.at(number);
+    Shard& shard = shards_.at(number);
     if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
-    if (!shard.home->can_close()) continue;
+    if (!shard.home || !shard.home->can_close() || !shard.tally || shard.unstored_legs >= unstored_legs_max)
+      continue;
     sealing_bytes_ += job_.trajectories_of(number).size() * job::leg_bytes(job_);
-    return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
+    ++shard.unstored_legs;
+    auto closed = std::make_unique<Leg>(shard.home->close(platform_.clock.now()));
+    look_at_home(shard);
+    const std::uint32_t leg = closed->number();
+    return Sealing{number, shard.admitted, leg, std::move(closed), std::exchange(shard.tally, {}).value()};
   }
   return std::nullopt;
 }
@@ -200,8 +238,8 @@ void Ledger::take_sealed(Sealing sealing) {
   sealing_bytes_ -= job_.trajectories_of(sealing.shard).size() * job::leg_bytes(job_);
   if (!sealing.chunk && !failure_) failure_ = sealing.chunk.error();
   if (failure_ || sealing.admitted.expired()) return;
-  const std::uint32_t number = sealing.shard, leg = sealing.closed.leg.number();
-  shards_.at(number).home->note_sealed(sealing.closed.tally);
+  const std::uint32_t number = sealing.shard, leg = sealing.leg;
+  shards_.at(number).tally = sealing.tally;
   closable_.insert(number);
   const std::size_t bytes = (*sealing.chunk)->size();
   shards_.at(number).unstored_bytes += bytes;
@@ -213,27 +251,22 @@ void Ledger::take_sealed(Sealing sealing) {
                  shard.stored_legs.insert(leg);
                  shard.unstored_bytes -= bytes;
                  unstored_bytes_ -= bytes;
-                 shard.home->note_stored();
                  closable_.insert(number);
-                 if (shard.home->finished()) abandon(number);
+                 if (--shard.unstored_legs == 0 && !shard.oldest_leg) abandon(number);
                });
 }
 
-void Ledger::chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Duration still,
-                   const job::LegLimits& limits) {
-  // What was released before has not even left yet, and this bounds it.
-  if (failure_ || !released_.empty()) return;
-  const platform::Instant now = platform_.clock.now();
-  std::size_t count = 0;
+void Ledger::chase(Survey survey) {
+  if (failure_ || shards_.empty()) return;
+  survey.heard_at = platform_.clock.now();
+  const auto shared = std::make_shared<const Survey>(std::move(survey));
+  const std::uint64_t batch = inbox_.flush();
   for (auto& [number, shard] : shards_) {
-    if (!shard.home) continue;
-    const auto limit = limits.find(job_.member_of_shard(number));
-    const bool is_held = limit == limits.end() || shard.home->oldest_leg() >= limit->second;
-    count += shard.home->chase(occupancy, quiet, is_held ? platform::Duration() : still, now);
+    if (!shard.has_begun || shard.survey) continue;
+    shard.survey = shared;
+    shard.survey_batch = batch;
+    postable_.insert(number);
   }
-  if (count > 0)
-    platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
-                       count);
 }
 
 std::vector<std::uint32_t> Ledger::shards() const {
@@ -245,9 +278,7 @@ std::vector<std::uint32_t> Ledger::shards() const {
 job::LegLimits Ledger::leg_limits() const {
   job::LegLimits limits;
   for (const auto& [number, shard] : shards_) {
-    if (!shard.admitted) continue;
-    const auto oldest = shard.home ? shard.home->oldest_leg() : shard.order.first_leg;
-    if (oldest) job::lower(limits, job_.member_of_shard(number), *oldest + open_legs_);
+    if (shard.oldest_leg) job::lower(limits, job_.member_of_shard(number), *shard.oldest_leg + open_legs_);
   }
   return limits;
 }
@@ -259,9 +290,9 @@ bool Ledger::has_rows_enough() const {
 }
 
 bool Ledger::is_starting() const {
-  return !released_.empty() || (!waiting_.empty() && trajectories_ == 0) ||
-         std::ranges::any_of(shards_,
-                             [](const auto& entry) { return entry.second.admitted && !entry.second.home; });
+  return (!waiting_.empty() && trajectories_ == 0) || std::ranges::any_of(shards_, [](const auto& entry) {
+           return entry.second.admitted && !entry.second.has_begun;
+         });
 }
 
 }  // namespace tidewright::ledger

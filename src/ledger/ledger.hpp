@@ -1,12 +1,15 @@
 // One job's homes on one node. Shards begin in the order given, as far as memory allows.
+//
+// The event loop only hands things on. Tasks sort results by shard, post them to their homes, and seal the
+// legs that are complete. A task shares nothing that changes, so any number may run at once.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "job/activity.hpp"
-#include "ledger/home.hpp"
 #include "ledger/order.hpp"
+#include "ledger/posting.hpp"
 #include "platform/platform.hpp"
 #include "store/keeper.hpp"
 
@@ -24,13 +27,16 @@ class Ledger {
   struct Sealing {
     std::uint32_t shard = 0;
     std::weak_ptr<bool> admitted;
-    Home::Closed closed;
+    std::uint32_t leg = 0;
+    std::unique_ptr<Leg> closed;  // until it has run
+    store::Tally tally;           // at the start of the leg, and then at its end
     Result<SharedBytes> chunk;
     Marks opening = 0;  // if the job has grids
 
     void run() {  // on any thread
-      chunk = closed.leg.seal(closed.tally);
-      opening = closed.leg.opening();
+      chunk = closed->seal(tally);
+      opening = closed->opening();
+      closed.reset();
     }
   };
 
@@ -46,24 +52,28 @@ class Ledger {
   void admit(std::size_t memory_bytes);
   // The least that the admitted shards need, with their particles.
   std::size_t reserved_bytes() const;
-  // What the homes held at the last `admit`.
-  std::size_t held_bytes() const { return held_bytes_; }
+  // What the homes hold, and the results that wait for them.
+  std::size_t held_bytes() const { return held_bytes_ + waiting_bytes(); }
   // A shard whose particles the physics must seed. Give it back, with them or to be tried again.
   std::optional<Seeding> next_seeding();
   void take_seeded(Seeding seeding);
   void put_back(Seeding seeding);
-  // A complete leg. Run it, and give it back.
+  // Run each of these, and give it back. Results wait a little for company, unless the node `is_idle`.
+  std::optional<Sorting> next_sorting(bool is_idle);
+  void take_sorted(Sorting sorting);
+  std::optional<Posting> next_posting(bool is_idle);
+  void take_posted(Posting& posting);  // its released particles are the caller's
   std::optional<Sealing> next_sealing();
   void take_sealed(Sealing sealing);
 
   // Items that are malformed, or of shards that are not at home, are ignored.
-  void take(const BundleHead& head, ByteView items);
-  // As Home::chase, for every home. `still` counts only for legs within `limits`.
-  void chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Duration still = {},
-             const job::LegLimits& limits = {});
-
-  // Particles that are to be stepped, for the caller to take away.
-  Bytes& released() { return released_; }
+  void take(Bundle bundle);
+  // Likewise, from another node. It is dropped if far too much waits, and then the homes make up for it.
+  void receive(const BundleHead& head, ByteView items);
+  // So much waits that the caller should step nothing, and run these tasks itself before it takes in more.
+  bool is_swamped() const;
+  // Every home will look for lost particles, once it has all the results that have come so far.
+  void chase(Survey survey);
 
   std::vector<std::uint32_t> shards() const;
   job::LegLimits leg_limits() const;
@@ -78,24 +88,30 @@ class Ledger {
   struct Shard {
     TraceOrder order;
     store::Checkpoint checkpoint;  // until it is seeded
-    Bytes seeded;                  // likewise
-    std::unique_ptr<Home> home;
+    Bytes seeded;                  // until its first posting
+    bool is_seeded = false;
     // Answers that come after the shard has gone find this expired.
     std::shared_ptr<bool> admitted;
+
+    std::unique_ptr<Home> home;  // null before its first posting, and while it is away with one
+    bool is_away = false, has_begun = false;
+    std::optional<std::uint32_t> oldest_leg;  // these two are the home's, as it was last here
+    std::size_t held_bytes = 0;
+    Mail mail;
+    std::shared_ptr<const Survey> survey;  // that it has yet to act on,
+    std::uint64_t survey_batch = 0;        // once this batch is sorted
+
+    std::optional<store::Tally> tally;  // away with a leg that is being sealed
     std::set<std::uint32_t> stored_legs;
-    std::size_t unstored_bytes = 0;
+    std::size_t unstored_legs = 0, unstored_bytes = 0;
 
     bool has_passed(std::uint32_t leg) const { return leg < order.first_leg || stored_legs.contains(leg); }
   };
-  // Where a bundle's items for one shard go.
-  struct Addressee {
-    std::uint32_t shard = 0;
-    Home* home = nullptr;
-    Leg* leg = nullptr;
-  };
 
-  const Addressee& addressee(std::uint32_t shard, const BundleHead& head);
-  void take_each(const BundleHead& head, ByteView items, auto&& take_one);
+  std::size_t waiting_bytes() const { return inbox_.bytes() + mail_bytes_; }
+  std::size_t waiting_bytes_wanted() const;
+  Posting::Part lend(Shard& shard, bool with_survey);
+  void look_at_home(Shard& shard);
 
   platform::Platform platform_;
   store::Keeper& keeper_;
@@ -110,12 +126,10 @@ class Ledger {
   std::size_t unstored_bytes_ = 0, sealing_bytes_ = 0;
   std::size_t held_bytes_ = 0, memory_bytes_ = 0;
   bool warned_of_room_ = false;
-  Bytes released_;
+  Inbox inbox_{job_};
+  std::set<std::uint32_t> postable_;  // shards that may have something for a posting
+  std::size_t mail_bytes_ = 0;        // the shards', and what is away with postings
   std::optional<Error> failure_;
-
-  // Of the bundle in hand. A node's shards are mostly consecutive, so few of them collide.
-  std::array<std::optional<Addressee>, 64> addressees_;
-  platform::Instant now_{};
 };
 
 }  // namespace tidewright::ledger

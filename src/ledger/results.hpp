@@ -23,6 +23,11 @@ struct [[gnu::packed]] BundleHead {
   ResultKind kind = ResultKind::record;
 };
 
+struct Bundle {
+  BundleHead head;
+  Bytes items;
+};
+
 inline std::size_t checkpoint_bytes(const job::Job& job) {
   return sizeof(field::Vec) + job.physics.state_bytes;
 }

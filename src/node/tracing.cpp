@@ -234,18 +234,21 @@ Duration Tracing::look_again_after() const {
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   --tasks_out_;
-  if (look_again_after() > 2 * exchange_.batch_delay()) look_again_->cancel();
-  worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
+  // Every survey makes a task, even in a job that is paused.
+  if (!work.sorting && !(work.posting && work.released.empty())) {
+    if (look_again_after() > 2 * exchange_.batch_delay()) look_again_->cancel();
+    worked_at_ = platform_.clock.now();
+  }
   const AtWork at_work(work.kit->id);
   if (work.processor_time) {  // not in the simulator, where a worker's real time must not count
     Duration used = *work.processor_time;
     for (const auto& visit : work.visits) used += Duration(visit.outcome.worker_ns);
     in_tasks_ += used;
-    restraint_.note_task(used / settings_.threads, took / settings_.threads, worked_at_);
+    restraint_.note_task(used / settings_.threads, took / settings_.threads, platform_.clock.now());
   }
   loading_ += work.bricks.time_loading();
-  (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();
+  (work.handles_results() ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
     runs_.at(work.kit->id).served += took;
     job->finish(work, took);

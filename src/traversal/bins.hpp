@@ -26,6 +26,8 @@ class Bins {
       room = 0;
       return std::move(buffer);
     }
+    // Takes the contents, or copies them if they are few.
+    Bytes release() { return is_worth_taking() ? take() : Bytes(place, place + used); }
   };
 
   void add(std::uint64_t key, ByteView item) { copy_small(item, extend(key, item.size())); }

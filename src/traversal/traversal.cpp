@@ -8,7 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t released_room_bytes_kept = MiB;
 constexpr std::uint32_t surveys_homeless_max = 4;
 // A task that could not be done for now is not tried again sooner than this.
 constexpr platform::Duration rest = 50ms;
@@ -85,15 +84,56 @@ void Traversal::hear(const job::Pulse& pulse) {
   drop_orphans(pulse.leg_limits);
   // Copies that stay home are never shed, and more of them would be stepped no sooner.
   const std::chrono::seconds still(pulse.still_s > 0 && scheduler_.owes_own_steps() ? 0 : pulse.still_s);
-  ledger_.chase(pulse.occupancy, around_.exchange.relay_time(), still, pulse.leg_limits);
+  // What was released before has not even left yet, and this bounds it.
+  if (released_.empty())
+    ledger_.chase({pulse.occupancy, around_.exchange.relay_time(), still, pulse.leg_limits});
 }
 
 void Traversal::take_results(ByteView message) {
   if (message.size() < sizeof(ResultsHead)) return;
   const ledger::BundleHead head = load<ResultsHead>(message.data()).bundle;
   const ByteView body = message.subspan(sizeof(ResultsHead));
-  if (head.kind != ledger::ResultKind::sums) return ledger_.take(head, body);
+  if (head.kind != ledger::ResultKind::sums) {
+    ledger_.receive(head, body);
+    return relieve_ledger();
+  }
   if (const auto sums = wire::decode<ledger::SumMessage>(body)) sum_homes_.take(head.member, head.leg, *sums);
+}
+
+// While the threads are held up, the loop does their work. That slows the senders down.
+void Traversal::relieve_ledger() {
+  if (!ledger_.is_swamped()) return;
+  while (const std::unique_ptr<Work> work = next_ledger_work(true)) {
+    work->run();
+    finish_ledger_work(*work);
+  }
+}
+
+std::unique_ptr<Work> Traversal::next_ledger_work(bool is_idle) {
+  auto sealing = ledger_.next_sealing();
+  auto sorting = sealing ? std::nullopt : ledger_.next_sorting(is_idle);
+  auto posting = sealing || sorting ? std::nullopt : ledger_.next_posting(is_idle);
+  if (!sealing && !sorting && !posting) return nullptr;
+  auto work = std::make_unique<Work>(kit_, supply_->provider());
+  work->sealing = std::move(sealing);
+  work->sorting = std::move(sorting);
+  work->posting = std::move(posting);
+  return work;
+}
+
+void Traversal::finish_ledger_work(Work& work) {
+  if (work.sorting) return ledger_.take_sorted(std::move(*work.sorting));
+  if (work.posting) {
+    homes_changed_ |= !work.released.empty();
+    std::ranges::move(work.released, std::back_inserter(released_));
+    return ledger_.take_posted(*work.posting);
+  }
+  homes_changed_ = true;
+  ledger::Ledger::Sealing& sealing = work.sealing.value();
+  if (sealing.chunk && !kit_->job->grids.empty())
+    sum_outbox_.add(kit_->job->member_of_shard(sealing.shard), sealing.leg,
+                    ledger::Opening{sealing.shard, sealing.opening});
+  ledger_.take_sealed(std::move(sealing));
 }
 
 // A home that begins far behind the others must wait until the nodes know, or its particles would run on to
@@ -108,11 +148,8 @@ bool Traversal::may_release() const {
 void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (failure_ || !supply_->has_grid()) return;
   ledger_.admit(particle_memory_bytes);
-  if (Bytes& released = ledger_.released(); !released.empty() && may_release()) {
-    dispatcher_.take_released(released);
-    released.clear();
-    if (released.capacity() > released_room_bytes_kept) released = Bytes();
-  }
+  if (!released_.empty() && may_release())
+    for (const Released& some : std::exchange(released_, {})) dispatcher_.take_released(some.particles);
   if (Bytes& copies = recounter_.released(); !copies.empty())
     dispatcher_.take_released(std::exchange(copies, {}));
   dispatcher_.place();
@@ -136,21 +173,20 @@ std::unique_ptr<Work> Traversal::next_work() {
   // Messages wait during a visit, but a small part of a round is no loss. Long rounds can spare a larger
   // part.
   const double visit_ns_max = std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, 2e6, 9e6);
-  auto sealing = ledger_.next_sealing();
-  auto errand = sealing ? std::nullopt : sum_homes_.next_sealing();
-  const bool may_step =
-      !sealing && !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
+  if (std::unique_ptr<Work> work = next_ledger_work(false)) return work;
+  auto errand = sum_homes_.next_sealing();
+  const bool may_step = !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
   const bool seeds_recount = may_step && !seeding;
   if (seeds_recount) seeding = recounter_.next_seeding();
-  auto visits = may_step && !seeding && !around_.exchange.crowded()
+  auto visits = may_step && !seeding && !around_.exchange.crowded() && !ledger_.is_swamped()
                     ? scheduler_.take_visits(std::max(turn_ns, visit_ns_max * 0.5 - 1e6), visit_ns_max)
                     : std::vector<Work::Visit>();
-  if (!sealing && !seeding && !errand && visits.empty()) return nullptr;
+  if (!seeding && !errand && visits.empty())
+    return scheduler_.being_stepped().empty() ? next_ledger_work(true) : nullptr;
 
   if (!visits.empty()) visits_began_at_ = around_.platform.clock.now();
   auto work = std::make_unique<Work>(kit_, supply_->provider());
-  work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
   work->seeds_recount = seeds_recount;
   if (kit_->job->physics.builtin.empty()) {
@@ -202,6 +238,7 @@ void Traversal::put_seeding_back(Work& work) {
 }
 
 void Traversal::finish(Work& work, platform::Duration took) {
+  if (work.handles_results()) return finish_ledger_work(work);
   scheduler_.finish(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   if (work.errand) work.errand->finish(!work.error);
@@ -215,10 +252,6 @@ void Traversal::finish(Work& work, platform::Duration took) {
   }
   homes_changed_ |= work.visits.empty();
   if (work.errand) return;
-  if (const auto& sealing = work.sealing; sealing && sealing->chunk && !kit_->job->grids.empty())
-    sum_outbox_.add(kit_->job->member_of_shard(sealing->shard), sealing->closed.leg.number(),
-                    ledger::Opening{sealing->shard, sealing->opening});
-  if (work.sealing) return ledger_.take_sealed(std::move(*work.sealing));
   if (work.seeding) return finish_seeding(work, bench);
 
   const QueueKey from = work.visits.front().queue;
@@ -232,11 +265,11 @@ void Traversal::finish(Work& work, platform::Duration took) {
   for (const Counted& counted : work.counted)
     sum_outbox_.add(from.member, kit_->leg_of_window(from.window), counted);
   dispatcher_.take_departures(bench.departures, from, work.cut);
-  for (const Bins::Bin& bin : bench.results) {
+  for (Bins::Bin& bin : bench.results) {
     const auto [home, kind, step] = Bundle::of(bin.key);
     const ledger::BundleHead head{from.member, kit_->leg_of_window(from.window), step, kind};
     if (home == self_)
-      ledger_.take(head, bin.contents());
+      ledger_.take({head, bin.release()});
     else
       dispatcher_.send_results(home, head, bin.contents());
   }
@@ -268,7 +301,7 @@ job::Activity Traversal::activity() const {
   activity.counts.hops = dispatcher_.hops();
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;
-  activity.workload.settled &= !ledger_.is_starting();
+  activity.workload.settled &= released_.empty() && !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
   activity.unfit = fitness_.report(around_.platform.clock.now());
   std::map<std::uint32_t, std::uint32_t> pending;

@@ -59,6 +59,9 @@ class Traversal {
   bool has_news();
 
  private:
+  void relieve_ledger();
+  std::unique_ptr<Work> next_ledger_work(bool is_idle);
+  void finish_ledger_work(Work& work);
   bool may_release() const;
   bool is_stepping() const;
   void finish_seeding(Work& work, const Workbench& bench);
@@ -74,6 +77,7 @@ class Traversal {
   std::shared_ptr<const membership::View> view_;
   std::unique_ptr<supply::JobSupply> supply_;
   ledger::Ledger ledger_;
+  std::vector<Released> released_;  // until they may leave
   Costs costs_;
   Scheduler scheduler_;
   Dispatcher dispatcher_;

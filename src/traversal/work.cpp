@@ -10,6 +10,11 @@ using ledger::ResultKind;
 Task::Effort Work::run() {
   const AtWork at_work(kit->id);
   Effort effort{.visits = visits.size()};
+  if (sorting) sorting->run();
+  if (posting) {
+    posting->run();
+    released = sort_released(*kit, std::exchange(posting->released, {}));
+  }
   if (sealing) sealing->run();
   if (seeding) effort.particles = seed();
   if (const Result<> done = errand ? errand->run(*bench->stepper, bricks) : Result<>(); !done)

@@ -1,4 +1,4 @@
-// The task that stepping threads run: it seeds a shard, seals a leg, or makes some visits.
+// The task that stepping threads run: it seeds a shard, does some of the ledger's work, or makes some visits.
 #pragma once
 
 #include "ledger/ledger.hpp"
@@ -7,6 +7,7 @@
 #include "traversal/errand.hpp"
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
+#include "traversal/released.hpp"
 #include "traversal/sum_outbox.hpp"
 #include "traversal/task.hpp"
 
@@ -59,6 +60,7 @@ class Work final : public Task, private physics::Outlet {
       : kit(std::move(job_kit)), bricks(std::move(provider)) {}
 
   Effort run() override;
+  bool handles_results() const { return sorting || posting || sealing; }
 
   // What to do. The visits are all of one member and leg, and all or none stay home.
   std::shared_ptr<const Kit> kit;
@@ -67,6 +69,8 @@ class Work final : public Task, private physics::Outlet {
   std::optional<ledger::Ledger::Seeding> seeding;
   bool seeds_recount = false;
   physics::SeedingTurn seeding_turn;
+  std::optional<ledger::Sorting> sorting;
+  std::optional<ledger::Posting> posting;
   std::optional<ledger::Ledger::Sealing> sealing;
   std::optional<Errand> errand;
   std::vector<Visit> visits;
@@ -77,8 +81,9 @@ class Work final : public Task, private physics::Outlet {
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   std::optional<Error> error;
   std::uint64_t seeds_left = 0;
-  std::uint64_t audit_steps = 0;  // among those of the visits
-  std::vector<Counted> counted;   // if the job has grids
+  std::vector<Released> released;  // by the posting
+  std::uint64_t audit_steps = 0;   // among those of the visits
+  std::vector<Counted> counted;    // if the job has grids
 
  private:
   std::uint64_t seed();

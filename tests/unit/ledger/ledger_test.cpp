@@ -49,8 +49,22 @@ struct OneShard : testing::Test {
     ledger->take_seeded(std::move(seeding));
     return take_released();
   }
+  void finish(Sorting sorting) {
+    sorting.run();
+    ledger->take_sorted(std::move(sorting));
+  }
+  void finish(Posting posting) {
+    posting.run();
+    ledger->take_posted(posting);
+    append(to_step, posting.released);
+  }
+  void run_tasks() {
+    while (auto sorting = ledger->next_sorting(true)) finish(std::move(*sorting));
+    while (auto posting = ledger->next_posting(true)) finish(std::move(*posting));
+  }
   std::vector<ParticleHeader> take_released() {
-    const Bytes released = std::exchange(ledger->released(), {});
+    run_tasks();
+    const Bytes released = std::exchange(to_step, {});
     std::vector<ParticleHeader> particles(released.size() / sizeof(ParticleHeader));
     for (std::size_t i = 0; i < particles.size(); ++i)
       particles[i] = load<ParticleHeader>(&released[i * sizeof(ParticleHeader)]);
@@ -60,7 +74,8 @@ struct OneShard : testing::Test {
     Bytes item;
     append(item, bytes_of(id));
     (append(item, bytes_of(parts)), ...);
-    ledger->take(head, item);
+    ledger->take({head, item});
+    if (!threads_are_busy) run_tasks();
   }
   void record(ParticleId id, std::uint32_t leg, std::initializer_list<Step> steps, double value = 1) {
     for (const Step step : steps) {
@@ -95,7 +110,8 @@ struct OneShard : testing::Test {
     for (const job::Occupancy::Range range : occupied) occupancy.add(0, range);
     for (int i = 0; i < times; ++i) {
       world.run_for(1s);
-      ledger->chase(occupancy, 200ms);
+      if (to_step.empty()) ledger->chase({occupancy, 200ms});
+      run_tasks();
     }
     return take_released();
   }
@@ -108,6 +124,8 @@ struct OneShard : testing::Test {
   job::Job job = make_job();
   std::array<Step, 2> releases{};
   Disks disks;
+  Bytes to_step;
+  bool threads_are_busy = false;
   std::optional<Ledger> ledger;
 };
 
@@ -301,6 +319,83 @@ TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHomeAndThenSoIsTheNextAtOnce
   const ParticleHeader late = lose();
   EXPECT_EQ(late.step, 10U);
   EXPECT_NE(late.flags & ParticleHeader::stays_home, 0);
+}
+
+TEST_F(OneShard, ResultsThatAreBeingSortedAreNotTakenForLost) {
+  begin();
+  EXPECT_TRUE(survey(3, 10).empty());
+  threads_are_busy = true;
+  for (const ParticleId id : {0, 1}) trace_first_leg(id);
+  Sorting held_up = ledger->next_sorting(true).value();
+  EXPECT_TRUE(survey(10, 10).empty());
+  finish(std::move(held_up));
+  EXPECT_TRUE(survey(10, 10).empty());
+  EXPECT_EQ(seal(), 1U);
+}
+
+TEST_F(OneShard, SurveysThatCameWhileATaskWasReleasingAParticleDoNotCountAgainstIt) {
+  begin();
+  ASSERT_TRUE(survey(std::nullopt, 2).empty());
+  world.run_for(1s);
+  ledger->chase({});
+  Posting held_up = ledger->next_posting(false).value();
+  world.run_for(1s);
+  ledger->chase({});
+  finish(std::move(held_up));
+  ASSERT_EQ(take_released().size(), 2U);
+  EXPECT_TRUE(survey(std::nullopt).empty());
+  EXPECT_EQ(survey(std::nullopt).size(), 2U);
+}
+
+TEST_F(OneShard, ALegDoesNotCloseAheadOfADifferingCopyThatCameEarlier) {
+  begin();
+  threads_are_busy = true;
+  record(1, 0, {4}, 2.0);
+  Sorting held_up = ledger->next_sorting(true).value();
+  for (const ParticleId id : {0, 1}) trace_first_leg(id);
+  run_tasks();
+  EXPECT_EQ(seal(), 0U);
+  finish(std::move(held_up));
+  run_tasks();
+  EXPECT_EQ(seal(), 0U);
+  EXPECT_TRUE(blames("particle 1"));
+}
+
+TEST_F(OneShard, ResultsWaitForCompanyOnABusyNodeButNotForLong) {
+  begin();
+  threads_are_busy = true;
+  record(0, 0, {0});
+  EXPECT_FALSE(ledger->next_sorting(false));
+  world.run_for(50ms);
+  finish(ledger->next_sorting(false).value());
+  EXPECT_TRUE(ledger->next_posting(false));
+}
+
+TEST_F(OneShard, WhatWaitsIsCountedAndBounded) {
+  begin();
+  const std::size_t before = ledger->held_bytes();
+  const Bundle bundle{{0, 0, 0, ResultKind::record}, Bytes(96 * KiB)};
+  for (int i = 0; i < 1000; ++i) ledger->receive(bundle.head, bundle.items);
+  EXPECT_TRUE(ledger->is_swamped());
+  EXPECT_GT(ledger->held_bytes(), 4 * MiB);
+  EXPECT_LT(ledger->held_bytes(), 49 * MiB);
+  run_tasks();
+  EXPECT_LT(ledger->held_bytes(), before + KiB);
+}
+
+TEST_F(OneShard, AHomeThatIsAwayWhenItsShardBeginsAgainIsForgotten) {
+  begin();
+  threads_are_busy = true;
+  for (const ParticleId id : {0, 1}) trace_first_leg(id);
+  finish(ledger->next_sorting(true).value());
+  Posting held_up = ledger->next_posting(true).value();
+  ledger->abandon(0);
+  ledger->trace({.job = 7, .end_leg = 3});
+  ledger->admit(MiB);
+  finish(std::move(held_up));
+  EXPECT_EQ(seal(), 0U);
+  EXPECT_EQ(ledger->held_bytes(), 0U);
+  EXPECT_TRUE(ledger->is_starting());
 }
 
 }  // namespace

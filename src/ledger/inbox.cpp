@@ -1,0 +1,128 @@
+#include "ledger/inbox.hpp"
+
+#include <algorithm>
+
+namespace tidewright::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A batch and its sorted copy stay in a core's cache.
+constexpr std::size_t batch_bytes = 384 * KiB;
+// The more records a shard takes at once, the fewer cache misses each costs. But a particle that has returned
+// is not stepped while it waits.
+constexpr platform::Duration patience = 32ms, patience_for_returned = 4ms;
+
+auto order_of(const Bundle& bundle) {
+  const BundleHead head = bundle.head;
+  return std::tuple(ResultKind{head.kind}, std::uint32_t{head.member}, std::uint32_t{head.leg},
+                    Step{head.step});
+}
+
+// A counting sort of bundles that have one head.
+class Splitter {
+ public:
+  explicit Splitter(const job::Job& job) : job_(job), slots_(job.shards_per_member()) {}
+
+  // Calls take(shard, bundle) for each shard that has items.
+  void split(std::span<const Bundle> alike, auto&& take) {
+    const BundleHead head = alike.front().head;
+    const std::size_t size = item_bytes(job_, head.kind);
+    for_each_item(alike, size, [&](std::uint32_t shard, const std::byte*) {
+      if (slots_[shard].items++ == 0) shards_.push_back(shard);
+    });
+    std::vector<Bytes> parts;
+    for (const std::uint32_t shard : shards_)
+      slots_[shard].next = parts.emplace_back(slots_[shard].items * size).data();
+    for_each_item(alike, size, [&](std::uint32_t shard, const std::byte* item) {
+      copy_small({item, size}, std::exchange(slots_[shard].next, slots_[shard].next + size));
+    });
+    for (std::size_t i = 0; i < shards_.size(); ++i) {
+      slots_[shards_[i]] = {};
+      take(head.member * job_.shards_per_member() + shards_[i], Bundle{head, std::move(parts[i])});
+    }
+    shards_.clear();
+  }
+
+ private:
+  struct Slot {
+    std::size_t items = 0;
+    std::byte* next = nullptr;
+  };
+
+  void for_each_item(std::span<const Bundle> bundles, std::size_t size, auto&& visit) const {
+    const std::uint64_t count = job_.seeding.count;
+    const std::uint32_t shard_size = job_.plan.shard_size;
+    for (const Bundle& bundle : bundles) {
+      for (ByteView rest = bundle.items; rest.size() >= size; rest = rest.subspan(size))
+        if (const auto id = load<ParticleId>(rest.data()); id < count) visit(id / shard_size, rest.data());
+    }
+  }
+
+  const job::Job& job_;
+  std::vector<Slot> slots_;            // by shard, within the member
+  std::vector<std::uint32_t> shards_;  // whose slots are in use
+};
+
+}  // namespace
+
+void Mail::add(Bundle bundle) {
+  bytes += bundle.items.capacity() + 2 * sizeof bundle;
+  bundles.push_back(std::move(bundle));
+}
+
+void Mail::add(Mail more) {
+  bundles.insert(bundles.end(), std::move_iterator(more.bundles.begin()),
+                 std::move_iterator(more.bundles.end()));
+  bytes += more.bytes;
+  due = std::min(due, more.due);
+}
+
+// Particles that have returned come last, so a home has heard of any copy that went on.
+void Sorting::run() {
+  std::vector<Bundle> bundles = std::move(mail.bundles);
+  std::ranges::stable_sort(bundles, {}, order_of);
+  Splitter splitter(*job);
+  std::map<std::uint32_t, Mail> sorted;
+  for (auto first = bundles.begin(), end = first; first != bundles.end(); first = end) {
+    end = std::ranges::upper_bound(first, bundles.end(), order_of(*first), {}, order_of);
+    splitter.split({first, end},
+                   [&](std::uint32_t shard, Bundle bundle) { sorted[shard].add(std::move(bundle)); });
+  }
+  for (auto& [shard, its] : sorted) by_shard.emplace_back(shard, std::move(its)).second.due = mail.due;
+}
+
+void Inbox::add(Bundle bundle, platform::Instant now) {
+  const BundleHead head = bundle.head;
+  if (head.member >= job_.field.members || head.leg >= job_.legs() || item_bytes(job_, head.kind) == 0)
+    return;
+  unsorted_.due =
+      std::min(unsorted_.due, now + (head.kind == ResultKind::returned ? patience_for_returned : patience));
+  unsorted_.add(std::move(bundle));
+}
+
+std::uint64_t Inbox::flush() {
+  if (unsorted_.bundles.empty()) return begun_;
+  unsorted_.due = platform::Instant::min();
+  return begun_ + 1;
+}
+
+std::optional<Sorting> Inbox::next_sorting(bool at_once, platform::Instant now) {
+  if (unsorted_.bundles.empty() || !(at_once || unsorted_.bytes >= batch_bytes || unsorted_.is_overdue(now)))
+    return std::nullopt;
+  away_bytes_ += unsorted_.bytes;
+  return Sorting{&job_, ++begun_, std::exchange(unsorted_, {})};
+}
+
+std::vector<Sorting> Inbox::take_sorted(Sorting sorting) {
+  early_.emplace(sorting.number, std::move(sorting));
+  std::vector<Sorting> in_order;
+  while (auto next = early_.extract(sorted_ + 1)) {
+    ++sorted_;
+    away_bytes_ -= next.mapped().mail.bytes;
+    in_order.push_back(std::move(next.mapped()));
+  }
+  return in_order;
+}
+
+}  // namespace tidewright::ledger
