@@ -53,3 +53,6 @@ A page counts only with its closing tag: `</html>` or `</body>`, or for a bare l
 ## Cost
 
 Of 76 jobs on real files from public test collections, 49 kept their bits and 27 were refused both before and after. None needed a new key.
+
+Three scripts of bugs that were fixed earlier use uneven times, which are now refused: ocean-12, ocean-13 and python-08, whose snapshots are of 1400, 1900, 2200 and 2500.
+With `longest_interval` added and nothing else changed, all three pass. So do their tests, `test_nemos_w_is_upward_in_every_file`, `test_later_files_are_held_to_the_first` and `test_times_beyond_numpys_years_are_kept`.
