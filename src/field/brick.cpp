@@ -10,7 +10,7 @@ Bricks::Bricks(const Description& field, BrickShape shape)
       shape_(shape),
       rulers_{Ruler(field.axes[0], field.radius > 0 && grid_->has_axes()), Ruler(field.axes[1], false),
               Ruler(field.axes[2], false)} {
-  if (field.vertical.is_hybrid()) shape.cells[2] = rulers_[2].cells;
+  if (field.vertical.needs_whole_columns()) shape.cells[2] = rulers_[2].cells;
   for (int a = 0; a < 3; ++a) {
     const std::int32_t cells = rulers_[a].cells;
     TW_CHECK(shape.halo[a] >= 0 && (shape.cells[a] > 0 || cells == 0));

@@ -49,7 +49,7 @@ struct BrickShape {
 // is on the surface has a single level, in every brick of its column.
 //
 // On hybrid levels a brick is whole columns, whatever the shape says. Which brick holds a position
-// then does not depend on the ground.
+// then does not depend on the ground. So it is with a ground and a temperature, from which heights follow.
 class Bricks {
  public:
   Bricks(const Description& field, BrickShape shape);

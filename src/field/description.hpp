@@ -93,6 +93,8 @@ struct Vertical {
   std::optional<double> height_apart;
 
   bool is_hybrid() const { return !b.empty(); }
+  bool has_altitudes() const { return surface_pressure && temperature; }  // in bricks: see altitudes.hpp
+  bool needs_whole_columns() const { return is_hybrid() || has_altitudes(); }
   void fields(auto& visit) {
     visit(1, top_and_bottom);
     visit(2, pascals_per_unit);

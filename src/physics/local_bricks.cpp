@@ -14,8 +14,8 @@ int axis_to_halve(const field::Index& cells, const field::Description& field) {
   const auto worth = [&](int a) {
     return std::pair(files.layouts.empty() ? 0 : (cells[a] - 1) / files.layouts.front().slab[a], cells[a]);
   };
-  return field.vertical.is_hybrid() ? std::ranges::max({0, 1}, {}, worth)
-                                    : std::ranges::max({0, 1, 2}, {}, worth);
+  return field.vertical.needs_whole_columns() ? std::ranges::max({0, 1}, {}, worth)
+                                              : std::ranges::max({0, 1, 2}, {}, worth);
 }
 
 }  // namespace
