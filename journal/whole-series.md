@@ -25,7 +25,7 @@ A lost snapshot doubles an interval, and never passes. Intervals of the same num
 
 **Bounds say less than we hoped.** The first idea was that means whose bounds meet are whole, and others are not. Both halves fail.
 Tools make up bounds from midpoints, which span a gap; and a resampled Dataset keeps the narrow bounds of its source. So bounds that meet excuse only an interval under 1.5 steps, which lets means of five and ten days through.
-Bounds that do not meet count only where two snapshots are all there is.
+Bounds that do not meet count only where two files of one snapshot each are all there is. At first two snapshots in one file counted too, which refused a real Dataset after `coarsen`.
 
 **On trust.** A series that is even after its losses has the bytes of a coarser one. So has one that lost its first file, for a job with no `start`. To demand `start` would break most Python scripts, so `describe` shows it instead.
 

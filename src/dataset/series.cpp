@@ -28,6 +28,7 @@ double months_in(double interval) {
 }  // namespace
 
 void Series::add(const cf::Times& times) {
+  has_file_of_several_ |= times.seconds.size() > 1;
   rounding_s_ = std::max(rounding_s_, times.rounding_s);
   for (std::size_t t = 0; t < times.means.size(); ++t) means_.try_emplace(times.seconds[t], times.means[t]);
 }
@@ -69,8 +70,8 @@ tl::expected<field::Decision, Series::Gap> Series::check(std::span<const double>
   for (std::size_t t = 0; t < count; ++t)
     if (!is_odd_end(t)) step = std::min(step, interval(t));
   std::string evidence = "the shortest interval between snapshots";
-  // Two snapshots alone cannot show the step.
-  if (const auto mean = means_.find(times[0]); count == 1 && mean != means_.end())
+  // Two files of one snapshot each cannot show the step.
+  if (const auto mean = means_.find(times[0]); count == 1 && !has_file_of_several_ && mean != means_.end())
     if (const double length = mean->second.end - mean->second.begin; length > 0 && length < 0.55 * step)
       step = length, evidence = "the bounds of a mean";
 

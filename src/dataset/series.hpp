@@ -30,6 +30,7 @@ class Series {
 
   std::map<double, cf::Times::Bounds> means_;  // by their times
   double rounding_s_ = 0;
+  bool has_file_of_several_ = false;  // snapshots
 };
 
 }  // namespace tidewright::dataset

@@ -157,3 +157,10 @@ def test_on_trust_a_lost_first_file_of_a_job_with_no_start(tmp_path):
     job_on(tmp_path / "sound", turning(range(1, 25)), None, 6)
     assert bytes_in(tmp_path / "lost") == bytes_in(tmp_path / "sound")
     assert "start of the run: 2020-01-01T01:00:00Z, by the first snapshot" in described(job)
+
+
+def test_a_coarsened_file_keeps_bounds_that_say_nothing_of_its_step(tmp_path):
+    hours = 24 * np.arange(4)
+    means = as_means(turning(hours), hours - 12, hours + 12).coarsen(time=2).mean()
+    means.to_netcdf(tmp_path / "both")
+    assert "series: 2d" in described(job_on(tmp_path, means, 12, 60, files=["both"]))
