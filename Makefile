@@ -3,7 +3,7 @@
 #   make          builds build/bin/tidewright
 #   make demo     traces the double gyre on a local cluster, and draws it
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
-#                 test-sanitize, test-fuzz
+#                 test-sanitize, test-races, test-fuzz
 #   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
 #   make test-pip   installs the last commit by `pip install git+file://...`, which compiles it all again
 #   make check-promises CHECK="--seed 7"   holds a real cluster against the promises, under faults; as root
@@ -31,7 +31,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: test-pip test-differential check-promises built venv clean packages-build packages-test
+.PHONY: test-races test-pip test-differential check-promises built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -51,7 +51,7 @@ bundle: all
 wheel: bundle venv
 	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
 
-test: lint test-unit test-sim test-system test-faults test-sanitize test-fuzz
+test: lint test-unit test-sim test-system test-faults test-sanitize test-races test-fuzz
 
 test-unit: built
 	$(CTEST) --test-dir build
@@ -89,6 +89,12 @@ test-sanitize: packages-test
 	build-sanitize/bin/tidewright-sim --from $(FIRST_SEED_WITH_GRIDS) --seeds $(shell expr $(SANITIZED_SEEDS) / 2) -j $(JOBS)
 	build-sanitize/bin/tidewright-sim --from $(FIRST_SEED_ON_MESHES) --seeds $(shell expr $(SANITIZED_SEEDS) / 4) -j $(JOBS)
 
+# ThreadSanitizer. The simulator has one thread, so it cannot see a race.
+test-races: packages-test venv
+	$(call build,races)
+	$(CTEST) --test-dir build-races -R '^platform\.'
+	TIDEWRIGHT_BIN=build-races/bin/tidewright build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests/system/test_races.py
+
 test-fuzz: packages-test venv
 	$(call build,fuzz)
 	tests/fuzz/run $(FUZZ_SECONDS)
@@ -118,4 +124,4 @@ build/venv/installed: tests/requirements.txt
 	touch $@
 
 clean:
-	rm -rf build build-sanitize build-fuzz demo
+	rm -rf build build-sanitize build-races build-fuzz demo

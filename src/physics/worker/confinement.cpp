@@ -208,7 +208,8 @@ Result<> confine(int library) {
   // As abort() does. No other signal, since a worker that is killed or stopped is taken to be innocent.
   filter.allow(SYS_tgkill, {{0, static_cast<std::uint32_t>(getpid())}, {2, SIGABRT}});
 #ifdef TIDEWRIGHT_SANITIZED
-  filter.allow(SYS_pipe2);  // by which a sanitizer tests a pointer
+  filter.allow(SYS_pipe2);     // by which a sanitizer tests a pointer
+  filter.allow(SYS_readlink);  // and names the libraries that are loaded
 #endif
 
   file_to_open = library;
