@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/bytes.hpp"
+#include "base/shared_view.hpp"
 
 namespace tidewright::platform {
 
@@ -30,7 +30,7 @@ class Network {
   class Receiver {
    public:
     virtual ~Receiver() = default;
-    virtual void on_frame(Peer from, ByteView frame) = 0;  // the view ends with the call
+    virtual void on_frame(Peer from, ByteView frame) = 0;  // the view ends with the call, but see keep()
     // From a client that may only read. It is dropped, unless the receiver knows it to be harmless.
     virtual void on_readers_frame(Peer /*from*/, ByteView /*frame*/) {}
     // A connection was refused or broke, so frames may be lost. Silence is not reported.
@@ -52,6 +52,15 @@ class Network {
   // False if the frame was dropped at once: the peer's queue is full, or it refused a moment ago.
   // A node may send to itself.
   virtual bool send(Peer to, Channel channel, Bytes frame) = 0;
+  // The same, for a frame that is `head` and then each of `pieces`. A real network does not copy those, and
+  // lets go of them on a thread of its own.
+  virtual bool send_pieces(Peer to, Channel channel, Bytes head, std::vector<SharedView> pieces) {
+    for (const SharedView& piece : pieces) append(head, piece.view());
+    return send(to, channel, std::move(head));
+  }
+  // Makes any part of the frame that is being delivered outlast on_frame(). A real network shares the frame's
+  // buffer, so all of that stays while any part is kept. Other bytes are copied.
+  virtual SharedView keep(ByteView part) const { return SharedView().keep(part); }
   virtual std::size_t queued_bytes(Peer to) const = 0;
   // The part of that which waits on one channel.
   virtual std::size_t queued_on(Peer to, Channel /*channel*/) const { return queued_bytes(to); }

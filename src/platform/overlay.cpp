@@ -87,24 +87,28 @@ Overlay::Envelope Overlay::envelope_for(const std::string& addressee, const Path
   return envelope;
 }
 
-bool Overlay::post(Peer to, Channel channel, const Envelope& envelope, ByteView frame) {
-  Bytes bytes;
-  wire::Writer{bytes}(envelope_mark, envelope);
-  append(bytes, frame);
-  return bytes.size() <= frame_bytes_max && direct_.send(to, channel, std::move(bytes));
+bool Overlay::post(Peer to, Channel channel, const Envelope& envelope, std::vector<SharedView> frame) {
+  Bytes head;
+  wire::Writer{head}(envelope_mark, envelope);
+  return head.size() + size_of(frame) <= frame_bytes_max &&
+         direct_.send_pieces(to, channel, std::move(head), std::move(frame));
 }
 
-bool Overlay::send(Peer to, Channel channel, Bytes frame) {
+bool Overlay::send_pieces(Peer to, Channel channel, Bytes head, std::vector<SharedView> pieces) {
+  const auto whole = [&] {
+    pieces.emplace(pieces.begin(), std::move(head));
+    return std::move(pieces);
+  };
   if (const auto found = far_clients_.find(to); found != far_clients_.end()) {
     const FarClient& client = found->second;
     Envelope envelope = envelope_for(client.name, client.way.relays);
     envelope.connection = client.connection;
-    return post(client.way.first, channel, envelope, frame);
+    return post(client.way.first, channel, envelope, whole());
   }
-  table_.on_sent(to, frame.size());
+  table_.on_sent(to, head.size() + size_of(pieces));
   if (const Reachability::Way* way = table_.detour_to(to))
-    return post(way->first, channel, envelope_for(table_.address_of(to), way->relays), frame);
-  if (direct_.send(to, channel, std::move(frame))) return true;
+    return post(way->first, channel, envelope_for(table_.address_of(to), way->relays), whole());
+  if (direct_.send_pieces(to, channel, std::move(head), std::move(pieces))) return true;
   if (direct_.queued_bytes(to) == 0) table_.on_refused(to);
   return false;
 }
@@ -180,7 +184,7 @@ bool Overlay::admit_from_client(Peer from, Envelope& envelope, bool read_only) c
 void Overlay::forward(Channel channel, Envelope envelope, ByteView frame) {
   Path& path = envelope.path;
   const std::string& next = path[++envelope.at];
-  if (is_client(next)) return void(post(envelope.connection, channel, envelope, frame));
+  if (is_client(next)) return void(post(envelope.connection, channel, envelope, {keep(frame)}));
   Peer to = peer(next);
   const bool seeks = envelope.probe && envelope.probe != Probe::ping && envelope.at + 1U == path.size();
   if (seeks) {
@@ -194,7 +198,7 @@ void Overlay::forward(Channel channel, Envelope envelope, ByteView frame) {
       return;
     }
   }
-  post(to, channel, envelope, frame);
+  post(to, channel, envelope, {keep(frame)});
 }
 
 void Overlay::open(Peer from, Channel channel, Envelope envelope, ByteView frame) {

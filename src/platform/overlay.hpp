@@ -31,7 +31,11 @@ class Overlay final : public Network, private Reachability::Owner {
   // Taking a way round counts as a break, since what was on the old way is lost.
   void listen(Channel channel, Receiver& receiver) override;
   Peer peer(std::string_view address) override;
-  bool send(Peer to, Channel channel, Bytes frame) override;
+  bool send(Peer to, Channel channel, Bytes frame) override {
+    return send_pieces(to, channel, std::move(frame), {});
+  }
+  bool send_pieces(Peer to, Channel channel, Bytes head, std::vector<SharedView> pieces) override;
+  SharedView keep(ByteView part) const override { return direct_.keep(part); }
   std::size_t queued_bytes(Peer to) const override { return direct_.queued_bytes(first_stop(to)); }
   std::size_t queued_on(Peer to, Channel channel) const override {
     return direct_.queued_on(first_stop(to), channel);
@@ -72,7 +76,7 @@ class Overlay final : public Network, private Reachability::Owner {
   // Takes it off the front, if there is one.
   static std::optional<Envelope> take_envelope(ByteView& frame);
   Envelope envelope_for(const std::string& addressee, const Path& relays) const;
-  bool post(Peer to, Channel channel, const Envelope& envelope, ByteView frame);
+  bool post(Peer to, Channel channel, const Envelope& envelope, std::vector<SharedView> frame);
 
   void receive(Peer from, Channel channel, ByteView frame, bool read_only);
   bool admit_from_client(Peer from, Envelope& envelope, bool read_only) const;
