@@ -6,12 +6,29 @@
 #include <xxhash.h>
 
 namespace tidewright::job {
+namespace {
 
-void Digest::add(Trajectory trajectory, double time, ByteView values) {
+[[gnu::always_inline]] inline Digest digest_of(Trajectory trajectory, double time, ByteView values) {
   const std::uint64_t place[2] = {trajectory, std::bit_cast<std::uint64_t>(time)};
   const XXH128_hash_t hash =
       XXH3_128bits_withSeed(values.data(), values.size(), XXH3_64bits(place, sizeof place));
-  *this += Digest{hash.low64, hash.high64};
+  return {hash.low64, hash.high64};
+}
+
+}  // namespace
+
+void Digest::add(Trajectory trajectory, double time, ByteView values) {
+  *this += digest_of(trajectory, time, values);
+}
+
+// With the hash inlined, the processor overlaps the records' multiplications.
+[[gnu::flatten]] void Digest::add(Trajectory trajectory, std::span<const double> times, ByteView values) {
+  if (times.empty()) return;
+  const std::size_t size = values.size() / times.size();
+  Digest sum = *this;
+  for (std::size_t i = 0; i < times.size(); ++i)
+    sum += digest_of(trajectory, times[i], values.subspan(i * size, size));
+  *this = sum;
 }
 
 Digest& Digest::operator+=(const Digest& other) {

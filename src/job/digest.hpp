@@ -12,6 +12,8 @@ struct Digest {
   std::uint64_t low = 0, high = 0;
 
   void add(Trajectory trajectory, double time, ByteView values);
+  // Several records of one trajectory, whose values lie end to end.
+  void add(Trajectory trajectory, std::span<const double> times, ByteView values);
   Digest& operator+=(const Digest& other);
   std::string hex() const;
 

@@ -15,8 +15,9 @@ using platform::Instant;
 constexpr std::uint32_t attempts_before_staying = 3;
 // Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
 constexpr std::uint32_t deserted_surveys_min = 2;
-// A leg's particles are all looked at whenever one of its stretches is deserted.
+// A leg's account is looked through whenever one of its stretches is deserted.
 constexpr Step stretches_max = 8;
+constexpr std::size_t prefetched_items = 24;
 
 }  // namespace
 
@@ -35,17 +36,19 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
   const std::size_t size = job.particle_bytes();
   TW_CHECK(seeds_.size() == range_.size() * size && first.leg < end_leg);
   released_.reserve(first.leg == 0 ? seeds_.size() : survivors.size());
-  auto releases = std::make_shared<std::vector<Step>>(range_.size());
+  auto releases = std::make_shared<Releases>();
+  releases->steps.reserve(range_.size());
   for (std::size_t i = 0; i < range_.size(); ++i) {
-    (*releases)[i] = load<ParticleHeader>(&seeds_[i * size]).step;
-    const std::uint32_t leg = job.leg_of((*releases)[i]);
+    const Step step = releases->steps.emplace_back(load<ParticleHeader>(&seeds_[i * size]).step);
+    releases->last = std::max(releases->last, step);
+    const std::uint32_t leg = job.leg_of(step);
     if (leg < first.leg || leg >= end_leg) continue;
     ++released_in_[leg];
     release_seed(i, 0);
   }
   releases_ = std::move(releases);
 
-  auto before = std::make_shared<Arrivals>(range_.size(), checkpoint_bytes(job));
+  auto before = std::make_shared<Arrivals>(range_.size(), checkpoint_bytes(job), job.leg_begin(first.leg));
   Bytes saved;
   for (ByteView rest = survivors; !rest.empty(); rest = rest.subspan(size)) {
     const auto header = load<ParticleHeader>(rest.data());
@@ -88,11 +91,13 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
   return &open.leg;
 }
 
-// Calls take_one(i, rest of the item), which returns a Leg::Verdict.
-Result<> Home::take_each(const Bundle& bundle, auto&& take_one) {
+// Calls prefetch(i), and a little later take_one(i, rest of the item), which returns a Leg::Verdict.
+Result<> Home::take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one) {
   const std::size_t size = item_bytes(job_, bundle.head.kind);
   const auto first_id = static_cast<ParticleId>(range_.first % job_.seeding.count);
   for (ByteView rest = bundle.items; !rest.empty(); rest = rest.subspan(size)) {
+    if (rest.size() > prefetched_items * size)
+      prefetch(load<ParticleId>(&rest[prefetched_items * size]) - first_id);
     const std::size_t i = load<ParticleId>(rest.data()) - first_id;
     if (take_one(i, rest.first(size).subspan(sizeof(ParticleId))) == Leg::Verdict::differs)
       return tl::unexpected(differing_results(job_, range_.first + i, job_.leg_end(bundle.head.leg)));
@@ -105,27 +110,31 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
   Leg* const leg = open(head.leg, ahead_max, now);
   if (leg == nullptr) return {};
   const Step leg_end = job_.leg_end(head.leg);
+  const auto prefetch_arrival = [leg](std::size_t i) { leg->prefetch_arrival(i); };
+  const auto no_prefetch = [](std::size_t) {};
   switch (head.kind) {
     case ResultKind::record: {
       note_sign(head.step);
       const std::optional<std::size_t> row = leg->row_of(head.step);
-      return take_each(bundle, [&](std::size_t i, ByteView values) {
-        return row ? leg->take_record(i, *row, values) : Leg::Verdict::differs;
-      });
+      if (!row)
+        return take_each(bundle, no_prefetch, [](std::size_t, ByteView) { return Leg::Verdict::differs; });
+      return take_each(
+          bundle, [leg, at = *row](std::size_t i) { leg->prefetch_record(i, at); },
+          [leg, at = *row](std::size_t i, ByteView values) { return leg->take_record(i, at, values); });
     }
     case ResultKind::odd_record:
-      return take_each(bundle, [&](std::size_t i, ByteView rest) {
+      return take_each(bundle, no_prefetch, [&](std::size_t i, ByteView rest) {
         note_odd_sign(load<Step>(rest.data()));
         return leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
       });
     case ResultKind::ending:
-      return take_each(bundle, [&](std::size_t i, ByteView rest) {
+      return take_each(bundle, no_prefetch, [&](std::size_t i, ByteView rest) {
         return leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
       });
     case ResultKind::checkpoint:
     case ResultKind::returned:
       note_sign(leg_end);
-      return take_each(bundle, [&](std::size_t i, ByteView checkpoint) {
+      return take_each(bundle, prefetch_arrival, [&](std::size_t i, ByteView checkpoint) {
         const Leg::Verdict verdict = leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
         if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
           note_returned(head.leg, i, now);
@@ -140,6 +149,14 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
 std::size_t Home::stretch_of(std::uint32_t leg, Step step) const {
   const Step first = job_.leg_begin(leg), last = std::max(job_.leg_end(leg), first + 1) - 1;
   return std::clamp(step, first, last) / stretch_steps_ - first / stretch_steps_;
+}
+
+job::Occupancy::Range Home::steps_of(std::uint32_t leg, std::size_t stretch) const {
+  const std::uint64_t begin = job_.leg_begin(leg),
+                      last = std::max<std::uint64_t>(job_.leg_end(leg), begin + 1) - 1;
+  const std::uint64_t first = (begin / stretch_steps_ + stretch) * stretch_steps_;
+  return {static_cast<Step>(std::max(first, begin)),
+          static_cast<Step>(std::min(first + stretch_steps_ - 1, last))};
 }
 
 void Home::note_sign(Step step) {
@@ -200,28 +217,42 @@ Leg Home::close(Instant now) {
 // Returns whether a stretch has just become deserted.
 bool Home::review_stretches(OpenLeg& open, const Survey& survey, Duration quiet, Instant now) const {
   const std::uint32_t number = open.leg.number(), member = job_.member_of_shard(next_.shard);
-  const Step begin = job_.leg_begin(number), last = std::max(job_.leg_end(number), begin + 1) - 1;
   bool any = false;
-  Step first = begin;
-  for (Stretch& stretch : open.stretches) {
-    const auto until = static_cast<Step>(
-        std::min<std::uint64_t>((first / stretch_steps_ + std::uint64_t{1}) * stretch_steps_ - 1, last));
-    const bool is_occupied = stretch.has_sign || survey.occupancy.overlaps(member, {first, until});
+  for (std::size_t nth = 0; nth < open.stretches.size(); ++nth) {
+    Stretch& stretch = open.stretches[nth];
+    const bool is_occupied = stretch.has_sign || survey.occupancy.overlaps(member, steps_of(number, nth));
     if (std::exchange(stretch.has_sign, false)) stretch.last_sign = now;
     stretch.deserted_surveys = is_occupied ? 0 : stretch.deserted_surveys + 1;
     const bool is =
         stretch.deserted_surveys >= deserted_surveys_min && survey.heard_at - stretch.last_sign >= quiet;
     any |= !std::exchange(stretch.is_deserted, is) && is;
-    first = until + 1;
   }
   return any;
+}
+
+// In order, and among them all that are owed from a deserted stretch. Nearly always there are none.
+std::vector<std::size_t> Home::suspects_in(const OpenLeg& open, bool all) const {
+  const std::uint32_t leg = open.leg.number();
+  std::vector<std::uint64_t> words(divide_up(range_.size(), 64), all ? ~std::uint64_t{0} : 0);
+  for (std::size_t nth = 0; nth < open.stretches.size(); ++nth) {
+    if (!open.stretches[nth].is_deserted) continue;
+    const auto [first, last] = steps_of(leg, nth);
+    const Step until = nth + 1 == open.stretches.size() ? job_.leg_end(leg) : last;
+    for (std::size_t word = 0; word < words.size(); ++word)
+      words[word] |= open.leg.may_be_owed_from(word, first, until);
+  }
+  std::vector<std::size_t> suspects;
+  for (std::size_t word = 0; word < words.size(); ++word)
+    for (std::uint64_t bits = words[word]; bits != 0; bits &= bits - 1)
+      if (const std::size_t i = 64 * word + std::countr_zero(bits); i < range_.size()) suspects.push_back(i);
+  return suspects;
 }
 
 std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, bool all, Instant now) {
   const std::uint32_t member = job_.member_of_shard(next_.shard);
   std::vector<std::size_t> lost;
   bool lost_again = false;
-  for (std::size_t i = 0; i < range_.size(); ++i) {
+  for (const std::size_t i : suspects_in(open, all)) {
     const std::optional<Step> reached = open.leg.owed_from(i);
     // The audit's copy runs ahead, and its results say nothing of where the particle itself is.
     if (!reached || (i == 0 && audited_ && !all && occupancy.overlaps(member, {0, *reached}))) continue;

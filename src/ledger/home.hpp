@@ -76,11 +76,13 @@ class Home {
   void note_odd_sign(Step step);  // between multiples of record_every
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
-  Result<> take_each(const Bundle& bundle, auto&& take_one);
+  Result<> take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one);
 
   std::size_t stretch_of(std::uint32_t leg, Step step) const;
+  job::Occupancy::Range steps_of(std::uint32_t leg, std::size_t stretch) const;
   bool review_stretches(OpenLeg& open, const Survey& survey, platform::Duration quiet,
                         platform::Instant now) const;
+  std::vector<std::size_t> suspects_in(const OpenLeg& open, bool all) const;
   std::size_t release_lost(OpenLeg& open, const job::Occupancy& occupancy, bool all, platform::Instant now);
 
   void open_next(std::shared_ptr<const Arrivals> before, platform::Instant now);
@@ -97,7 +99,7 @@ class Home {
   std::size_t leg_bytes_;  // for each trajectory
   Bytes released_;
   Bytes seeds_;  // until the last leg with a release is closed
-  Leg::Releases releases_;
+  std::shared_ptr<const Releases> releases_;
   std::map<std::uint32_t, std::size_t> released_in_;  // by leg
   std::deque<OpenLeg> legs_;
   std::optional<Step> last_sign_;  // since the last survey; most repeat it

@@ -8,20 +8,20 @@ using job::Ending;
 using job::ParticleHeader;
 
 void Arrivals::add(std::size_t i, Step step, Ending ending, ByteView checkpoint) {
-  if (count_++ == 0) {
-    steps_.resize(particles_);
-    endings_.assign(particles_, none);
-  }
-  steps_[i] = step;
+  if (count_++ == 0) endings_.assign(particles_, none);
   endings_[i] = ending;
-  if (ending != Ending::not_yet) return;
+  if (ending != Ending::not_yet) {
+    steps_.resize(particles_);
+    steps_[i] = step;
+    return;
+  }
   if (alive_++ == 0)
     checkpoints_ = std::make_unique_for_overwrite<std::byte[]>(particles_ * checkpoint_bytes_);
   copy_small(checkpoint, &checkpoints_[i * checkpoint_bytes_]);
 }
 
 void Arrivals::append_particle(std::size_t i, Trajectory trajectory, Bytes& to) const {
-  ParticleHeader header{.trajectory = trajectory, .step = steps_[i], .ending = endings_[i]};
+  ParticleHeader header{.trajectory = trajectory, .step = step(i), .ending = endings_[i]};
   const std::size_t at = to.size();
   to.resize(at + sizeof header + checkpoint_bytes_ - sizeof header.position);
   if (is_alive(i)) {
@@ -31,38 +31,43 @@ void Arrivals::append_particle(std::size_t i, Trajectory trajectory, Bytes& to) 
   std::memcpy(&to[at], &header, sizeof header);
 }
 
-Leg::Leg(const job::Job& job, store::ChunkKey key, Releases releases, std::size_t released,
-         std::shared_ptr<const Arrivals> before)
+Leg::Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Releases> releases,
+         std::size_t released, std::shared_ptr<const Arrivals> before)
     : job_(&job),
       key_(key),
       record_bytes_(job.record_bytes()),
       begin_(job.leg_begin(key.leg)),
       end_(job.leg_end(key.leg)),
       every_(job.timeline.record_every),
+      first_row_(begin_ / every_),
       releases_(std::move(releases)),
       released_(released),
       before_(std::move(before)),
-      arrivals_(std::make_shared<Arrivals>(releases_->size(), checkpoint_bytes(job))),
-      rows_(divide_up(end_, every_) - begin_ / every_ + 1) {}
+      arrivals_(std::make_shared<Arrivals>(releases_->steps.size(), checkpoint_bytes(job), end_)),
+      rows_(divide_up(end_, every_) - first_row_ + 1) {}
+
+void Leg::allocate(Row& row) const {
+  row.values = std::make_unique_for_overwrite<std::byte[]>(releases_->steps.size() * record_bytes_);
+  row.filled.resize(divide_up(releases_->steps.size(), 64));
+}
 
 std::optional<std::size_t> Leg::row_of(Step step) const {
   if (step < begin_ || step > end_ || step % every_ != 0) return std::nullopt;
-  return step / every_ - begin_ / every_;
+  return step / every_ - first_row_;
 }
 
 Leg::Verdict Leg::take_odd_record(std::size_t i, Step step, ByteView values) {
   if (step < first_step(i) || step > end_ || step % every_ == 0) return Verdict::differs;
-  return take_record(i, step / every_ - begin_ / every_ + (step == (*releases_)[i] ? 0 : 1), values);
+  return take_record(i, step / every_ - first_row_ + (step == releases_->steps[i] ? 0 : 1), values);
 }
 
-void Leg::for_each_record_due(std::size_t i, auto&& visit) const {
-  const Step first = first_step(i), last = arrivals_->step(i), first_row = begin_ / every_;
-  const bool released_here = is_released_here(i);
-  if (released_here) visit(first, first / every_ - first_row);
+void Leg::for_each_record_due(Course course, auto&& visit) const {
+  const auto [first, last, released_here, is_alive] = course;
+  if (released_here) visit(first, first / every_ - first_row_);
   for (Step multiple = first / every_ + 1; multiple <= last / every_; ++multiple)
-    visit(multiple * every_, multiple - first_row);
-  if (!arrivals_->is_alive(i) && last % every_ != 0 && !(released_here && last == first))
-    visit(last, last / every_ - first_row + 1);
+    visit(multiple * every_, multiple - first_row_);
+  if (!is_alive && last % every_ != 0 && !(released_here && last == first))
+    visit(last, last / every_ - first_row_ + 1);
 }
 
 Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView checkpoint) {
@@ -78,7 +83,12 @@ Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView
       (ending == Ending::not_yet) == checkpoint.empty())
     return Verdict::differs;
   arrivals_->add(i, step, ending, checkpoint);
-  for_each_record_due(i, [this](Step, std::size_t) { ++records_due_; });
+  if (const Course course = course_of(i); last_course_ != course) {
+    last_course_ = course;
+    last_records_due_ = 0;
+    for_each_record_due(course, [this](Step, std::size_t) { ++last_records_due_; });
+  }
+  records_due_ += last_records_due_;
   return Verdict::fresh;
 }
 
@@ -87,17 +97,30 @@ std::optional<Step> Leg::owed_from(std::size_t i) const {
   Step reached = first_step(i);
   if (arrivals_->has(i)) {
     bool owed = false;
-    for_each_record_due(i, [&](Step step, std::size_t row) {
+    for_each_record_due(course_of(i), [&](Step step, std::size_t row) {
       if (!(owed |= !is_filled(i, row))) reached = step;
     });
     return owed ? std::optional(reached) : std::nullopt;
   }
-  const Step first_row = begin_ / every_;
-  if (is_released_here(i) && !is_filled(i, reached / every_ - first_row)) return reached;
-  for (Step multiple = reached / every_ + 1; multiple <= end_ / every_ && is_filled(i, multiple - first_row);
+  if (is_released_here(i) && !is_filled(i, reached / every_ - first_row_)) return reached;
+  for (Step multiple = reached / every_ + 1; multiple <= end_ / every_ && is_filled(i, multiple - first_row_);
        ++multiple)
     reached = multiple * every_;
   return reached;
+}
+
+// A particle is owed from where it begins, or from the last record before one that is missing.
+std::uint64_t Leg::may_be_owed_from(std::size_t word, Step first, Step last) const {
+  if (released_ > 0 && releases_->last > begin_) return ~std::uint64_t{0};
+  std::uint64_t bits = 0;
+  if (first <= begin_) bits = ~filled_word(word, 1) | (released_ > 0 ? ~filled_word(word, 0) : 0);
+  for (std::size_t row = std::max(first, begin_) / every_ - first_row_; row <= last / every_ - first_row_;
+       ++row) {
+    const bool is_last = row + first_row_ == end_ / every_;
+    bits |= is_last && row == 0 ? ~std::uint64_t{0}
+                                : filled_word(word, row) & ~(is_last ? 0 : filled_word(word, row + 1));
+  }
+  return bits;
 }
 
 bool Leg::has_heard_of(std::size_t i) const {
@@ -106,32 +129,57 @@ bool Leg::has_heard_of(std::size_t i) const {
   return arrivals_->has(i);
 }
 
+bool Leg::gather(std::size_t i, std::span<const Row* const> rows, std::byte* to) const {
+  constexpr std::size_t ahead_bytes = 256;  // there are more rows than the processor follows by itself
+  const std::size_t size = record_bytes_;
+  for (const Row* row : rows) {
+    if (!row->has(i)) return false;
+    const std::byte* from = &row->values[i * size];
+    __builtin_prefetch(from + ahead_bytes);
+    copy_small({from, size}, std::exchange(to, to + size));
+  }
+  return true;
+}
+
 Result<SharedBytes> Leg::seal(store::Tally& tally) const {
   const Trajectory first = job_->trajectories_of(key_.shard).first;
   Bytes particles;
   particles.reserve(arrivals_->count() * job_->particle_bytes());
-  for (std::size_t i = 0; i < releases_->size(); ++i) {
+  for (std::size_t i = 0; i < releases_->steps.size(); ++i) {
     if (takes_part(i) != arrivals_->has(i)) return tl::unexpected(differing_results(*job_, first + i, end_));
     if (arrivals_->has(i)) arrivals_->append_particle(i, first + i, particles);
   }
 
   const std::uint64_t before = store::outcome_of(key_.shard, tally);
   store::ChunkBuilder chunk(*job_, key_, particles, records_);
-  for (std::size_t i = 0; i < releases_->size(); ++i) {
+  std::optional<Course> course;
+  std::vector<Step> steps;
+  std::vector<double> times;
+  std::vector<const Row*> rows;
+  Bytes values;
+  for (std::size_t i = 0; i < releases_->steps.size(); ++i) {
     if (!arrivals_->has(i)) continue;
-    tally.steps += arrivals_->step(i) - first_step(i);
-    if (!arrivals_->is_alive(i)) {
+    if (const Course its = course_of(i); course != its) {
+      course = its;
+      steps.clear();
+      times.clear();
+      rows.clear();
+      for_each_record_due(its, [&](Step step, std::size_t row) {
+        steps.push_back(step);
+        times.push_back(job_->timeline.time_at(step));
+        rows.push_back(&rows_[row]);
+      });
+      values.resize(rows.size() * record_bytes_);
+    }
+    tally.steps += course->last - course->first;
+    if (!course->is_alive) {
       ++tally.finished;
       ++tally.endings.at(job::index_of(arrivals_->ending(i)));
     }
-    bool whole = true;
-    for_each_record_due(i, [&](Step step, std::size_t row) {
-      if (!(whole &= is_filled(i, row))) return;
-      const ByteView values(&rows_[row].values[i * record_bytes_], record_bytes_);
-      chunk.add(first + i, step, values);
-      tally.digest.add(first + i, job_->timeline.time_at(step), values);
-    });
-    if (!whole) return tl::unexpected(differing_results(*job_, first + i, arrivals_->step(i)));
+    if (!gather(i, rows, values.data()))
+      return tl::unexpected(differing_results(*job_, first + i, course->last));
+    chunk.add(first + i, steps, values);
+    tally.digest.add(first + i, times, values);
   }
   SharedBytes sealed = std::move(chunk).seal(tally, before);
   tally.bytes += sealed->size();
@@ -141,7 +189,7 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
 Marks Leg::opening() const {
   const Trajectory first = job_->trajectories_of(key_.shard).first;
   Marks marks = 0;
-  for (std::size_t i = 0; i < releases_->size() && !job_->grids.empty(); ++i)
+  for (std::size_t i = 0; i < releases_->steps.size() && !job_->grids.empty(); ++i)
     if (takes_part(i)) marks += mark_of(first + i, first_step(i));
   return marks;
 }

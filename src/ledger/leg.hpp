@@ -14,18 +14,25 @@ Error differing_results(const job::Job& job, Trajectory trajectory, Step step);
 // How each particle of a shard left a leg: at a checkpoint, or by ending. It takes no memory until one has.
 class Arrivals {
  public:
-  Arrivals(std::size_t particles, std::size_t checkpoint_bytes)
-      : particles_(particles), checkpoint_bytes_(checkpoint_bytes) {}
+  // Checkpoints are all at the step `end`.
+  Arrivals(std::size_t particles, std::size_t checkpoint_bytes, Step end)
+      : particles_(particles), checkpoint_bytes_(checkpoint_bytes), end_(end) {}
 
   // `checkpoint` is empty if the particle has ended.
   void add(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
   bool has(std::size_t i) const { return count_ > 0 && endings_[i] != none; }
   bool is_alive(std::size_t i) const { return count_ > 0 && endings_[i] == job::Ending::not_yet; }
-  Step step(std::size_t i) const { return steps_[i]; }
+  Step step(std::size_t i) const { return is_alive(i) ? end_ : steps_[i]; }
   job::Ending ending(std::size_t i) const { return endings_[i]; }
   ByteView checkpoint(std::size_t i) const {
     return {&checkpoints_[i * checkpoint_bytes_], checkpoint_bytes_};
+  }
+  void prefetch(std::size_t i) const {
+    if (!checkpoints_) return;
+    __builtin_prefetch(&checkpoints_[i * checkpoint_bytes_], 1);
+    __builtin_prefetch(&checkpoints_[(i + 1) * checkpoint_bytes_ - 1], 1);
+    __builtin_prefetch(&endings_[i], 1);
   }
   // Appends the particle's travelling form. One that has ended has no position or State.
   void append_particle(std::size_t i, Trajectory trajectory, Bytes& to) const;
@@ -37,18 +44,23 @@ class Arrivals {
   static constexpr auto none = job::Ending{0xff};
 
   std::size_t particles_, checkpoint_bytes_, count_ = 0, alive_ = 0;
-  std::vector<Step> steps_;
+  Step end_;
+  std::vector<Step> steps_;  // of those that have ended
   std::vector<job::Ending> endings_;
   std::unique_ptr<std::byte[]> checkpoints_;
 };
 
+// When a shard's particles are released.
+struct Releases {
+  std::vector<Step> steps;  // by particle
+  Step last = 0;
+};
+
 class Leg {
  public:
-  using Releases = std::shared_ptr<const std::vector<Step>>;  // the step of each particle's
-
   // `released` of the shard's particles begin in this leg. `before` may still be filling.
-  Leg(const job::Job& job, store::ChunkKey key, Releases releases, std::size_t released,
-      std::shared_ptr<const Arrivals> before);
+  Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Releases> releases,
+      std::size_t released, std::shared_ptr<const Arrivals> before);
 
   std::uint32_t number() const { return key_.leg; }
   const Arrivals& before() const { return *before_; }
@@ -59,14 +71,23 @@ class Leg {
   // The row of the records made at a multiple of record_every. Nothing if the leg has no such step.
   std::optional<std::size_t> row_of(Step step) const;
   Verdict take_record(std::size_t i, std::size_t row, ByteView values);
+  // Results come in no order, so each would wait for memory unless it were announced a little earlier.
+  void prefetch_record(std::size_t i, std::size_t row) const {
+    if (const Row& kept = rows_[row]; kept.values) __builtin_prefetch(&kept.values[i * record_bytes_], 1);
+  }
+  void prefetch_arrival(std::size_t i) const { arrivals_->prefetch(i); }
   Verdict take_odd_record(std::size_t i, Step step, ByteView values);
   Verdict take_arrival(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
-  bool is_released_here(std::size_t i) const { return job_->leg_of((*releases_)[i]) == key_.leg; }
+  bool is_released_here(std::size_t i) const {
+    return released_ > 0 && (releases_->last == 0 || job_->leg_of(releases_->steps[i]) == key_.leg);
+  }
   // It is known to take part, and some result of it has not come.
   bool is_owed(std::size_t i) const { return owed_from(i).has_value(); }
   // If so: the step from which the first of those results is reached.
   std::optional<Step> owed_from(std::size_t i) const;
+  // Of particles 64 * word and on, a bit for each that might be owed from a step in [first, last].
+  std::uint64_t may_be_owed_from(std::size_t word, Step first, Step last) const;
   bool has_heard_of(std::size_t i) const;
   bool has_results() const {
     return records_ > 0 || arrivals_->count() > 0;
@@ -86,37 +107,57 @@ class Leg {
   // the row before, and an ending the row after, which that particle has no other use for.
   struct Row {
     std::unique_ptr<std::byte[]> values;
-    std::vector<bool> filled;
+    std::vector<std::uint64_t> filled;  // a bit for each particle
+
+    bool has(std::size_t i) const { return values && (filled[i / 64] >> i % 64 & 1) != 0; }
   };
 
   bool takes_part(std::size_t i) const { return before_->is_alive(i) || is_released_here(i); }
-  Step first_step(std::size_t i) const { return std::max((*releases_)[i], begin_); }
-  bool is_filled(std::size_t i, std::size_t row) const { return rows_[row].values && rows_[row].filled[i]; }
-  // Calls visit(step, row) for each record that the particle's arrival implies.
-  void for_each_record_due(std::size_t i, auto&& visit) const;
+  Step first_step(std::size_t i) const {
+    return releases_->last <= begin_ ? begin_ : std::max(releases_->steps[i], begin_);
+  }
+  std::uint64_t filled_word(std::size_t word, std::size_t row) const {
+    return row < rows_.size() && rows_[row].values ? rows_[row].filled[word] : 0;
+  }
+  bool is_filled(std::size_t i, std::size_t row) const { return rows_[row].has(i); }
+  void allocate(Row& row) const;
+  // Copies the particle's records from these rows, end to end. False if one is missing.
+  bool gather(std::size_t i, std::span<const Row* const> rows, std::byte* to) const;
+  // The records that the particle's arrival implies depend on these alone, and are mostly its neighbour's.
+  struct Course {
+    Step first = 0, last = 0;
+    bool is_released_here = false, is_alive = false;
+
+    bool operator==(const Course&) const = default;
+  };
+  Course course_of(std::size_t i) const {
+    return {first_step(i), arrivals_->step(i), is_released_here(i), arrivals_->is_alive(i)};
+  }
+  // Calls visit(step, row) for each of them.
+  void for_each_record_due(Course course, auto&& visit) const;
 
   const job::Job* job_;
   store::ChunkKey key_;
   std::size_t record_bytes_;
-  Step begin_, end_, every_;
-  Releases releases_;
+  Step begin_, end_, every_, first_row_;
+  std::shared_ptr<const Releases> releases_;
   std::size_t released_;
   std::shared_ptr<const Arrivals> before_;
   std::shared_ptr<Arrivals> arrivals_;
   std::vector<Row> rows_;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
+  std::optional<Course> last_course_;
+  std::uint64_t last_records_due_ = 0;
 };
 
 inline Leg::Verdict Leg::take_record(std::size_t i, std::size_t row, ByteView values) {
   Row& kept = rows_[row];
-  if (!kept.values) {
-    kept.values = std::make_unique_for_overwrite<std::byte[]>(releases_->size() * record_bytes_);
-    kept.filled.resize(releases_->size());
-  }
+  if (!kept.values) allocate(kept);
   std::byte* place = &kept.values[i * record_bytes_];
-  if (kept.filled[i])
+  const std::uint64_t bit = std::uint64_t{1} << i % 64;
+  if (kept.filled[i / 64] & bit)
     return std::memcmp(place, values.data(), record_bytes_) == 0 ? Verdict::repeated : Verdict::differs;
-  kept.filled[i] = true;
+  kept.filled[i / 64] |= bit;
   copy_small(values, place);
   ++records_;
   return Verdict::fresh;

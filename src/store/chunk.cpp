@@ -75,7 +75,8 @@ std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<c
   return sum;
 }
 
-void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
+// Returns its tag.
+std::uint8_t write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
   std::uint8_t tag = 0;
   if (before == nullptr || before->shape != row.shape || !same(before->steps, row.steps)) tag |= new_shape;
   if (row.is_alive() && row.shape.records > 0 && record_bytes >= position_bytes &&
@@ -89,6 +90,7 @@ void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_
   }
   append(to, row.values);
   if (!(tag & position_recorded)) append(to, row.position);
+  return tag;
 }
 
 // False unless the slice is exactly `count` trajectories.
@@ -204,43 +206,40 @@ bool ChunkBuilder::takes_part(std::uint32_t row) const {
          load<Trajectory>(&rest_[offsetof(job::ParticleHeader, trajectory)]) == header_.first + row;
 }
 
-void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
+void ChunkBuilder::add(Trajectory trajectory, std::span<const Step> steps, ByteView values) {
   const std::uint64_t row = trajectory - header_.first;
-  TW_CHECK(row < header_.trajectories && row >= rows_ && values.size() == header_.format.record_bytes);
-  while (rows_ < row) end_row();
-  TW_CHECK(steps_.empty() || step > steps_.back());
-  const std::size_t used = steps_.size() * values.size();
-  if (used + values.size() > values_.size()) values_.resize(2 * used + values.size());
-  copy_small(values, values_.data() + used);
-  steps_.push_back(step);
+  TW_CHECK(row < header_.trajectories && row >= rows_ &&
+           values.size() == steps.size() * header_.format.record_bytes);
+  while (rows_ < row) add_row();
+  add_row(steps, values);
 }
 
-// A row at a time, so that records pass through no large buffer on their way.
-void ChunkBuilder::end_row() {
+void ChunkBuilder::add_row(std::span<const Step> steps, ByteView values) {
   const SliceFormat& format = header_.format;
   if (rows_ % format.trajectories == 0) chunk_.resize(chunk_.size() + checksum_bytes);
   const bool has_row = takes_part(rows_);
-  TW_CHECK(has_row || steps_.empty());
+  TW_CHECK(has_row || steps.empty());
   const bool ends_slice = ++rows_ % format.trajectories == 0 || rows_ == header_.trajectories;
   if (!has_row) ++skipped_;
   if (skipped_ > 0 && (has_row || ends_slice || skipped_ == skipped - 1))
     chunk_.push_back(std::byte(skipped | std::exchange(skipped_, 0)));
 
   if (has_row) {
-    const auto row_of = [](const job::ParticleHeader& head, const std::vector<Step>& steps) {
-      return Row{.shape = {head.step, static_cast<std::uint32_t>(steps.size()), head.ending},
-                 .steps = std::as_bytes(std::span(steps))};
+    const auto row_of = [](const job::ParticleHeader& head, std::span<const Step> its) {
+      return Row{.shape = {head.step, static_cast<std::uint32_t>(its.size()), head.ending},
+                 .steps = std::as_bytes(its)};
     };
     const auto head = load<job::ParticleHeader>(rest_.data());
-    Row row = row_of(head, steps_);
-    row.values = ByteView(values_).first(steps_.size() * format.record_bytes);
+    Row row = row_of(head, steps);
+    row.values = values;
     if (row.is_alive()) row.position = rest_.subspan(offsetof(job::ParticleHeader, position), position_bytes);
     const Row before = before_ ? row_of(*before_, steps_before_) : Row{};
-    write_row(chunk_, row, before_ ? &before : nullptr, format.record_bytes);
+    if (write_row(chunk_, row, before_ ? &before : nullptr, format.record_bytes) & new_shape) {
+      TW_CHECK(std::ranges::adjacent_find(steps, std::greater_equal()) == steps.end());
+      steps_before_.assign(steps.begin(), steps.end());
+    }
     before_ = head;
     rest_ = rest_.subspan(sizeof head + format.state_bytes);
-    steps_before_.swap(steps_);
-    steps_.clear();
   }
   if (ends_slice) end_slice();
 }
@@ -255,7 +254,7 @@ void ChunkBuilder::end_slice() {
 }
 
 SharedBytes ChunkBuilder::seal(const Tally& tally, std::uint64_t before) && {
-  while (rows_ < header_.trajectories) end_row();
+  while (rows_ < header_.trajectories) add_row();
   TW_CHECK(rest_.empty());
   const std::size_t particle_bytes = sizeof(job::ParticleHeader) + header_.format.state_bytes;
   for (ByteView rest = particles_; !rest.empty(); rest = rest.subspan(particle_bytes))

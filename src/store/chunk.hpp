@@ -103,13 +103,13 @@ class ChunkBuilder {
   // `particles` are those that took part in the leg, in order, as they left it. Of one that has ended only
   // the step and the ending count. They must outlive the builder.
   ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles, std::size_t records_expected = 0);
-  // In order of trajectory, and then of step.
-  void add(Trajectory trajectory, Step step, ByteView values);
+  // All of a trajectory's records, in order of step. Trajectories come in order too.
+  void add(Trajectory trajectory, std::span<const Step> steps, ByteView values);
   // `before` is outcome_of() the tally at the start of the leg.
   SharedBytes seal(const Tally& tally, std::uint64_t before = 0) &&;
 
  private:
-  void end_row();
+  void add_row(std::span<const Step> steps = {}, ByteView values = {});
   void end_slice();
   bool takes_part(std::uint32_t row) const;
 
@@ -120,9 +120,7 @@ class ChunkBuilder {
   std::uint32_t rows_ = 0;                     // written or skipped
   std::uint8_t skipped_ = 0;                   // and not yet written
   std::optional<job::ParticleHeader> before_;  // of the slice's last row
-  // The records of the next row.
-  std::vector<Step> steps_, steps_before_;
-  Bytes values_;  // longer than the records, since growing a vector by one is slow
+  std::vector<Step> steps_before_;             // likewise
 };
 
 // A sum shard's chunk has no trajectories, and its slices hold these bytes. Null if it would be too large.

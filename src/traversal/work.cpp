@@ -132,8 +132,10 @@ void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
   const std::size_t bytes = kit->job->record_bytes();
   const Step every = kit->job->timeline.record_every;
   if (is_recounting()) return;
+  Step multiple = 0;  // most are at the same step
   for (const physics::RecordKey& key : keys) {
-    if (key.step % every == 0) {
+    if (key.step == multiple || key.step % every == 0) {
+      multiple = key.step;
       copy_small(values.first(bytes),
                  add_result({key.home, ResultKind::record, key.step}, key.trajectory, bytes));
     } else {

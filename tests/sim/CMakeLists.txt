@@ -27,7 +27,7 @@ set_tests_properties(sim_scale_repeat PROPERTIES FAIL_REGULAR_EXPRESSION "tidewr
 
 # planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
 set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
-set(add_record _ZN10tidewright5store12ChunkBuilder3addEmjSt4spanIKSt4byteLm18446744073709551615EE)
+set(add_record _ZN10tidewright5store12ChunkBuilder3addEmSt4spanIKjLm18446744073709551615EES2_IKSt4byteLm18446744073709551615EE)
 add_executable(sim_stories stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
                            stories/headway_test.cpp
                            stories/regression_test.cpp)

@@ -24,8 +24,8 @@ constexpr Trajectory victim = 17;
 
 bool real_stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__real_" STORED_TWICE);
 bool stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__wrap_" STORED_TWICE);
-void real_add(store::ChunkBuilder*, Trajectory, Step, ByteView) asm("__real_" ADD_RECORD);
-void add(store::ChunkBuilder*, Trajectory, Step, ByteView) asm("__wrap_" ADD_RECORD);
+void real_add(store::ChunkBuilder*, Trajectory, std::span<const Step>, ByteView) asm("__real_" ADD_RECORD);
+void add(store::ChunkBuilder*, Trajectory, std::span<const Step>, ByteView) asm("__wrap_" ADD_RECORD);
 
 bool stored_twice(const membership::View& view, std::span<const NodeId> holders, bool several_hosts) {
   if (planted == Defect::one_copy_is_enough) return !holders.empty();
@@ -33,13 +33,21 @@ bool stored_twice(const membership::View& view, std::span<const NodeId> holders,
 }
 
 // The home still sums the right digest, so only reading the records can tell.
-void add(store::ChunkBuilder* builder, Trajectory trajectory, Step step, ByteView values) {
-  if (trajectory == victim && step >= 16 && planted == Defect::lost_particle) return;
-  Bytes written(values.begin(), values.end());
-  const bool spoilt = trajectory == victim && step == 12;
-  if (spoilt && planted == Defect::flipped_value) written[0] ^= std::byte{1};
-  if (spoilt && planted == Defect::doubled_record) real_add(builder, trajectory, step - 1, written);
-  real_add(builder, trajectory, step, written);
+void add(store::ChunkBuilder* builder, Trajectory trajectory, std::span<const Step> steps, ByteView values) {
+  job::Track track;
+  for (std::size_t i = 0; i < steps.size(); ++i) {
+    if (trajectory == victim && steps[i] >= 16 && planted == Defect::lost_particle) continue;
+    const ByteView record = values.subspan(i * values.size() / steps.size(), values.size() / steps.size());
+    const bool spoilt = trajectory == victim && steps[i] == 12;
+    if (spoilt && planted == Defect::doubled_record) {
+      track.steps.push_back(steps[i] - 1);
+      append(track.values, record);
+    }
+    track.steps.push_back(steps[i]);
+    append(track.values, record);
+    if (spoilt && planted == Defect::flipped_value) *(track.values.end() - record.size()) ^= std::byte{1};
+  }
+  real_add(builder, trajectory, track.steps, track.values);
 }
 
 namespace {

@@ -66,10 +66,7 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     }
     ChunkBuilder builder(job, key, checkpoint.particles);
     for (Trajectory trajectory = 0; trajectory < tracks.size(); ++trajectory)
-      for (ByteView rest = tracks[trajectory].values; const Step step : tracks[trajectory].steps) {
-        builder.add(trajectory, step, rest.first(job.record_bytes()));
-        rest = rest.subspan(job.record_bytes());
-      }
+      builder.add(trajectory, tracks[trajectory].steps, tracks[trajectory].values);
     const SharedBytes chunk = std::move(builder).seal(checkpoint.tally);
     EXPECT_LE(chunk->size(), bound);
     EXPECT_EQ(tracks_in(*chunk), tracks);

@@ -60,10 +60,13 @@ inline SharedBytes chunk(const job::Job& job, ChunkKey key, int variant = 0) {
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
   const Step every = job.timeline.record_every;
   for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+    job::Track track;
     for (Step step = key.leg == 0 ? 0 : job.leg_begin(key.leg) + every; step <= job.leg_end(key.leg);
          step += every) {
-      builder.add(trajectory, step, bytes_of(position(trajectory, step, variant)));
+      track.steps.push_back(step);
+      append(track.values, bytes_of(position(trajectory, step, variant)));
     }
+    builder.add(trajectory, track.steps, track.values);
   }
   return std::move(builder).seal(end.tally);
 }
@@ -79,12 +82,15 @@ inline std::vector<SharedBytes> run(const job::Job& job, std::uint32_t shard, st
     const job::TrajectoryRange range = job.trajectories_of(shard);
     const Step every = job.timeline.record_every;
     for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+      job::Track track;
       for (Step step = leg == 0 ? 0 : job.leg_begin(leg) + every; step <= job.leg_end(leg); step += every) {
         field::Vec at = position(trajectory, step);
         if (leg >= parts_at) at[2] = 1 + parts_at;
-        builder.add(trajectory, step, bytes_of(at));
+        track.steps.push_back(step);
+        append(track.values, bytes_of(at));
         tally.digest.add(trajectory, step, bytes_of(at));
       }
+      builder.add(trajectory, track.steps, track.values);
     }
     tally = load<ChunkHeader>(chunks.emplace_back(std::move(builder).seal(tally, before))->data()).tally;
   }
