@@ -7,9 +7,9 @@
 namespace tidewright::dataset {
 namespace {
 
-// Below these sizes, a request costs more than its bytes. A slab of a file is a few requests.
-constexpr std::uint64_t file_request_bytes = 64 * KiB, file_slab_bytes = 256 * KiB;
-constexpr std::uint64_t remote_request_bytes = 2 * MiB;
+// Below these sizes, a request costs more than its bytes. A slab is a few requests. Larger ones would read
+// much that no particle is near, and the requests of neighbours that are wanted together are joined anyway.
+constexpr std::uint64_t request_bytes = 64 * KiB, slab_bytes = 256 * KiB;
 constexpr std::uint64_t remote_pieces_max = 16;  // in a slab, since each may take a request
 // A blosc block on the border between two parts is read for both, so a part should hold many.
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
@@ -61,14 +61,14 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   Shape unit = piece;
   if (array.access == Access::ranges) {
     for (std::size_t d = 0; d < unit.size() && !is_space(d); ++d) unit[d] = 1;
-    unit = cut(unit, lengths, (is_remote ? remote_request_bytes : file_request_bytes) / value_bytes);
+    unit = cut(unit, lengths, request_bytes / value_bytes);
   } else if (array.access == Access::blocks && values_in(piece) * value_bytes > 2 * blocks_part_bytes) {
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
   const std::uint64_t values_wanted =
-      is_remote ? std::min(remote_request_bytes / value_bytes, remote_pieces_max * values_in(unit))
-                : file_slab_bytes / value_bytes;
+      is_remote ? std::min(slab_bytes / value_bytes, remote_pieces_max * values_in(unit))
+                : slab_bytes / value_bytes;
   const std::size_t slowest =
       std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
   for (std::size_t d = unit.size(); d-- > 0;) {

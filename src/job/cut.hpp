@@ -9,6 +9,15 @@
 
 namespace tidewright::job {
 
+// Some of the nodes, by their ids. Node n is [n, n + 1), and a span may have a part of it.
+struct NodeSpan {
+  double from = 0, to = 0;
+
+  double size() const { return to - from; }
+  bool operator==(const NodeSpan&) const = default;
+  void serialize(auto& archive) { archive(from, to); }
+};
+
 struct Cut {
   // Divides some nodes' bricks in two. Bricks are ordered along `axis` first. Those before `brick` go to the
   // lower nodes, those after it to the upper, and `brick` itself may be shared.
@@ -23,14 +32,18 @@ struct Cut {
   struct Tree {
     std::vector<NodeId> nodes;
     std::vector<Plane> planes;
+    // If bricks have owners: the span of those, and the only bricks that the tree divides, in order.
+    NodeSpan owners;
+    std::vector<field::BrickIndex> shed;
 
-    void serialize(auto& archive) { archive(nodes, planes); }
+    void serialize(auto& archive) { archive(nodes, planes, owners, shed); }
   };
 
   std::uint32_t version = 0;            // it only rises; 0 before the first
   std::map<std::uint32_t, Tree> trees;  // by member
+  std::vector<NodeId> passed_over;      // owners that are to step nothing, in order
 
-  void serialize(auto& archive) { archive(version, trees); }
+  void serialize(auto& archive) { archive(version, trees, passed_over); }
 };
 
 // One node's work for one member. Seconds are of one of its threads. "Lately" is a few beats.
@@ -43,12 +56,16 @@ struct MemberWork {
     void serialize(auto& archive) { archive(brick, left_s, spent_s); }
   };
 
-  std::vector<Brick> bricks;  // where there are many, some stand for their neighbours too
+  // Where there are many, some stand for their neighbours too. But if bricks have owners, these are the
+  // heaviest, and `rest` is the sum of the others.
+  std::vector<Brick> bricks;
+  Brick rest;
+  float loading_s = 0;  // to get one brick from another node, at every snapshot that is left
   float particles = 0;
   float steps = 0, hops = 0;  // lately
   bool unplaced = false;      // the node's cut has no blocks for this member
 
-  void serialize(auto& archive) { archive(bricks, particles, steps, hops, unplaced); }
+  void serialize(auto& archive) { archive(bricks, rest, loading_s, particles, steps, hops, unplaced); }
 };
 
 struct Workload {

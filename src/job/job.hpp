@@ -136,6 +136,9 @@ struct BrickGrid {
   std::array<std::uint32_t, 3> counts{1, 1, 1};
   std::array<double, 3> crossing{1, 1, 1};  // how long a particle takes to cross a brick, in any one unit
   double settling_s = 0.1;                  // how long particles that are moved wait for their bricks
+  field::Index tile{};                      // its cells, if the field is read from files
+
+  bool has_owners() const { return tile[0] > 0 && tile[1] > 0 && tile[2] > 0; }
 
   std::uint32_t place_of(field::BrickIndex brick, int axis) const {
     return axis == 0   ? brick % counts[0]
@@ -146,6 +149,7 @@ struct BrickGrid {
     visit(1, counts);
     visit(2, crossing);
     visit(3, settling_s);
+    visit(100, tile);
   }
 };
 

@@ -5,20 +5,12 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "job/bricks.hpp"
 #include "job/summing.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
 namespace {
-
-// Larger bricks have less halo and fewer visits, but beyond this they miss the processor's cache too often.
-constexpr std::uint64_t brick_cells_max = 64 * 32 * 32;
-// Below this, halos and hops cost more than finer balance gains.
-constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
-// Wind from files crosses the network, and particles seldom fill a large brick.
-constexpr std::uint64_t fetched_brick_cells_max = 16 * 16 * 16;
-constexpr std::uint64_t bricks_per_node = 8;
-constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split finely between two nodes
 
 // The least that the nodes of one member should hold. With files, part of it is the readers'.
 constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
@@ -26,7 +18,6 @@ constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
 // may as well have room.
 constexpr std::uint64_t snapshots_read_in_turns = 16;
 
-constexpr double fetching_s = 0.4, generating_s = 0.05;
 constexpr double step_s = 50e-9;  // a guess, since the physics has not been timed
 // A failure repeats up to a leg of some particles, and prefixes grow by legs. Checkpoints cost traffic.
 constexpr double leg_s_min = 0.5, leg_s_max = 20;
@@ -56,16 +47,6 @@ std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
   return rows * job.record_bytes() + checkpoint_bytes(job) + sizeof(Step) + sizeof(Ending);
 }
 
-field::BrickShape with_halo(const Job& job, field::Index cells) {
-  field::BrickShape shape{cells, job.plan.bricks.halo};
-  for (int axis = 0; axis < 3; ++axis) {
-    if (shape.halo[axis] > 0 || job.field.axes[axis].cells() == 0) continue;
-    const double reach = std::ceil(job.field.speed_max[axis] * std::abs(job.timeline.dt));
-    shape.halo[axis] = static_cast<std::int32_t>(std::clamp<double>(reach, 1, std::max(cells[axis] / 4, 1)));
-  }
-  return shape;
-}
-
 bool fills_a_wide_box(const Job& job) {
   return job.seeding.filled_cells && 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells();
 }
@@ -78,91 +59,6 @@ std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
                                   : is_tight                           ? snapshots_read_in_turns
                                                                        : snapshots_read;
   return std::clamp<std::uint64_t>(room / snapshots, 1, job.field.members);
-}
-
-bool fills_a_box(const Job& job) { return job.seeding.filled_cells.value_or(field::Index{})[0] > 0; }
-
-// Along one axis, where the particles begin.
-double seeded_cells(const Job& job, int axis) {
-  const field::Axis& grid = job.field.axes[axis];
-  if (grid.cells() == 0) return 0;
-  if (fills_a_box(job)) return std::min((*job.seeding.filled_cells)[axis], grid.cells());
-  const auto [from, to] = job.seeding.region[axis];
-  const double share =
-      job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
-  return std::min(share, 1.0) * grid.cells();
-}
-
-// Particles that are in every large brick of a wide region, but few in any small one, need all its wind
-// anyway. Small bricks would only add their halos, and cost more to look after than to step in.
-bool is_thinly_spread(const Job& job) {
-  // In doubt it takes fewer, since for a few clumps large bricks would fetch much wind that nobody needs.
-  const bool is_sure = fills_a_box(job);
-  const double particles_worth_a_brick = is_sure ? 2500 : 100;
-  const double large_bricks_min = is_sure ? bricks_per_node : bricks_to_share;
-  if (!is_sure && !job.seeding.releases.empty()) return false;
-  double small_bricks = 1;
-  for (int axis = 0; axis < 3; ++axis)
-    small_bricks *= std::max(seeded_cells(job, axis) / std::cbrt(fetched_brick_cells_max), 1.0);
-  const double large_bricks = small_bricks * fetched_brick_cells_max / brick_cells_max;
-  const auto count = static_cast<double>(job.seeding.count);
-  return large_bricks >= large_bricks_min && count >= 4 * large_bricks &&
-         count < particles_worth_a_brick * small_bricks;
-}
-
-// Files are read by rows, so long bricks cost no more reading, and there are fewer to look after. But plumes
-// fill fewer of them; and a few nodes must each hold much of a member, and need the memory more.
-std::int32_t stretch_of_small_bricks(const Job& job, const ClusterShape& cluster) {
-  if (divide_up(cluster.nodes, job.teams()) <= few_nodes_max) return 1;
-  return !job.seeding.filled_cells || fills_a_wide_box(job) ? 4 : 2;
-}
-
-// Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
-field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
-  field::Index cells = job.plan.bricks.cells;
-  const bool given = cells[0] > 0, whole_columns = job.field.vertical.is_hybrid();
-  if (whole_columns) cells[2] = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const std::int32_t whole = std::max(job.field.axes[axis].cells(), 1);
-    cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : whole;
-  }
-  const std::uint64_t bricks_wanted = std::max<std::uint64_t>(
-      bricks_per_node * divide_up(cluster.nodes, job.teams()), job.teams() > 1 ? bricks_to_share : 0);
-  const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
-  const bool is_fetched = job.field.flow == field::Flow::files;
-  const bool stays_small = is_fetched && !is_thinly_spread(job);
-  const std::int32_t stretch = stays_small ? stretch_of_small_bricks(job, cluster) : 1;
-  const std::uint64_t volume_max = stays_small ? stretch * fetched_brick_cells_max : brick_cells_max;
-  while (!given) {
-    const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
-    if (volume <= 4 * 4 * 4 || (whole_columns && cells[0] * cells[1] <= 4 * 4)) break;
-    if (volume <= volume_max) {
-      const field::Bricks bricks(job.field, with_halo(job, cells));
-      const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
-      if (fits && (bricks.count() >= bricks_wanted || volume <= brick_cells_min)) break;
-    }
-    // Of equal sides the last, so that rows along x stay long.
-    std::int32_t& across = whole_columns || cells[1] > cells[2] ? cells[1] : cells[2];
-    std::int32_t& longest = cells[0] > (volume > brick_cells_min ? stretch : 1) * across ? cells[0] : across;
-    longest = (longest + 1) / 2;
-  }
-  return with_halo(job, cells);
-}
-
-BrickGrid grid_of(const Job& job, const ClusterShape& cluster) {
-  const field::Bricks bricks(job.field, job.plan.bricks);
-  // Physics moves particles too, in ways that the wind does not show.
-  const double speed_min = std::max(std::ranges::max(job.field.speed_max) / 8, 1e-30);
-  BrickGrid grid;
-  for (int axis = 0; axis < 3; ++axis) {
-    grid.counts[axis] = bricks.counts()[axis];
-    grid.crossing[axis] = bricks.shape().cells[axis] / std::max(job.field.speed_max[axis], speed_min);
-  }
-  grid.settling_s = job.field.flow == field::Flow::files ? fetching_s : generating_s;
-  // Files are read by rows, so planes should not cross them.
-  if (job.field.flow == field::Flow::files && divide_up(cluster.nodes, job.teams()) <= few_nodes_max)
-    grid.crossing[0] /= 64;
-  return grid;
 }
 
 // A bound, for one trajectory. A chunk also holds the steps of its records.

@@ -26,9 +26,6 @@ constexpr std::size_t shard_rows_bytes_max = 4 * MiB;
 // Of one such row in memory, which is more than it takes elsewhere. 0 if the job has no seed file.
 std::uint64_t seed_row_bytes(const Job& job);
 
-// Up to this many nodes can divide a member into whole rows of bricks, and each read its own.
-constexpr std::uint32_t few_nodes_max = 8;
-
 // Particles go on into the next leg while the slowest finish theirs, so a home has room for two at least.
 constexpr std::uint32_t open_legs_min = 2;
 // The most that one trajectory's results of one leg take at its home.

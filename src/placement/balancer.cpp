@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "placement/tile_cut.hpp"
+
 namespace tidewright::placement {
 namespace {
 
@@ -30,13 +32,17 @@ constexpr double lag_learning = 0.15;  // at each review
 constexpr double stepping_per_move_min = 20;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
+// Where bricks have owners, a cut moves only the dense particles, and the flow soon outdates it.
+constexpr double stepping_per_shedding = 10, excess_min = 0.2, excess_learning = 0.5;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
 double spent_s_of(const job::Workload& workload) {
   double seconds = 0;
-  for (const auto& [member, work] : workload.members)
+  for (const auto& [member, work] : workload.members) {
+    seconds += sane(work.rest.spent_s);
     for (const job::MemberWork::Brick& brick : work.bricks) seconds += sane(brick.spent_s);
+  }
   return seconds;
 }
 
@@ -57,6 +63,7 @@ std::map<std::uint32_t, Balancer::Totals> Balancer::totals(const membership::Vie
         sum.left_s += sane(brick.left_s) * node.speed;
         sum.spent_s += sane(brick.spent_s) * node.speed;
       }
+      sum.spent_s += sane(work.rest.spent_s) * node.speed;
       sum.particles += sane(work.particles);
       sum.steps += sane(work.steps);
       sum.hops += sane(work.hops);
@@ -180,8 +187,6 @@ void Balancer::learn_lags(const membership::View& view, double mean_s, const Dem
 
 const char* Balancer::reason_to_cut(const membership::View& view, std::span<const Share> shares,
                                     const Demand& wanted) const {
-  if (lacks_a_member(view))
-    return is_settled(view) || reviews_uncut_ > reviews_waited_max ? "a member has begun" : nullptr;
 
   const double mean_s = mean_left_s(shares, wanted);
   double all_work = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
@@ -207,21 +212,68 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
     return stepping_s >= per_move * moving_s && all_work >= per_move * moving_s / 2;
   };
   if (!std::ranges::equal(shares, cut_among_, {}, &Share::node) && can_afford(stepping_per_move) &&
-      last_s > 2 * grid_.settling_s)
+      last_s > 2 * plan_.grid.settling_s)
     return "the nodes have changed";
   const bool ripe = is_settled(view) && everyone_has_cut(view);
   if (reviews_since_cut_ < (ripe ? reviews_between_cuts : unsettled_reviews_max)) return nullptr;
 
   const double lag_s = last_s - mean_s;
   const double beyond_chance = std::max(lag_s / mean_s / lag_by_chance, excess / excess_by_chance);
-  if (lag_s > std::max(lag_min * mean_s, 2 * grid_.settling_s) &&
+  if (lag_s > std::max(lag_min * mean_s, 2 * plan_.grid.settling_s) &&
       can_afford(std::clamp(stepping_per_move / (beyond_chance * beyond_chance), stepping_per_move_min,
                             stepping_per_move)))
     return "some nodes have far more left than others";
-  return straying_s > straying_per_move * moving_s && mean_s > 2 * grid_.settling_s &&
+  return straying_s > straying_per_move * moving_s && mean_s > 2 * plan_.grid.settling_s &&
                  can_afford(stepping_per_move)
              ? "particles have left their blocks"
              : nullptr;
+}
+
+const char* Balancer::bisect(const membership::View& view, std::span<const Share> shares, const char* reason) {
+  Demand wanted = demand(view);
+  if (wanted.members.empty()) return nullptr;
+  learn_lags(view, mean_left_s(shares, wanted), wanted);
+  if (reason == nullptr && !lacks_a_member(view)) reason = reason_to_cut(view, shares, wanted);
+  if (reason == nullptr) return nullptr;
+
+  const auto before = std::exchange(cut_.trees, {});
+  given_.clear();
+  for (const auto& [member, its_nodes] : share_nodes(wanted.members, shares)) {
+    for (const Share& node : its_nodes) given_[member] += node.size;
+    const auto old = before.find(member);
+    cut_.trees[member] = cut_by_work(plan_.grid, std::move(wanted.bricks.at(member)), its_nodes,
+                                     old == before.end() ? nullptr : &old->second);
+  }
+  return reason;
+}
+
+const char* Balancer::shed(const membership::View& view, std::span<const Share> shares, const char* reason) {
+  const bool ripe = is_settled(view) && everyone_has_cut(view);
+  if (reason == nullptr && !lacks_a_member(view) && !std::ranges::equal(shares, cut_among_, {}, &Share::node))
+    reason = "the nodes have changed";
+  if (reason == nullptr &&
+      (lacks_a_member(view) || reviews_since_cut_ < (ripe ? reviews_between_cuts - 1 : unsettled_reviews_max)))
+    return nullptr;
+
+  TileCutter cutter(plan_, members_, view, shares);
+  double stepping_s = 0, moving_s = 0;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    cutter.add(id, node.workload, node.speed);
+    moving_s += sane(node.workload.moving_s);
+    if (node.workload.cut >= cut_.version) stepping_s += sane(node.workload.stepping_s);
+  }
+  std::optional<TileCutter::Proposal> next = cutter.propose(cut_);
+  if (!next) return nullptr;
+  excess_ += excess_learning * (next->cost_now_s / next->cost_s - 1 - excess_);
+  if (reason == nullptr && excess_ > excess_min && stepping_s >= stepping_per_shedding * moving_s &&
+      next->cost_now_s - next->cost_s > plan_.grid.settling_s / 2)
+    reason = "some nodes have far more left than others";
+  if (reason == nullptr) return nullptr;
+  cut_.trees = std::move(next->cut.trees);
+  cut_.passed_over = std::move(next->cut.passed_over);
+  excess_ = 0;
+  return reason;
 }
 
 const char* Balancer::review(const membership::View& view, bool only_present) {
@@ -230,24 +282,18 @@ const char* Balancer::review(const membership::View& view, bool only_present) {
   has_settled_ |= cut_.version > 0 && ((is_settled(view) && everyone_has_cut(view)) ||
                                        reviews_since_cut_ > unsettled_reviews_max);
   learn_speeds(view);
-  Demand wanted = demand(view);
   const std::vector<Share> nodes = shares(view);
-  if (wanted.members.empty() || nodes.empty()) return nullptr;
-  learn_lags(view, mean_left_s(nodes, wanted), wanted);
-  const char* reason =
-      version_seen_ > cut_.version ? "the coordinator has changed" : reason_to_cut(view, nodes, wanted);
-  if (reason == nullptr && only_present && !std::ranges::equal(nodes, cut_among_, {}, &Share::node))
+  if (nodes.empty()) return nullptr;
+  const char* reason = nullptr;
+  if (version_seen_ > cut_.version)
+    reason = "the coordinator has changed";
+  else if (lacks_a_member(view) && (is_settled(view) || reviews_uncut_ > reviews_waited_max))
+    reason = "a member has begun";
+  else if (only_present && !std::ranges::equal(nodes, cut_among_, {}, &Share::node))
     reason = "some nodes cannot step it";
+  reason = plan_.grid.has_owners() ? shed(view, nodes, reason) : bisect(view, nodes, reason);
   if (reason == nullptr) return nullptr;
 
-  const auto before = std::exchange(cut_.trees, {});
-  given_.clear();
-  for (const auto& [member, its_nodes] : share_nodes(wanted.members, nodes)) {
-    for (const Share& node : its_nodes) given_[member] += node.size;
-    const auto old = before.find(member);
-    cut_.trees[member] = cut_by_work(grid_, std::move(wanted.bricks.at(member)), its_nodes,
-                                     old == before.end() ? nullptr : &old->second);
-  }
   cut_.version = std::max(cut_.version, version_seen_) + 1;
   cut_among_.clear();
   for (const Share& node : nodes) cut_among_.push_back(node.node);

@@ -4,11 +4,13 @@
 
 #include "job/plan.hpp"
 
+#include "placement/owners.hpp"
+
 namespace tidewright::placement {
 namespace {
 
 // Particles stay if loading their brick adds no more than this to their work.
-constexpr double load_share_max = 0.05;
+constexpr double load_share_max = 0.05, fetch_share_max = 0.33;
 
 // How much busier than this node an owner must be for particles to stay, in rounds: the time in which a node
 // visits each of its particles once. The first to stay in a window cost a load, and a passing backlog is not
@@ -47,7 +49,17 @@ void Router::set_cut(job::Cut cut) {
 std::span<const Share> Router::owners_of(const Batch& batch) {
   const auto tree = cut_.trees.find(batch.member);
   if (tree == cut_.trees.end()) return {};
-  find_owners(job_.plan.grid, tree->second, batch.brick, owners_);
+  const job::BrickGrid& grid = job_.plan.grid;
+  if (!grid.has_owners() || std::ranges::binary_search(tree->second.shed, batch.brick)) {
+    find_owners(grid, tree->second, batch.brick, owners_);
+    return owners_;
+  }
+  const auto can_step = [this](NodeId node) {
+    return view_->present(node) && !std::ranges::binary_search(cut_.passed_over, node);
+  };
+  const NodeId owner =
+      owner_of(grid, middle_of(job_.plan, batch.brick), tree->second.owners, view_->members.size(), can_step);
+  owners_.assign(owner == no_node ? 0 : 1, {owner, 1});
   return owners_;
 }
 
@@ -56,11 +68,10 @@ std::span<const NodeId> Router::nodes_of(std::uint32_t member) const {
   return tree == cut_.trees.end() ? std::span<const NodeId>() : tree->second.nodes;
 }
 
-NodeId Router::owner_among_few(std::uint32_t member, field::BrickIndex brick) {
-  const auto tree = cut_.trees.find(member);
-  if (tree == cut_.trees.end() || tree->second.nodes.size() > job::few_nodes_max) return no_node;
-  const std::span<const Share> owners = owners_of({.member = member, .brick = brick});
-  return owners.empty() ? no_node : std::ranges::max(owners, {}, &Share::size).node;
+bool Router::is_left_out(std::uint32_t member) const {
+  if (!has_blocks(member)) return false;
+  return job_.plan.grid.has_owners() ? std::ranges::binary_search(cut_.passed_over, self_)
+                                     : std::ranges::count(nodes_of(member), self_) == 0;
 }
 
 exchange::Exchange::Backlog Router::backlog_of(NodeId node) const {
@@ -135,12 +146,16 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
     return self_;
   };
   const bool may_load = stream.kept || here.has_room;
-  if (may_load && std::max(stream.work_us, stream.work_before_us) * load_share_max >= load_us_) return keep();
+  const bool is_fetched = job_.plan.grid.has_owners();
+  const double work_us = std::max(stream.work_us, stream.work_before_us);
+  if (may_load && work_us * (is_fetched ? fetch_share_max : load_share_max) >= load_us_) return keep();
 
   const NodeId one = draw(owners), other = draw(owners);
   const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
   const exchange::Exchange::Backlog theirs = backlog_of(owner);
   if (std::isinf(theirs.now_us) || !exchange_.has_credit(owner)) return keep();
+  // To send the wind for so few would relieve the owner of nothing.
+  if (is_fetched && work_us < load_us_) return owner;
   if (stream.kept) return theirs.now_us > here.backlog_us + margin_if_kept * round_us() ? self_ : owner;
   const double ours_us = lasting_us({here.backlog_us, backlog_of(self_).usual_us});
   const double margin_us = (stream.kept_before ? margin_if_kept : margin_to_keep) * round_us();

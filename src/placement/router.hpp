@@ -43,9 +43,8 @@ class Router {
   std::uint32_t cut_version() const { return cut_.version; }
   bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
 
-  // As in supply::Owners.
-  std::span<const NodeId> nodes_of(std::uint32_t member) const;
-  NodeId owner_among_few(std::uint32_t member, field::BrickIndex brick);
+  // Whether the member has blocks, and this node none of them.
+  bool is_left_out(std::uint32_t member) const;
 
   // Divides a batch among its brick's owners. The answer lasts until the next call.
   std::span<const Part> deal(const Batch& batch);
@@ -70,6 +69,7 @@ class Router {
     bool kept = false, kept_before = false;
   };
 
+  std::span<const NodeId> nodes_of(std::uint32_t member) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
   NodeId stand_in_for(NodeId lost, std::uint32_t member);

@@ -1,1 +1,1 @@
-tidewright_library(supply tw_platform tw_job tw_membership)
+tidewright_library(supply tw_placement tw_platform tw_job tw_membership)

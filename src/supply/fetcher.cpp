@@ -131,11 +131,11 @@ Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
 
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
-  NodeId reader = jobs_.size() == 1 && job.owners.of_brick
-                      ? job.readers.owner_of(need.part.slab, job.shelf->bricks, job.owners)
-                      : no_node;
-  if (!view_->present(reader)) reader = job.readers.of(need.part.slab, *view_);
-  if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, reader);
+  // Jobs that run together share their reading only if they agree on the readers.
+  static const Spans equal;
+  const Spans& spans = jobs_.size() == 1 ? job.spans : equal;
+  NodeId reader = job.readers.of(need.part.slab, *view_, spans);
+  if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, spans, reader);
   return reader == self_ ? here : reader;
 }
 

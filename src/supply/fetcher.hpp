@@ -17,7 +17,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
-  void set_owners(JobId job, Owners owners) { jobs_.at(job).owners = std::move(owners); }
+  void set_spans(JobId job, Spans spans) { jobs_.at(job).spans = std::move(spans); }
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
   // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then. `urgency` is as in
@@ -52,7 +52,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   };
   struct Job {
     std::shared_ptr<Shelf> shelf;
-    Readers readers{shelf->field()};
+    Readers readers{*shelf->job};
     std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
@@ -60,7 +60,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::optional<Error> trouble;
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
-    Owners owners;
+    Spans spans;
     NodeId lost_reader = no_node;  // the last that went while it was being asked
     platform::Instant lost_at{};
     std::optional<platform::Instant> held_at;

@@ -139,9 +139,9 @@ class Supply::Parts::Handle final : public JobSupply {
   }
 
   // A later job must find a slab in the disk cache of the node that it asks.
-  void set_owners(Owners owners) override {
+  void set_spans(Spans spans) override {
     if (shelf_->dataset && !parts_.settings.has_disk_cache)
-      parts_.fetcher.set_owners(shelf_->id, std::move(owners));
+      parts_.fetcher.set_spans(shelf_->id, std::move(spans));
   }
 
   Provider provider() const override { return Provider(shelf_); }

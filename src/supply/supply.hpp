@@ -91,8 +91,8 @@ class JobSupply {
   // Nothing, if it needs none.
   virtual void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) = 0;
 
-  // A hint for choosing readers. It must stay callable for as long as the job is open.
-  virtual void set_owners(Owners owners) = 0;
+  // A hint for choosing readers.
+  virtual void set_spans(Spans spans) = 0;
 
   virtual Provider provider() const = 0;
   // As in job::Activity. Bricks that are held go on being tried while the source is `unavailable`.

@@ -37,6 +37,15 @@ void thin_out(std::vector<job::MemberWork::Brick>& bricks, std::size_t count_max
   bricks = std::move(merged);
 }
 
+void keep_heaviest(job::MemberWork& work, std::size_t count_max) {
+  std::ranges::stable_sort(work.bricks, std::greater(), &job::MemberWork::Brick::left_s);
+  for (; !work.bricks.empty() && (work.bricks.size() > count_max || work.bricks.back().left_s == 0);
+       work.bricks.pop_back()) {
+    work.rest.left_s += work.bricks.back().left_s;
+    work.rest.spent_s += work.bricks.back().spent_s;
+  }
+}
+
 }  // namespace
 
 Costs::Cost Costs::measured(std::uint32_t member, field::BrickIndex brick) const {
@@ -101,7 +110,7 @@ void Costs::age() {
   }
 }
 
-void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, std::size_t bricks_max) const {
+void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary, std::size_t bricks_max) const {
   for (const auto& [key, brick] : bricks_)
     if (brick.lately_ns > 0)
       members[key >> 32].bricks.push_back(
@@ -119,7 +128,8 @@ void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, std::siz
       summed.back().spent_s += brick.spent_s;
     }
     work.bricks = std::move(summed);
-    thin_out(work.bricks, std::max<std::size_t>(bricks_max / members.size(), 4));
+    const std::size_t count_max = std::max<std::size_t>(bricks_max / members.size(), 4);
+    summary == Summary::merged ? thin_out(work.bricks, count_max) : keep_heaviest(work, count_max);
   }
 }
 

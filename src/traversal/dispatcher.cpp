@@ -16,6 +16,7 @@ constexpr double stolen_loads_min = 2, stolen_fetches_min = 10;
 constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
+constexpr std::size_t reported_owned_bricks = 32768, reported_owned_bricks_max = 2048;
 
 void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
   const std::size_t piece_bytes =
@@ -59,6 +60,9 @@ void Dispatcher::hear(const job::Pulse& pulse) {
   Queues& queues = scheduler_.queues();
   if (pulse.cut && pulse.cut->version > router_.cut_version()) {
     router_.set_cut(*pulse.cut);
+    supply::Spans spans;
+    for (const auto& [member, tree] : pulse.cut->trees) spans[member] = tree.owners;
+    scheduler_.set_spans(std::move(spans));
     if (kit_.job->field.members > 1) scheduler_.set_starting_line(cluster_frontier_);
     stepped_s_at_cut_ = costs_.stepped_s();
     queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },
@@ -275,8 +279,7 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
 void Dispatcher::pass_on(bool is_home) {
   scheduler_.queues().take_if(
       [&](QueueKey key) {
-        const std::span<const NodeId> nodes = router_.nodes_of(key.member);
-        return !nodes.empty() && std::ranges::count(nodes, self_) == 0 && !(key.stays_home && is_home);
+        return router_.is_left_out(key.member) && !(key.stays_home && is_home);
       },
       [&](QueueKey key, Pile particles) {
         if (!key.stays_home) displaced_.adopt(key, std::move(particles));
@@ -314,12 +317,16 @@ job::Workload Dispatcher::workload() const {
       .settled = !dealing_ && displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
       .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
       .straying_s = static_cast<float>(router_.strays() * kit_.load_ns() * costs_.crowding() / 1e9)};
+  const auto loading_s = [&](std::uint32_t window) {
+    return static_cast<float>((kit_.windows.count() - window) * kit_.load_ns() * costs_.crowding() / 1e9);
+  };
   const auto add = [&](QueueKey key, std::size_t particles) {
     if (key.stays_home) return;
     const auto count = static_cast<float>(particles);
     const auto steps = static_cast<float>(kit_.job->timeline.steps - kit_.windows.begin(key.window));
     job::MemberWork& work = workload.members[key.member];
     work.particles += count;
+    work.loading_s = std::max(work.loading_s, loading_s(key.window));
     work.unplaced = !router_.has_blocks(key.member);
     work.bricks.push_back({key.brick, count * steps * costs_.lasting_step_ns(key.member, key.brick) / 1e9F});
     workload.moving_s += count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns *
@@ -328,15 +335,18 @@ job::Workload Dispatcher::workload() const {
   for (const Queues* pool : {&released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
     for (const auto& [key, queue] : *pool) add(key, queue.particles.bytes() / kit_.particle_bytes);
   for (const auto& [key, particles] : scheduler_.being_stepped()) add(key, particles);
-  // A member's last few particles may lie in all its bricks. To load those is then most of its work.
-  std::set<std::pair<std::uint32_t, field::BrickIndex>> loaded;
-  for (const auto& [key, queue] : std::as_const(scheduler_).queues()) {
-    if (key.stays_home || !loaded.emplace(key.member, key.brick).second) continue;
-    const double loading_ns = (kit_.windows.count() - key.window) * kit_.load_ns() * costs_.crowding();
-    workload.members[key.member].bricks.push_back({key.brick, static_cast<float>(loading_ns / 1e9)});
+  if (kit_.from_files()) {
+    costs_.complete(workload.members, Costs::Summary::heaviest,
+                    std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max));
+  } else {
+    // A member's last few particles may lie in all its bricks. To load those is then most of its work.
+    std::set<std::pair<std::uint32_t, field::BrickIndex>> loaded;
+    for (const auto& [key, queue] : std::as_const(scheduler_).queues())
+      if (!key.stays_home && loaded.emplace(key.member, key.brick).second)
+        workload.members[key.member].bricks.push_back({key.brick, loading_s(key.window)});
+    costs_.complete(workload.members, Costs::Summary::merged,
+                    std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
   }
-  costs_.complete(workload.members,
-                  std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
   // The system lets idle nodes go first, so they would seem fast. A node that reports no steps is not timed.
   if (scheduler_.generates_on_shared_core())
     for (auto& [member, work] : workload.members) work.steps = 0;

@@ -21,6 +21,7 @@ class Scheduler {
   const Queues& queues() const { return queues_; }
   // A member is stepped only within its limit.
   void set_leg_limits(job::LegLimits limits) { leg_limits_ = std::move(limits); }
+  void set_spans(supply::Spans spans) { supply_.set_spans(std::move(spans)); }
   // Where the members were at the last cut.
   void set_starting_line(job::Frontier frontier) { starting_line_ = std::move(frontier); }
 

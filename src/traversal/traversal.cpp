@@ -21,10 +21,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       supply_(around.supply.open(kit_->id, kit_->job)),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
       scheduler_(*kit_, *supply_, around.exchange, costs_, around.shares_core),
-      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {
-  supply_->set_owners({std::bind_front(&placement::Router::owner_among_few, &dispatcher_.router()),
-                       std::bind_front(&placement::Router::nodes_of, &dispatcher_.router())});
-}
+      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {}
 
 Traversal::~Traversal() { kit_->program->interrupt(); }
 

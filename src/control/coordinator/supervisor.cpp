@@ -26,7 +26,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs()),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
-      balancer_(outline_.plan.grid),
+      balancer_(outline_.plan, outline_.field.members),
       state_(recorded_.state),
       reason_(recorded_.reason) {
   if (recorded_.state == JobState::done) note_done();

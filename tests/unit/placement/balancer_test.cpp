@@ -14,7 +14,7 @@ struct FourNodes : testing::Test {
   void report(NodeId node, float left_s, std::uint32_t member = 0, float step_s = 1e-7F) {
     job::Workload workload{
         .cut = balancer.cut().version, .settled = true, .moving_s = moving_s, .stepping_s = 10};
-    if (left_s > 0) workload.members[member] = {{{node, left_s, 0.1F}}, 1e6, 0.1F / step_s};
+    if (left_s > 0) workload.members[member] = {.bricks = {{node, left_s, 0.1F}}, .particles = 1e6, .steps = 0.1F / step_s};
     balancer.report(node, workload);
   }
   // Returns the number of cuts.
@@ -30,9 +30,8 @@ struct FourNodes : testing::Test {
     return run(reviews, [&](NodeId node) { report(node, 10); });
   }
 
-  job::BrickGrid grid{.counts = {4, 1, 1}};
   membership::View view;
-  Balancer balancer{grid};
+  Balancer balancer{{.grid = {.counts = {4, 1, 1}}}, 2};
   float moving_s = 0.01F;
 };
 

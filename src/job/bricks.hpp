@@ -1,0 +1,14 @@
+// Chooses the sizes of a job's bricks and tiles.
+#pragma once
+
+#include "job/plan.hpp"
+
+namespace tidewright::job {
+
+// Keeps what job.plan.bricks gives. The plan must have its teams.
+field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster);
+
+// The plan must have its bricks.
+BrickGrid grid_of(const Job& job, const ClusterShape& cluster);
+
+}  // namespace tidewright::job

@@ -1,0 +1,81 @@
+#include "placement/owners.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewright::placement {
+namespace {
+
+constexpr int draws_max = 24;
+// Multiples of these, in turns of the span, stay far apart.
+constexpr double layer_turn = 0.381966, column_turn = 0.754878;
+
+std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
+  return XXH3_64bits_withSeed(&value, sizeof value, seed);
+}
+
+// Lamping and Veach's jump consistent hash: one more bucket takes keys from the others, and moves no more.
+std::int64_t jump_hash(std::uint64_t key, std::int64_t buckets) {
+  std::int64_t bucket = 0;
+  for (double next = 0; next < static_cast<double>(buckets);) {
+    bucket = static_cast<std::int64_t>(next);
+    key = key * 2862933555777941757ULL + 1;
+    next = static_cast<double>(bucket + 1) * (0x1p31 / static_cast<double>((key >> 33) + 1));
+  }
+  return bucket;
+}
+
+// A node at either end counts by its part in the span.
+NodeId draw_within(std::uint64_t hash, job::NodeSpan span, const NodeFilter& can_serve) {
+  const double first = std::floor(span.from);
+  const auto count = static_cast<std::int64_t>(std::ceil(span.to) - first);
+  for (int turn = 0; turn < draws_max; ++turn) {
+    hash = mix(hash, turn);
+    const double node = first + static_cast<double>(jump_hash(hash, count));
+    const double part = (std::min(span.to, node + 1) - std::max(span.from, node)) / std::min(span.size(), 1.0);
+    const auto id = static_cast<NodeId>(node);
+    if (can_serve(id) && static_cast<double>(mix(hash, 0) >> 11) * 0x1p-53 < part) return id;
+  }
+  return no_node;
+}
+
+bool lies_within(job::NodeSpan span, std::size_t nodes) {
+  return span.from >= 0 && span.from < span.to && span.to <= static_cast<double>(nodes);
+}
+
+}  // namespace
+
+job::NodeSpan equal_span(std::uint32_t first, std::uint32_t end, std::uint32_t members, std::size_t nodes) {
+  const auto count = static_cast<double>(nodes);
+  return {first * count / members, end * count / members};
+}
+
+NodeId draw_node(std::uint64_t hash, job::NodeSpan span, std::size_t nodes, const NodeFilter& can_serve) {
+  if (nodes == 0) return no_node;
+  const NodeId near = lies_within(span, nodes) ? draw_within(hash, span, can_serve) : no_node;
+  return near != no_node ? near : draw_within(mix(hash, 1), {0, static_cast<double>(nodes)}, can_serve);
+}
+
+NodeId owner_of(const job::BrickGrid& grid, field::Index cell, job::NodeSpan span, std::size_t nodes,
+                const NodeFilter& can_serve) {
+  const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
+  if (lies_within(span, nodes)) {
+    const double start = std::round(span.size() * std::fmod(tile[2] * layer_turn + tile[0] * column_turn, 1));
+    const auto node = static_cast<NodeId>(span.from + std::fmod(start + tile[1] + 0.5, span.size()));
+    if (can_serve(node)) return node;
+  }
+  return draw_node(XXH3_64bits(tile.data(), sizeof tile), span, nodes, can_serve);
+}
+
+field::Index middle_of(const job::Plan& plan, field::BrickIndex brick) {
+  field::Index cell{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const std::int32_t side = plan.bricks.cells[axis];
+    cell[axis] = static_cast<std::int32_t>(plan.grid.place_of(brick, axis)) * side + (side - 1) / 2;
+  }
+  return cell;
+}
+
+}  // namespace tidewright::placement

@@ -1,0 +1,32 @@
+// Which node owns each tile of a field that is read from files. The owner reads the tile, and steps the
+// particles in it unless a cut sheds them. Ownership follows from the field and the view, so it needs no
+// agreement: a node that takes another for the owner only spends more time.
+//
+// Each member has a span of the nodes. Its tiles go round that span, row by row, and each layer begins
+// elsewhere, so that a plume has many owners. The tiles of a node that cannot serve are scattered over the
+// others, and no other tile moves.
+#pragma once
+
+#include <functional>
+
+#include "job/cut.hpp"
+#include "job/job.hpp"
+
+namespace tidewright::placement {
+
+using NodeFilter = std::function<bool(NodeId)>;
+
+// The members [first, end) have this span if all lie in a row over the nodes, with equal parts.
+job::NodeSpan equal_span(std::uint32_t first, std::uint32_t end, std::uint32_t members, std::size_t nodes);
+
+// A node that `can_serve`, chosen by the hash: from the span if possible. no_node if none is found.
+NodeId draw_node(std::uint64_t hash, job::NodeSpan span, std::size_t nodes, const NodeFilter& can_serve);
+
+// The owner of the tile that has this cell. no_node if none is found.
+NodeId owner_of(const job::BrickGrid& grid, field::Index cell, job::NodeSpan span, std::size_t nodes,
+                const NodeFilter& can_serve);
+
+// The cell by which a brick belongs to a tile.
+field::Index middle_of(const job::Plan& plan, field::BrickIndex brick);
+
+}  // namespace tidewright::placement

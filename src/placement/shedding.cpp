@@ -1,0 +1,110 @@
+#include "placement/shedding.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewright::placement {
+namespace {
+
+// Of the level. Less room than this would not pay for the wind that comes with the work.
+constexpr double room_min = 0.08;
+constexpr int bisections = 16;
+constexpr double span_excess_max = 1.35;
+constexpr double span_min = 1e-6;  // of the nodes
+
+class Leveller {
+ public:
+  Leveller(std::vector<OwnedBrick> bricks, std::span<const Share> nodes, const std::map<NodeId, double>& fixed)
+      : nodes_(nodes), costs_(nodes.size()), bricks_(nodes.size()) {
+    // Among bricks of about one density, neighbours go together.
+    std::ranges::sort(bricks, {}, [](const OwnedBrick& at) {
+      return std::tuple(-std::ilogb(at.stepping / at.sending + 1e-9), at.member, at.brick);
+    });
+    for (const OwnedBrick& brick : bricks) {
+      const auto node = std::ranges::lower_bound(nodes, brick.owner, {}, &Share::node);
+      if (node == nodes.end() || node->node != brick.owner) {
+        unowned_.push_back(brick);
+        continue;
+      }
+      costs_[node - nodes.begin()] += brick.stepping + brick.reading;
+      if (brick.stepping > brick.sending) bricks_[node - nodes.begin()].push_back(brick);
+    }
+    for (std::size_t place = 0; place < nodes.size(); ++place)
+      if (const auto more = fixed.find(nodes[place].node); more != fixed.end()) costs_[place] += more->second;
+  }
+
+  Shedding run() const {
+    double low = 0, high = 0, unowned = 0;
+    for (const OwnedBrick& brick : unowned_) unowned += brick.stepping + brick.sending;
+    for (std::size_t place = 0; place < nodes_.size(); ++place)
+      high = std::max(high, (costs_[place] + unowned) / nodes_[place].size / (1 - room_min));
+    high = std::max(high, 1e-12);
+    for (int turn = 0; turn < bisections; ++turn) {
+      const double middle = (low + high) / 2;
+      (fits(at(middle)) ? high : low) = middle;
+    }
+    return at(high);
+  }
+
+ private:
+  static bool fits(const Shedding& plan) {
+    double room = 0;
+    for (const Share& taker : plan.takers) room += taker.size;
+    for (const OwnedBrick& brick : plan.shed) room -= brick.stepping + brick.sending;
+    return room >= 0;
+  }
+
+  Shedding at(double level) const {
+    Shedding plan{level, unowned_};
+    for (std::size_t place = 0; place < nodes_.size(); ++place) {
+      const double most = level * nodes_[place].size;
+      double cost = costs_[place];
+      for (const OwnedBrick& brick : bricks_[place]) {
+        if (cost <= most) break;
+        // A brick that is more than one node's work goes to several.
+        cost -= brick.stepping - std::min(brick.sending * (1 + brick.stepping / most), brick.stepping);
+        plan.shed.push_back(brick);
+      }
+      if (most - cost >= room_min * most) plan.takers.push_back({nodes_[place].node, most - cost});
+      plan.level = std::max(plan.level, cost / nodes_[place].size);
+    }
+    return plan;
+  }
+
+  std::span<const Share> nodes_;
+  std::vector<double> costs_;                    // by place in nodes_, if nothing is shed
+  std::vector<std::vector<OwnedBrick>> bricks_;  // likewise: those worth shedding, in order
+  std::vector<OwnedBrick> unowned_;
+};
+
+}  // namespace
+
+Shedding plan_shedding(std::vector<OwnedBrick> bricks, std::span<const Share> nodes,
+                       const std::map<NodeId, double>& fixed) {
+  return Leveller(std::move(bricks), nodes, fixed).run();
+}
+
+std::map<std::uint32_t, job::NodeSpan> plan_spans(std::map<std::uint32_t, job::NodeSpan> spans,
+                                                  const std::map<std::uint32_t, double>& work,
+                                                  std::size_t nodes) {
+  double all = 0;
+  std::vector<double> by_node(nodes);
+  for (const auto& [member, its_work] : work) {
+    const job::NodeSpan span = spans.at(member);
+    all += its_work;
+    for (auto node = static_cast<std::size_t>(span.from); node < nodes && double(node) < span.to; ++node) {
+      const auto at = static_cast<double>(node);
+      by_node[node] += its_work * (std::min(span.to, at + 1) - std::max(span.from, at)) / span.size();
+    }
+  }
+  const auto count = static_cast<double>(nodes);
+  if (std::ranges::max(by_node) * count <= span_excess_max * all) return spans;
+  const double least = span_min * all, whole = all + least * static_cast<double>(work.size());
+  for (double before = 0; const auto& [member, its_work] : work) {
+    spans[member] = {count * before / whole, std::min(count * (before + its_work + least) / whole, count)};
+    before += its_work + least;
+  }
+  return spans;
+}
+
+}  // namespace tidewright::placement

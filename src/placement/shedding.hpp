@@ -1,0 +1,38 @@
+// Evens out the total cost of nodes that own tiles. Those above a level shed their densest bricks, whose wind
+// is cheapest to send for the work that goes with it. The level is the lowest at which the others have room.
+#pragma once
+
+#include <map>
+
+#include "placement/blocks.hpp"
+
+namespace tidewright::placement {
+
+// Costs are seconds of a mean thread, until the end of the run.
+struct OwnedBrick {
+  std::uint32_t member = 0;
+  field::BrickIndex brick = 0;
+  NodeId owner = no_node;
+  double stepping = 0;
+  double reading = 0;  // which stays with the owner
+  double sending = 0;  // to one other node, for each of the two
+};
+
+struct Shedding {
+  double level = 0;              // the cost for each thread of the busiest node
+  std::vector<OwnedBrick> shed;  // in no order
+  std::vector<Share> takers;     // in order of id, with the cost that each has room for
+};
+
+// `nodes` are in order of id, with their threads as sizes. `fixed` is the cost that a node has besides. The
+// bricks of any other owner are all shed.
+Shedding plan_shedding(std::vector<OwnedBrick> bricks, std::span<const Share> nodes,
+                       const std::map<NodeId, double>& fixed);
+
+// The members' spans of the nodes. They keep those that they have, unless that would leave some node with far
+// more than its part of the work. Then they are laid in a row by their work.
+std::map<std::uint32_t, job::NodeSpan> plan_spans(std::map<std::uint32_t, job::NodeSpan> spans,
+                                                  const std::map<std::uint32_t, double>& work,
+                                                  std::size_t nodes);
+
+}  // namespace tidewright::placement

@@ -1,0 +1,116 @@
+#include "placement/tile_cut.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "placement/members.hpp"
+#include "placement/owners.hpp"
+
+namespace tidewright::placement {
+namespace {
+
+// Of the cost of getting a brick from another node: what the owner spends on reading it, and what each of
+// the two spends on sending it.
+constexpr double reading_share = 0.25, sending_share = 0.5;
+
+double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
+
+}  // namespace
+
+void TileCutter::add(NodeId node, const job::Workload& workload, double speed) {
+  for (const auto& [member, work] : workload.members) {
+    if (!(work.particles > 0) || member >= members_) continue;
+    Member& its = work_[member];
+    for (const job::MemberWork::Brick& brick : work.bricks)
+      its.holdings.push_back({brick.brick, node, speed * sane(brick.left_s)});
+    its.unlisted[node] = speed * sane(work.rest.left_s);
+    its.loading = std::max({its.loading, speed * sane(work.loading_s), 1e-12});
+  }
+}
+
+std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before) const {
+  const std::size_t nodes = view_.members.size();
+  std::map<std::uint32_t, job::NodeSpan> spans;
+  std::map<std::uint32_t, double> costs;
+  for (const auto& [member, its] : work_) {
+    const auto tree = before.trees.find(member);
+    spans[member] = tree != before.trees.end() && members_ > 1
+                        ? tree->second.owners
+                        : equal_span(member, member + 1, members_, nodes);
+    double& cost = costs[member];
+    for (const auto& [node, stepping] : its.unlisted) cost += stepping;
+    for (std::size_t i = 0; i < its.holdings.size(); ++i) {
+      const bool is_new = i == 0 || its.holdings[i - 1].brick != its.holdings[i].brick;
+      cost += its.holdings[i].stepping + (is_new ? reading_share * its.loading : 0);
+    }
+  }
+  return plan_spans(std::move(spans), costs, nodes);
+}
+
+void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
+                             std::map<NodeId, double>& costs_now) const {
+  const Member& its = work_.at(member);
+  const auto can_step = [this](NodeId node) { return std::ranges::binary_search(shares_, node, {}, &Share::node); };
+  for (const auto [brick, node, stepping] : its.holdings) {
+    if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
+      const NodeId owner = owner_of(plan_.grid, middle_of(plan_, brick), span, view_.members.size(), can_step);
+      bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading});
+      costs_now[owner] += bricks.back().reading;
+    }
+    OwnedBrick& all = bricks.back();
+    all.stepping += stepping;
+    costs_now[node] += stepping;
+    if (node == all.owner) continue;
+    costs_now[node] += all.sending;
+    costs_now[all.owner] += all.sending;
+  }
+}
+
+void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const {
+  if (shedding.takers.empty()) return;
+  std::map<std::uint32_t, std::vector<WeightedBrick>> bricks;
+  std::map<std::uint32_t, MemberDemand> demands;
+  for (const OwnedBrick& brick : shedding.shed) {
+    bricks[brick.member].push_back({brick.brick, brick.stepping + brick.sending});
+    demands[brick.member].work += brick.stepping + brick.sending;
+  }
+  // Its own nodes come first, since they have its homes and some of its wind.
+  for (auto& [member, demand] : demands) {
+    const job::NodeSpan span = cut.trees.at(member).owners;
+    for (const Share& taker : shedding.takers)
+      if (taker.node + 1 > span.from && taker.node < span.to) demand.held.push_back({taker.node, demand.work});
+  }
+  for (const auto& [member, nodes] : share_nodes(demands, shedding.takers)) {
+    const auto old = before.trees.find(member);
+    job::Cut::Tree tree =
+        cut_by_work(plan_.grid, bricks.at(member), nodes, old == before.trees.end() ? nullptr : &old->second);
+    tree.owners = cut.trees.at(member).owners;
+    for (const WeightedBrick& brick : bricks.at(member)) tree.shed.push_back(brick.brick);
+    std::ranges::sort(tree.shed);
+    cut.trees[member] = std::move(tree);
+  }
+}
+
+std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before) {
+  if (work_.empty()) return std::nullopt;
+  for (auto& [member, its] : work_) std::ranges::stable_sort(its.holdings, {}, &Holding::brick);
+  Proposal next;
+  std::vector<OwnedBrick> bricks;
+  std::map<NodeId, double> unlisted, costs_now;
+  for (const auto& [member, span] : place_members(before)) {
+    next.cut.trees[member].owners = span;
+    list_bricks(member, span, bricks, costs_now);
+    for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;
+  }
+  const Shedding shedding = plan_shedding(std::move(bricks), shares_, unlisted);
+  divide(shedding, before, next.cut);
+  next.cost_s = shedding.level;
+  for (const auto [node, threads] : shares_)
+    next.cost_now_s = std::max(next.cost_now_s, (costs_now[node] + unlisted[node]) / threads);
+  for (NodeId node = 0; node < view_.members.size(); ++node)
+    if (view_.alive(node) && !std::ranges::binary_search(shares_, node, {}, &Share::node))
+      next.cut.passed_over.push_back(node);
+  return next;
+}
+
+}  // namespace tidewright::placement

@@ -1,0 +1,54 @@
+// Makes the cut of a field whose tiles have owners, from the nodes' reports: it places the members on the
+// nodes, chooses the bricks to shed, and divides those into compact blocks among the nodes with room.
+#pragma once
+
+#include "membership/view.hpp"
+#include "placement/shedding.hpp"
+
+namespace tidewright::placement {
+
+// It refers to all that it is given.
+class TileCutter {
+ public:
+  // `shares` are the nodes that may step, in order of id. There is one at least.
+  TileCutter(const job::Plan& plan, std::uint32_t members, const membership::View& view,
+             std::span<const Share> shares)
+      : plan_(plan), members_(members), view_(view), shares_(shares) {}
+
+  // `speed` is that of one of the node's threads, against the mean.
+  void add(NodeId node, const job::Workload& workload, double speed);
+
+  // Costs are those of the busiest node, for each thread.
+  struct Proposal {
+    job::Cut cut;  // with no version
+    double cost_s = 0, cost_now_s = 0;
+  };
+  // Nothing if no member has particles.
+  std::optional<Proposal> propose(const job::Cut& before);
+
+ private:
+  struct Holding {
+    field::BrickIndex brick;
+    NodeId node;
+    double stepping;
+  };
+  struct Member {
+    std::vector<Holding> holdings;
+    std::map<NodeId, double> unlisted;  // the stepping that reports did not give by brick
+    double loading = 0;                 // as in job::MemberWork
+  };
+
+  std::map<std::uint32_t, job::NodeSpan> place_members(const job::Cut& before) const;
+  // Also adds to `costs_now` what the nodes would spend if the particles stayed where they are.
+  void list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
+                   std::map<NodeId, double>& costs_now) const;
+  void divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const;
+
+  const job::Plan& plan_;
+  std::uint32_t members_;
+  const membership::View& view_;
+  std::span<const Share> shares_;
+  std::map<std::uint32_t, Member> work_;
+};
+
+}  // namespace tidewright::placement
