@@ -5,8 +5,6 @@
 namespace tidewright::traversal {
 namespace {
 
-using job::ParticleHeader;
-
 constexpr std::size_t message_body_bytes = 64 * KiB;  // or one particle, if that is larger
 constexpr double batch_ns_max = 2e6;                  // of work, so that a crowd is routed a part at a time
 constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
@@ -73,35 +71,9 @@ void Dispatcher::hear(const job::Pulse& pulse) {
   early_.take_if(always, [&](QueueKey key, Pile particles) { queues.adopt(key, std::move(particles)); });
 }
 
-void Dispatcher::take_released(ByteView particles) {
-  const std::uint64_t count = kit_.job->seeding.count;
-  struct Kind {
-    std::uint32_t member;
-    bool stays_home, unborn;
-    auto operator<=>(const Kind&) const = default;
-  };
-  std::map<Kind, Bins> sorted;
-  // Most are of the same kind and window as the one before.
-  auto bins = sorted.end();
-  std::uint32_t window = 0;
-  for (; !particles.empty(); particles = particles.subspan(kit_.particle_bytes)) {
-    const auto header = load<ParticleHeader>(particles.data());
-    const Kind kind{static_cast<std::uint32_t>(header.trajectory / count),
-                    (header.flags & ParticleHeader::stays_home) != 0,
-                    (header.flags & ParticleHeader::at_release) != 0};
-    if (bins == sorted.end() || bins->first != kind) bins = sorted.try_emplace(kind).first;
-    if (header.step < kit_.windows.begin(window) || header.step >= kit_.windows.end(window))
-      window = kit_.windows.containing(header.step);
-    bins->second.add(Departure{window, kit_.bricks.containing(header.position)}.key(),
-                     particles.first(kit_.particle_bytes));
-  }
-  for (auto& [kind, its_bins] : sorted) {
-    Queues& pool = kind.stays_home ? scheduler_.queues() : kind.unborn ? unborn_ : released_;
-    for (const Bins::Bin& bin : its_bins) {
-      const auto to = Departure::of(bin.key);
-      pool.add({to.window, kind.member, to.brick, kind.stays_home}, bin.contents());
-    }
-  }
+void Dispatcher::take_released(std::vector<Released> released) {
+  for (auto& [key, unborn, particles] : released)
+    (key.stays_home ? scheduler_.queues() : unborn ? unborn_ : released_).adopt(key, std::move(particles));
 }
 
 void Dispatcher::take_message(ByteView message) {

@@ -16,8 +16,8 @@ class Dispatcher {
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void hear(const job::Pulse& pulse);
 
-  void take_released(ByteView particles);  // from this node's homes
-  void take_message(ByteView message);     // of particles; a malformed one is dropped
+  void take_released(std::vector<Released> released);  // from this node's homes
+  void take_message(ByteView message);                 // of particles; a malformed one is dropped
   void take_steal(NodeId from, ByteView message);
   // Those that a task has stepped, from the visit of `from`, under that version of the cut.
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);

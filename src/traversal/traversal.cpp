@@ -145,10 +145,9 @@ bool Traversal::may_release() const {
 void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (failure_ || !supply_->has_grid()) return;
   ledger_.admit(particle_memory_bytes);
-  if (!released_.empty() && may_release())
-    for (const Released& some : std::exchange(released_, {})) dispatcher_.take_released(some.particles);
+  if (!released_.empty() && may_release()) dispatcher_.take_released(std::exchange(released_, {}));
   if (Bytes& copies = recounter_.released(); !copies.empty())
-    dispatcher_.take_released(std::exchange(copies, {}));
+    dispatcher_.take_released(sort_released(*kit_, std::exchange(copies, {})));
   dispatcher_.place();
   while (!sum_outbox_.is_empty() && !around_.exchange.crowded() && sum_outbox_.send_next(oldest_legs())) {
   }
