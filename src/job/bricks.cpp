@@ -57,9 +57,11 @@ field::Index piece_of(const Job& job) {
 // It depends on the files alone, so all jobs on them have the same tiles.
 field::Index usual_read_brick(const Job& job) {
   const bool whole_columns = job.field.vertical.is_hybrid();
-  const std::int32_t levels = whole_columns ? cells_along(job, 2) : equal_parts(cells_along(job, 2), read_levels);
+  const std::int32_t levels =
+      whole_columns ? cells_along(job, 2) : equal_parts(cells_along(job, 2), read_levels);
   const std::int32_t rows = whole_columns ? column_rows : levels > 2 ? read_rows : 2 * read_rows;
-  const std::int32_t length = std::max(std::min(read_brick_cells / rows / levels, piece_of(job)[0]), read_side_min);
+  const std::int32_t length =
+      std::max(std::min(read_brick_cells / rows / levels, piece_of(job)[0]), read_side_min);
   return {equal_parts(cells_along(job, 0), length), std::min(rows, cells_along(job, 1)), levels};
 }
 
@@ -142,7 +144,8 @@ BrickGrid grid_of(const Job& job, const ClusterShape& cluster) {
     grid.crossing[axis] = bricks.shape().cells[axis] / std::max(job.field.speed_max[axis], speed_min);
   }
   grid.settling_s = job.field.flow == field::Flow::files ? fetching_s : generating_s;
-  if (job.field.flow == field::Flow::files) grid.tile = choose_tile(job, cluster);
+  if (job.field.flow == field::Flow::files)
+    grid.tile = job.plan.grid.has_owners() ? job.plan.grid.tile : choose_tile(job, cluster);
   return grid;
 }
 

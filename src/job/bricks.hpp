@@ -8,7 +8,7 @@ namespace tidewright::job {
 // Keeps what job.plan.bricks gives. The plan must have its teams.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster);
 
-// The plan must have its bricks.
+// Keeps the tile that the plan gives. The plan must have its bricks.
 BrickGrid grid_of(const Job& job, const ClusterShape& cluster);
 
 }  // namespace tidewright::job

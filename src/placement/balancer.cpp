@@ -187,7 +187,6 @@ void Balancer::learn_lags(const membership::View& view, double mean_s, const Dem
 
 const char* Balancer::reason_to_cut(const membership::View& view, std::span<const Share> shares,
                                     const Demand& wanted) const {
-
   const double mean_s = mean_left_s(shares, wanted);
   double all_work = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
   for (const auto& [id, seconds] : wanted.by_node) {
@@ -229,7 +228,8 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
              : nullptr;
 }
 
-const char* Balancer::bisect(const membership::View& view, std::span<const Share> shares, const char* reason) {
+const char* Balancer::bisect(const membership::View& view, std::span<const Share> shares,
+                             const char* reason) {
   Demand wanted = demand(view);
   if (wanted.members.empty()) return nullptr;
   learn_lags(view, mean_left_s(shares, wanted), wanted);
@@ -251,8 +251,8 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
   const bool ripe = is_settled(view) && everyone_has_cut(view);
   if (reason == nullptr && !lacks_a_member(view) && !std::ranges::equal(shares, cut_among_, {}, &Share::node))
     reason = "the nodes have changed";
-  if (reason == nullptr &&
-      (lacks_a_member(view) || reviews_since_cut_ < (ripe ? reviews_between_cuts - 1 : unsettled_reviews_max)))
+  if (reason == nullptr && (lacks_a_member(view) ||
+                            reviews_since_cut_ < (ripe ? reviews_between_cuts - 1 : unsettled_reviews_max)))
     return nullptr;
 
   TileCutter cutter(plan_, members_, view, shares);

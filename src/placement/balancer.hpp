@@ -53,7 +53,8 @@ class Balancer {
   void learn_lags(const membership::View& view, double mean_s, const Demand& wanted);
   const char* reason_to_cut(const membership::View& view, std::span<const Share> shares,
                             const Demand& wanted) const;
-  // Each makes the cut's trees anew if there is reason to, and returns the reason. `reason` may be one already.
+  // Each makes the cut's trees anew if there is reason to, and returns the reason. `reason` may be one
+  // already.
   const char* bisect(const membership::View& view, std::span<const Share> shares, const char* reason);
   const char* shed(const membership::View& view, std::span<const Share> shares, const char* reason);
 
@@ -65,7 +66,7 @@ class Balancer {
   std::map<std::uint32_t, double> given_;  // to each member by the cut, in mean threads
   std::uint32_t version_seen_ = 0;         // an earlier coordinator may have cut too
   std::uint32_t reviews_since_cut_ = 0, reviews_uncut_ = 0;
-  double excess_ = 0;                      // of the busiest node over what a new cut would give it, lately
+  double excess_ = 0;  // of the busiest node over what a new cut would give it, lately
   bool has_settled_ = false;
 };
 

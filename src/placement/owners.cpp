@@ -34,7 +34,8 @@ NodeId draw_within(std::uint64_t hash, job::NodeSpan span, const NodeFilter& can
   for (int turn = 0; turn < draws_max; ++turn) {
     hash = mix(hash, turn);
     const double node = first + static_cast<double>(jump_hash(hash, count));
-    const double part = (std::min(span.to, node + 1) - std::max(span.from, node)) / std::min(span.size(), 1.0);
+    const double part =
+        (std::min(span.to, node + 1) - std::max(span.from, node)) / std::min(span.size(), 1.0);
     const auto id = static_cast<NodeId>(node);
     if (can_serve(id) && static_cast<double>(mix(hash, 0) >> 11) * 0x1p-53 < part) return id;
   }

@@ -14,7 +14,8 @@ constexpr double span_min = 1e-6;  // of the nodes
 
 class Leveller {
  public:
-  Leveller(std::vector<OwnedBrick> bricks, std::span<const Share> nodes, const std::map<NodeId, double>& fixed)
+  Leveller(std::vector<OwnedBrick> bricks, std::span<const Share> nodes,
+           const std::map<NodeId, double>& fixed)
       : nodes_(nodes), costs_(nodes.size()), bricks_(nodes.size()) {
     // Among bricks of about one density, neighbours go together.
     std::ranges::sort(bricks, {}, [](const OwnedBrick& at) {

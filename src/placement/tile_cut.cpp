@@ -50,10 +50,13 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
 void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
                              std::map<NodeId, double>& costs_now) const {
   const Member& its = work_.at(member);
-  const auto can_step = [this](NodeId node) { return std::ranges::binary_search(shares_, node, {}, &Share::node); };
+  const auto can_step = [this](NodeId node) {
+    return std::ranges::binary_search(shares_, node, {}, &Share::node);
+  };
   for (const auto [brick, node, stepping] : its.holdings) {
     if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
-      const NodeId owner = owner_of(plan_.grid, middle_of(plan_, brick), span, view_.members.size(), can_step);
+      const NodeId owner =
+          owner_of(plan_.grid, middle_of(plan_, brick), span, view_.members.size(), can_step);
       bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading});
       costs_now[owner] += bricks.back().reading;
     }
@@ -78,7 +81,8 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
   for (auto& [member, demand] : demands) {
     const job::NodeSpan span = cut.trees.at(member).owners;
     for (const Share& taker : shedding.takers)
-      if (taker.node + 1 > span.from && taker.node < span.to) demand.held.push_back({taker.node, demand.work});
+      if (taker.node + 1 > span.from && taker.node < span.to)
+        demand.held.push_back({taker.node, demand.work});
   }
   for (const auto& [member, nodes] : share_nodes(demands, shedding.takers)) {
     const auto old = before.trees.find(member);

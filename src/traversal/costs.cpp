@@ -110,7 +110,8 @@ void Costs::age() {
   }
 }
 
-void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary, std::size_t bricks_max) const {
+void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary,
+                     std::size_t bricks_max) const {
   for (const auto& [key, brick] : bricks_)
     if (brick.lately_ns > 0)
       members[key >> 32].bricks.push_back(

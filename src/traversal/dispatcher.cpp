@@ -250,9 +250,7 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
 
 void Dispatcher::pass_on(bool is_home) {
   scheduler_.queues().take_if(
-      [&](QueueKey key) {
-        return router_.is_left_out(key.member) && !(key.stays_home && is_home);
-      },
+      [&](QueueKey key) { return router_.is_left_out(key.member) && !(key.stays_home && is_home); },
       [&](QueueKey key, Pile particles) {
         if (!key.stays_home) displaced_.adopt(key, std::move(particles));
       });
@@ -308,8 +306,9 @@ job::Workload Dispatcher::workload() const {
     for (const auto& [key, queue] : *pool) add(key, queue.particles.bytes() / kit_.particle_bytes);
   for (const auto& [key, particles] : scheduler_.being_stepped()) add(key, particles);
   if (kit_.from_files()) {
-    costs_.complete(workload.members, Costs::Summary::heaviest,
-                    std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max));
+    costs_.complete(
+        workload.members, Costs::Summary::heaviest,
+        std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max));
   } else {
     // A member's last few particles may lie in all its bricks. To load those is then most of its work.
     std::set<std::pair<std::uint32_t, field::BrickIndex>> loaded;

@@ -284,7 +284,8 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   // Steps are weighed against the cost of wind, which does not include the wait for a core.
   const double stepping_s = platform::seconds(took - work.bricks.time_loading());
   const bool omits_waits = shares_core_ && kit_.from_files();
-  const double step_ns = 1e9 * (omits_waits ? std::min(stepping_s, processor_s) : stepping_s) / std::max(steps, 1.0);
+  const double step_ns =
+      1e9 * (omits_waits ? std::min(stepping_s, processor_s) : stepping_s) / std::max(steps, 1.0);
   if (work.bricks.bricks_read().size() > 2 * work.visits.size() && !work.visits.empty())
     read_ahead_for_strays(work);
   for (Work::Visit& visit : work.visits) {

@@ -29,7 +29,14 @@ Result<job::Submission> planned(const std::string& job_file, const std::vector<s
     return bad_input("only a job with a synthetic field, a built-in physics and no seed file can be shrunk");
   }
   const field::Flow formula = std::exchange(flow, in_files ? field::Flow::files : flow);
+  field::Description& field = submission->job.field;
+  if (in_files) {  // plain ones, as dataset::choose_layout() cuts them
+    const auto row = static_cast<std::int32_t>(field.axes[0].points.size());
+    field.files.layouts = {{.slab = {row, std::max(16384 / row, 1), 4}}};
+    field.files.members = {{{field::Stretch{}}}};
+  }
   TW_TRY(job::complete_plan(submission->job, cluster));
+  field.files = {};
   flow = formula;
   return submission;
 }
@@ -113,6 +120,9 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
 
   Result<job::Submission> small = planned(job_file, settings, cluster, in_files);
   TW_TRY(small);
+  for (int axis = 0; axis < 3; ++axis)
+    small->job.plan.grid.tile[axis] =
+        plan.grid.tile[axis] * small->job.plan.bricks.cells[axis] / plan.bricks.cells[axis];
   const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
   return Miniature{full, std::move(*small), field_byte_weight};
 }

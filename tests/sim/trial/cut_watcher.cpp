@@ -22,6 +22,11 @@ bool CutWatcher::on_pulse(JobId id, const job::Pulse& pulse) {
   if (!pulse.cut) moving_.erase(id);
   if (!pulse.cut || pulse.cut->version == cuts_[id].version) return false;
   const job::Cut before = std::exchange(cuts_[id], *pulse.cut);
+  for (const auto& [member, tree] : pulse.cut->trees) {
+    if (!tree.shed.empty()) note("bricks were shed by their owners");
+    if (before.trees.contains(member) && before.trees.at(member).owners != tree.owners)
+      note("a member's tiles passed to other owners");
+  }
   if (before.version == 0) return false;
   compare(before, *pulse.cut);
   moving_.insert(id);

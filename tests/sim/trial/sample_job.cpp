@@ -287,6 +287,10 @@ SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_
     job.physics = job.timeline.steps <= 30 && dice.chance(0.15) ? heavy_wanderer() : light_wanderer();
     job.text += fmt::format("# with the wandering physics, and {} bytes of state\n", job.physics.state_bytes);
   }
+  // These fields are so small that the usual tiles would be one or two.
+  for (int axis = 0; axis < 3 && job.field.flow == field::Flow::files && job.seeding.seed % 4 != 0; ++axis)
+    job.plan.grid.tile[axis] = std::max(job.plan.bricks.cells[axis], 1)
+                               << (job.seeding.seed >> (2 + axis) & 1);
   SampleJob sample = trace_alone(std::move(submission));
   if (wanders && dice.chance(0.15)) doom(dice, sample);
   even_out_size(sample.submission.job);

@@ -27,11 +27,11 @@ field::Description field_of(const Shape& shape, const field::Layout& layout) {
   return field;
 }
 
-TEST(Layout, APlainFileGoesInBandsOfRowsAndAUrlInRangesWorthARequest) {
+TEST(Layout, PlainValuesGoInBandsOfRowsWorthARequest) {
   const Shape shape{1, 24, 48, 361, 720};
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 4}));
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
-  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 22, 4}));
 }
 
 TEST(Layout, SmallChunksAreJoinedAndNeverCut) {

@@ -14,7 +14,8 @@ struct FourNodes : testing::Test {
   void report(NodeId node, float left_s, std::uint32_t member = 0, float step_s = 1e-7F) {
     job::Workload workload{
         .cut = balancer.cut().version, .settled = true, .moving_s = moving_s, .stepping_s = 10};
-    if (left_s > 0) workload.members[member] = {.bricks = {{node, left_s, 0.1F}}, .particles = 1e6, .steps = 0.1F / step_s};
+    if (left_s > 0)
+      workload.members[member] = {.bricks = {{node, left_s, 0.1F}}, .particles = 1e6, .steps = 0.1F / step_s};
     balancer.report(node, workload);
   }
   // Returns the number of cuts.
@@ -75,7 +76,7 @@ TEST_F(FourNodes, ALostNodeLeavesTheCutAtOnceIfThatIsCheap) {
 TEST_F(FourNodes, ANodeOfAThirdOfTheSpeedGetsAThirdOfTheWork) {
   run(40, [&](NodeId node) { node == 0 ? report(node, 30, 0, 3e-7F) : report(node, 10); });
   std::vector<Share> owners;
-  find_owners(grid, balancer.cut().trees.at(0), 0, owners);
+  find_owners({.counts = {4, 1, 1}}, balancer.cut().trees.at(0), 0, owners);
   EXPECT_NEAR(owners.at(0).size, 0.4, 0.02);  // a tenth of four bricks
 }
 

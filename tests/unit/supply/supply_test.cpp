@@ -1,4 +1,5 @@
 #include "cluster.hpp"
+#include "placement/owners.hpp"
 #include "supply/readers.hpp"
 
 namespace tidewright::supply {
@@ -376,7 +377,7 @@ struct WhoReads : testing::Test {
     for (field::SlabKey key{member}; key.snapshot < WindFiles::snapshots; ++key.snapshot)
       for (key.variable = 0; key.variable < WindFiles::variables; ++key.variable)
         for (key.slab = 0; key.slab < field::Slabs(job->field, key).count(); ++key.slab)
-          dealt.push_back(readers.of(key, view));
+          dealt.push_back(readers.of(key, view, {}));
     return dealt;
   }
   void set_nodes(std::size_t nodes) {
@@ -385,7 +386,7 @@ struct WhoReads : testing::Test {
 
   const WindFiles files{2, {1, 1, 19, 36}};
   const job::SharedJob job = files.job();
-  const Readers readers{job->field};
+  const Readers readers{*job};
   membership::View view;
 };
 
@@ -396,23 +397,35 @@ TEST_F(WhoReads, MembersLieInARowOverTheNodes) {
   EXPECT_EQ(std::set(second.begin(), second.end()), (std::set<NodeId>{2, 3, 4}));
 }
 
-TEST_F(WhoReads, OwnersWhoseBlocksARowCrossesShareIt) {
-  field::Description field = job->field;
-  for (field::Layout& layout : field.files.layouts) layout.slab = {WindFiles::nx, 2, 1};
-  const field::Bricks bricks(field, job->plan.bricks);
-  const auto owners = [&](std::uint32_t, field::BrickIndex brick) -> NodeId {
-    return bricks.place_of(brick)[0] > 0;
-  };
-  const auto none = [](std::uint32_t) { return std::span<const NodeId>(); };
-  int second_reads = 0;
-  for (std::uint32_t slab = 0; slab < 60; ++slab)
-    second_reads += Readers(field).owner_of({0, 0, 0, slab}, bricks, {owners, none});
-  EXPECT_NEAR(second_reads, 30, 12);
-  const auto by_rows = [&](std::uint32_t, field::BrickIndex brick) -> NodeId {
-    return bricks.place_of(brick)[1] > 0;
-  };
-  for (field::Layout& layout : field.files.layouts) layout.slab = {4, WindFiles::ny, 1};
-  EXPECT_EQ(Readers(field).owner_of({}, bricks, {by_rows, none}), no_node);
+TEST_F(WhoReads, TheOwnerOfATileReadsItsSlabsAtEverySnapshot) {
+  set_nodes(8);
+  job::Job tiled = *job;
+  tiled.plan.grid.tile = {WindFiles::nx, 4, 2};
+  for (field::Layout& layout : tiled.field.files.layouts) layout.slab = {WindFiles::nx, 2, 1};
+  const Spans moved{{0, {5, 8}}};
+  for (field::SlabKey key; key.snapshot < 3; ++key.snapshot) {
+    const field::Slabs slabs(tiled.field, key);
+    for (key.slab = 0; key.slab < slabs.count(); ++key.slab) {
+      field::Index cell = slabs.box(key.slab).first;
+      for (int axis = 0; axis < 3; ++axis)
+        cell[axis] = std::min(cell[axis], tiled.field.axes[axis].cells() - 1);
+      const auto owner_within = [&](job::NodeSpan span) {
+        return placement::owner_of(tiled.plan.grid, cell, span, 8, [](NodeId) { return true; });
+      };
+      EXPECT_EQ(Readers(tiled).of(key, view, {}), owner_within({0, 4}));
+      EXPECT_EQ(Readers(tiled).of(key, view, moved), owner_within({5, 8}));
+    }
+  }
+}
+
+TEST_F(WhoReads, WholeLevelsAreDealtAmongTheMembersNodes) {
+  set_nodes(8);
+  job::Job tiled = *job;
+  tiled.plan.grid.tile = {WindFiles::nx, 4, 2};
+  std::set<NodeId> of_one_level;
+  for (field::SlabKey key; key.snapshot < WindFiles::snapshots; ++key.snapshot)
+    of_one_level.insert(Readers(tiled).of(key, view, {}));
+  EXPECT_EQ(of_one_level, (std::set<NodeId>{0, 1, 2, 3}));
 }
 
 TEST_F(WhoReads, ALostNodeMovesOnlyItsOwnSlabs) {
