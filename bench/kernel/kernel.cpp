@@ -35,6 +35,7 @@ class Laps {
   void add(double ns, double steps) {
     ns_ += ns;
     steps_ += steps;
+    all_ns_ += ns;
     if (steps_ >= 40'000) laps_.push_back(std::exchange(ns_, 0) / std::exchange(steps_, 0));
   }
   double ns_a_step(double quantile) {
@@ -42,8 +43,10 @@ class Laps {
     return laps_.empty() ? ns_ / steps_ : laps_[static_cast<std::size_t>(quantile * laps_.size())];
   }
 
+  double all_ns() const { return all_ns_; }
+
  private:
-  double ns_ = 0, steps_ = 0;
+  double all_ns_ = 0, ns_ = 0, steps_ = 0;
   std::vector<double> laps_;
 };
 
@@ -64,7 +67,6 @@ double ns_to_make_a_point(const field::Bricks& bricks) {
 }
 
 Result<> measure(job::Submission submission, field::InstructionSet set, bool warm) {
-  TW_TRY(physics::prepare(submission));
   job::Plan& plan = submission.job.plan;
   plan.leg_steps = submission.job.timeline.steps;
   if (plan.bricks.cells[0] == 0) return bad_input("give tuning.brick and tuning.halo");
@@ -90,6 +92,10 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
   Laps laps;
   for (std::uint32_t window = 0; window < windows.count(); ++window) {
     provider.keep_only(0, windows.snapshots(window));
+    // All are made beforehand, so that a visit finds its own in memory, and not in the processor's cache.
+    for (field::BrickIndex brick = 0; brick < bricks.count() && !warm; ++brick)
+      for (const std::uint32_t snapshot : windows.snapshots(window))
+        TW_TRY(provider.get({0, snapshot, brick}));
     for (bool busy = true; std::exchange(busy, false);) {
       for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) {
         particles.clear();
@@ -102,22 +108,23 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
           if (warm) touch(values->get(), bricks.box(brick).points() * job->field.wind_components);
         }
         const auto began = processor_time();
-        const physics::Visit visit{window, brick, particles};
-        const auto taken = stepper->advance({0, {&visit, 1}}, provider, queues).map([](const auto& visited) {
-          return visited[0].steps;
-        });
-        TW_TRY(taken);
-        laps.add(ns_since(began), static_cast<double>(*taken));
-        steps += static_cast<double>(*taken);
+        const physics::Visit visit{window, brick, particles, true};
+        const auto visited = stepper->advance({0, {&visit, 1}}, provider, queues);
+        TW_TRY(visited);
+        const auto taken = static_cast<double>(visited->front().steps);
+        laps.add(ns_since(began) + static_cast<double>(visited->front().worker_ns), taken);
+        steps += taken;
         stays += static_cast<double>(particles.size() / job->particle_bytes());
         ++visits;
       }
     }
   }
   fmt::print(
-      "{:5.1f} ns a step (best tenth {:5.1f}); {:4.0f} particles a visit; {:3.0f} steps a stay; {:.2f} ns to "
+      "{:5.1f} ns a step (mean {:5.1f}, best tenth {:5.1f}); {:4.0f} particles a visit; {:3.0f} steps a "
+      "stay; {:.2f} ns to "
       "make a point\n",
-      laps.ns_a_step(0.5), laps.ns_a_step(0.1), stays / visits, steps / stays, ns_to_make_a_point(bricks));
+      laps.ns_a_step(0.5), laps.all_ns() / steps, laps.ns_a_step(0.1), stays / visits, steps / stays,
+      ns_to_make_a_point(bricks));
   return {};
 }
 
@@ -138,9 +145,11 @@ int main(int argc, char** argv) {
   app.add_option("--instructions", set)->check(CLI::IsMember(sets));
   app.add_flag("--warm", warm, "Read each brick into the cache before its visit is timed");
   CLI11_PARSE(app, argc, argv);
-  const Result<> result = job::read_job_file(file, settings).and_then([&](job::Submission submission) {
-    return measure(std::move(submission), set.empty() ? field::best_instruction_set() : sets.at(set), warm);
-  });
+  const Result<> result =
+      physics::read_and_prepare(file, settings, {}).and_then([&](job::Submission submission) {
+        return measure(std::move(submission), set.empty() ? field::best_instruction_set() : sets.at(set),
+                       warm);
+      });
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
   return result ? 0 : 1;
 }

@@ -23,6 +23,7 @@
 #include <type_traits>
 
 #include "detail/forward.hpp"
+#include "detail/random.hpp"
 
 namespace tidewright {
 
@@ -36,11 +37,11 @@ using std::exp, std::exp2, std::expm1, std::log, std::log10, std::log1p, std::lo
 // x, y and z in the units of the field's axes. On a sphere: degrees east, degrees north and the level.
 using Vec = std::array<double, 3>;
 
-constexpr int batch_size_max = 32;
+constexpr int batch_size_max = 64;
 template <class T>
 using Lanes = std::array<T, batch_size_max>;  // a value for each particle of a batch
 using Vecs = std::array<Lanes<double>, 3>;    // [axis][particle]
-using LaneMask = std::uint32_t;               // a bit for each particle
+using LaneMask = std::uint64_t;               // a bit for each particle
 
 // The job file's `parameters`. One that is missing, or of another type, is refused at submission.
 class Parameters {
@@ -56,34 +57,6 @@ class Parameters {
 
  protected:
   ~Parameters() = default;
-};
-
-// In step(), the numbers depend on the job's seed, the trajectory and the step alone.
-// In seed(), on the job's seed and the particle's id, so that members start alike.
-class Random {
- public:
-  Random() = default;
-  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when)
-      : drawn_(0), made_(0), bunch_(nullptr), lane_(0), seed_(seed), who_(who), when_(when), words_{} {}
-
-  double uniform() { return static_cast<double>(bits() >> 11) * 0x1p-53; }  // in [0, 1)
-  double normal();                                                          // mean 0, deviation 1
-  std::uint64_t bits() {
-    if (drawn_ == made_) refill();
-    return words_[drawn_++ % 4];
-  }
-
- private:
-  friend detail::Bunch;
-  void refill();
-  void make_words();
-  double normal_slowly();
-
-  std::uint64_t drawn_, made_;
-  detail::Bunch* bunch_;  // if there is one, this becomes that lane's Random at its first draw
-  std::int64_t lane_;     // so wide that there is no padding
-  std::uint64_t seed_, who_, when_;
-  std::array<std::uint64_t, 4> words_;
 };
 
 struct NoState {};
@@ -144,11 +117,9 @@ class Field {
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
   // `distance` is in axis units. On a sphere its first two are in metres, along a great circle.
   [[gnu::always_inline]] Vec moved(const Vec& position, const Vec& distance) const {
-    if (radius_ == 0)
-      return {position[0] + distance[0], position[1] + distance[1], position[2] + distance[2]};
-    const Vec to =
-        moved_on_sphere(position[0], position[1], position[2], distance[0], distance[1], distance[2]);
-    return {to[0], to[1], to[2]};
+    return {detail::moved_x(position[0], position[1], distance[0], distance[1], degrees_per_metre_),
+            detail::moved_y(position[1], distance[0], distance[1], degrees_per_metre_),
+            position[2] + distance[2]};
   }
 
   // The grid itself, with indices in the order that the files store their coordinates.
@@ -199,18 +170,18 @@ class Field {
                       double dt) const = 0;
 
  protected:
-  explicit Field(double radius) : radius_(radius) {}
+  explicit Field(double radius)
+      : radius_(radius), degrees_per_metre_(radius > 0 ? 180 / (radius * M_PI) : 0) {}
   ~Field() = default;
-  // These take no Vec, so that the caller's can stay in registers.
+  // This takes no Vec, so that the caller's can stay in registers.
   virtual Vec work_out(detail::Question, double x, double y, double z, double time, double dt) const = 0;
-  virtual Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const = 0;
 
  private:
   friend detail::Engine;
   [[gnu::always_inline]] inline Vec ask(detail::Question question, const Vec& at, double time,
                                         double dt) const;
 
-  const double radius_;
+  const double radius_, degrees_per_metre_;
   mutable detail::Cue cue_{};
 };
 

@@ -5,6 +5,31 @@ fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_
                    log log10 log1p log2 pow sin sinh tan tanh tgamma)
 target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 
+# One object, which the engine and each user's physics share (src/physics/kit.hpp). So it has options of its own, with a
+# section for each function, so that a physics links only those that it uses.
+set(avx2_options -mavx2 -mfma)
+set(avx512_options -mavx512f -mavx512dq -mavx512vl -mfma -Wno-uninitialized -Wno-maybe-uninitialized)
+foreach(form IN ITEMS scalar avx2 avx512)
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${form}.o)
+  set_source_files_properties(maths/${form}.cpp PROPERTIES HEADER_FILE_ONLY ON)
+  add_custom_command(
+    OUTPUT ${object}
+    COMMAND g++ -std=c++20 -O2 -fno-tree-vectorize -DNDEBUG -ffp-contract=off -fno-math-errno -fPIC -fvisibility=hidden
+            -fno-gnu-unique -ffunction-sections -fdata-sections -Wall -Wextra -Werror ${${form}_options}
+            -I${PROJECT_SOURCE_DIR}/include -I${PROJECT_SOURCE_DIR}/src -MD -MF ${object}.d
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/maths/${form}.cpp -o ${object}
+    DEPENDS maths/${form}.cpp
+    DEPFILE ${object}.d
+    VERBATIM)
+  list(APPEND forms ${object})
+endforeach()
+add_custom_command(
+  OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/formulas.o
+  COMMAND ${CMAKE_LINKER} -r -z noexecstack ${forms} -o ${CMAKE_CURRENT_BINARY_DIR}/formulas.o
+  DEPENDS ${forms}
+  VERBATIM)
+target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/formulas.o)
+
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
 set_source_files_properties(sampler.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 

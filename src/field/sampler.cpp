@@ -96,6 +96,7 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
 
 void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots) {
   let_go();
+  ++focuses_;
   member_ = member;
   brick_ = brick;
   box_ = bricks_.box(brick);

@@ -50,6 +50,9 @@ class Sampler {
     const double time_;
     std::optional<Corners> top_;  // of the first cell, if the whole column is at hand
   };
+  const Bricks& bricks() const { return bricks_; }
+  InstructionSet set() const { return set_; }
+  std::uint64_t focuses() const { return focuses_; }  // the calls of focus_on() so far
   const Grid& grid() const { return grid_; }
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
@@ -160,7 +163,7 @@ class Sampler {
   std::array<std::uint32_t, 2> snapshots_{};  // ascending
   std::array<BrickValues, 2> focused_;
   std::array<Held, 4> others_;  // the least recently used makes room
-  std::uint64_t uses_ = 0;
+  std::uint64_t uses_ = 0, focuses_ = 0;
   const float* last_expected_ = nullptr;  // only compared
 };
 

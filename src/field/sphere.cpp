@@ -28,21 +28,6 @@ bool fold_over_pole(Vec& position) {
   return true;
 }
 
-Vec along_great_circle(const Vec& from, double east, double north) {
-  const double latitude = from[1] * maths::degree, cosine = maths::cos(latitude), sine = maths::sin(latitude);
-  if (std::abs(east) + std::abs(north) < 0.01 * cosine) {  // to second order, which is most steps
-    const double tangent = sine / cosine;
-    return {from[0] + east * (1 + north * tangent) / (cosine * maths::degree),
-            from[1] + (north - east * east * tangent / 2) / maths::degree, from[2]};
-  }
-  const double arc = std::sqrt(east * east + north * north);
-  const double out = maths::cos(arc), along = arc > 0 ? maths::sin(arc) / arc : 1;
-  const double x = out * cosine - along * north * sine, y = along * east,
-               z = out * sine + along * north * cosine;
-  return {from[0] + maths::atan2(y, x) / maths::degree,
-          maths::atan2(z, std::sqrt(x * x + y * y)) / maths::degree, from[2]};
-}
-
 Vec PolarPlane::from_sphere(const Vec& position) const {
   const double half_colatitude = (90 - sign_ * position[1]) * maths::degree / 2;
   // Never quite at the pole, so that the longitude still says which way north is.

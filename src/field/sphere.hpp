@@ -35,9 +35,6 @@ template <class Real>
 // Brings a latitude beyond a pole down the far side. Says whether it did: east and north then turn round.
 bool fold_over_pole(Vec& position);
 
-// Sets out with these parts east and north, in radians of arc, and keeps straight on. z is left as it is.
-Vec along_great_circle(const Vec& from, double east, double north);
-
 // The stereographic plane of one pole, on which paths across it are smooth. z is left as it is.
 class PolarPlane {
  public:

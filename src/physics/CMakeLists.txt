@@ -26,25 +26,19 @@ list(TRANSFORM exact APPEND f OUTPUT_VARIABLE exact_float)
 list(TRANSFORM exact APPEND l OUTPUT_VARIABLE exact_long)
 fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exact_float} ${exact_long})
 
-# A section for each function, so that a physics links only those that it uses.
-set_source_files_properties(runtime/random.cpp PROPERTIES HEADER_FILE_ONLY ON)
+# There musl's functions have their own names.
+foreach(name IN ITEMS atan2 cos exp exp2 log pow sin)
+  list(APPEND own_names --redefine-sym tidewright_${name}=${name})
+endforeach()
+set(formulas ${PROJECT_BINARY_DIR}/src/field/formulas.o)
 add_custom_command(
-  OUTPUT ${here}/random.o
-  COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
-          -ffunction-sections -fdata-sections -I${include} -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/random.cpp -o ${here}/random.o
-  DEPENDS runtime/random.cpp ${headers}
+  OUTPUT ${here}/formulas.o
+  COMMAND ${CMAKE_OBJCOPY} ${own_names} ${formulas} ${here}/formulas.o
+  DEPENDS tw_field ${formulas}
   VERBATIM)
-
-# The engine's own physics draw from the same object, which then takes its exp from field/maths.hpp.
-add_custom_command(
-  OUTPUT ${here}/engine_random.o
-  COMMAND ${CMAKE_OBJCOPY} --redefine-sym exp=tidewright_exp ${here}/random.o ${here}/engine_random.o
-  DEPENDS ${here}/random.o
-  VERBATIM)
-target_sources(tw_physics PRIVATE ${here}/engine_random.o)
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 set_source_files_properties(kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""
-  OBJECT_DEPENDS "${headers};${here}/random.o;${here}/maths.o")
+  OBJECT_DEPENDS "${headers};${here}/formulas.o;${here}/maths.o")

@@ -1,8 +1,8 @@
-#include <emmintrin.h>
 #include <fmt/format.h>
 
 #include <bit>
 
+#include "field/kernels/in_vectors.hpp"
 #include "physics/grid_adder.hpp"
 #include "physics/line_up.hpp"
 #include "physics/stint.hpp"
@@ -25,21 +25,12 @@ Vec leeway_of(const job::Job& job, const field::Bricks& bricks) {
 }
 
 // Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask tick(detail::Bunch& __restrict bunch,
-                                                                   const Lanes<Step>& __restrict until,
-                                                                   double start, double dt) {
+LaneMask tick(detail::Bunch& __restrict bunch, const Lanes<Step>& __restrict until, double start, double dt) {
   LaneMask due = 0;
-  for (int first = 0; first < bunch.size; first += 16) {
-    alignas(16) signed char reached[16];
-    for (int i = 0; i < 16; ++i) {
-      const Step step = ++bunch.step[first + i];
-      bunch.time[first + i] = start + static_cast<std::int32_t>(step) * dt;
-      reached[i] = step == until[first + i] ? -1 : 0;
-    }
-    const __m128i stopped =
-        _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<__m128i*>(&bunch.stopped[first])), 7);
-    const auto lanes = _mm_movemask_epi8(stopped | _mm_load_si128(reinterpret_cast<__m128i*>(reached)));
-    due |= static_cast<LaneMask>(lanes) << first;
+  for (std::uint64_t i = 0; i < batch_size_max; ++i) {
+    const Step step = ++bunch.step[i];
+    bunch.time[i] = start + static_cast<std::int32_t>(step) * dt;
+    due |= (bunch.stopped[i] | LaneMask{step == until[i]}) << i;
   }
   return due & field::first_lanes(bunch.size);
 }
@@ -127,7 +118,8 @@ class BatchVisitor final : public Visitor {
       const Result<LaneMask> missing = runner_.step(bunch_);
       TW_TRY(missing);
       steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
-      const LaneMask timed = tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
+      const LaneMask timed = field::in_vectors(
+          stage_.set, [&] { return tick(bunch_, until_, job_.timeline.start, job_.timeline.dt); });
       if (job_.field.vertical.surface_pressure)
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = runner_.outside(bunch_, low, high);

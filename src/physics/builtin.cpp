@@ -21,7 +21,11 @@ struct Euler {
 };
 
 template <class Physics>
-constexpr detail::Entry entry = detail::entry_of<Physics>();
+constexpr detail::Entry entry = [] {
+  detail::Entry scheme = detail::entry_of<Physics>();
+  scheme.draws = false;
+  return scheme;
+}();
 
 const detail::Entry* builtin_named(std::string_view name) {
   if (name == "rk4") return &entry<Rk4>;

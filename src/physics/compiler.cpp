@@ -17,6 +17,7 @@
 #include "base/c_strings.hpp"
 #include "physics/compile_cache.hpp"
 #include "physics/final_templates.hpp"
+#include "physics/forms.hpp"
 #include "physics/kit.hpp"
 
 namespace tidewright::physics {
@@ -67,13 +68,25 @@ template <class T> constexpr T tidewright_hidden(T x) {
   if (!__builtin_is_constant_evaluated()) asm("" : "+m"(x));
   return x;
 }
+#include <tidewright/detail/maths.hpp>
+extern "C" {
+TIDEWRIGHT_VECTORISED double exp(double) noexcept asm("tidewright_vector_exp");
+TIDEWRIGHT_VECTORISED double exp2(double) noexcept asm("tidewright_vector_exp2");
+TIDEWRIGHT_VECTORISED double log(double) noexcept asm("tidewright_vector_log");
+TIDEWRIGHT_VECTORISED double sin(double) noexcept asm("tidewright_vector_sin");
+TIDEWRIGHT_VECTORISED double cos(double) noexcept asm("tidewright_vector_cos");
+TIDEWRIGHT_VECTORISED double pow(double, double) noexcept asm("tidewright_vector_pow");
+}
 )";
+constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos", "pow"};
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
       "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
       // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
       "-mstringop-strategy=libcall "
+      // A loop over a batch reads and writes many arrays, which only a test at run time can tell apart.
+      "--param=vect-max-version-for-alias-checks=50 "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself as a fault, and not be optimised into something else.
@@ -84,8 +97,14 @@ std::vector<std::string> compiling_options() {
   // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
   for (const std::string& function : split(kit::inexact_functions, " ")) {
     words.push_back("-fno-builtin-" + function);
-    words.push_back(fmt::format(
-        "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)", function));
+    words.push_back(
+        std::ranges::count(vectorised_functions, function) > 0
+            ? fmt::format("-D__builtin_{0}(...)=(__builtin_is_constant_evaluated() ? "
+                          "__builtin_{0}(__VA_ARGS__) : ::tidewright::detail::{0}(__VA_ARGS__))",
+                          function)
+            : fmt::format(
+                  "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)",
+                  function));
   }
   return words;
 }
@@ -196,6 +215,7 @@ bool write_kit(const fs::path& folder, std::string_view text) {
 std::string recipe() {
   std::string all =
       fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
+  for (const Form& form : forms) all += form.options;
   for (const kit::File& file : kit::files()) all += hash_of(file.contents);
   return all;
 }
@@ -223,22 +243,26 @@ struct Compilation::Run {
   std::string path;
   ScratchFolder scratch;
   std::optional<std::string> entry;
-  pid_t child = 0;
+  std::array<pid_t, forms.size()> children{};  // the first also does all that is not compiling a form
+
+  static std::string named(const char* file, std::size_t form) {
+    return form == 0 ? file : fmt::format("{}-{}", form, file);
+  }
 
   // What the compiler says is left in the folder, as log.
-  Result<> start(const std::vector<std::string>& arguments) {
+  Result<> start(const std::vector<std::string>& arguments, std::size_t form = 0) {
     const fs::path& folder = scratch.path();
     std::vector<std::string> command = {compiler, "-I", folder, "-iquote", fs::absolute(path).parent_path()};
     std::ranges::copy(compiling_options(), std::back_inserter(command));
     std::ranges::copy(arguments, std::back_inserter(command));
-    const std::optional<pid_t> started = spawn(command, folder / "log");
+    const std::optional<pid_t> started = spawn(command, folder / named("log", form));
     if (!started) return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
-    child = *started;
+    children[form] = *started;
     return {};
   }
 
   Result<> finish() const {
-    if (succeeds(child)) return {};
+    if (succeeds(children[0])) return {};
     return bad_input(fmt::format("{} does not compile; correct this:{}", path,
                                  summary_of(read_file(scratch.path() / "log"), scratch.path())));
   }
@@ -271,15 +295,37 @@ struct Compilation::Run {
     return {};
   }
 
-  // It leaves physics.so in the folder. The headers are not read again, since one may have been saved since.
+  // It leaves each form's physics.so in the folder. The headers are not read again: one may have been saved
+  // since, and no form may see other macros than the rest.
   Result<> start_compiling(bool with_own_libstdcxx = false) {
     const fs::path& folder = scratch.path();
-    std::vector<std::string> arguments = {
-        folder / "physics.ii", folder / "random.o",    folder / "maths.o", "-o",
-        folder / "physics.so", "-Wl,--version-script", folder / "exports"};
-    if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
-    std::ranges::copy(linking_options(), std::back_inserter(arguments));
-    return start(arguments);
+    for (std::size_t form = 0; form < forms.size(); ++form) {
+      std::vector<std::string> arguments = {folder / "physics.ii",
+                                            folder / "formulas.o",
+                                            folder / "maths.o",
+                                            "-o",
+                                            folder / named("physics.so", form),
+                                            "-Wl,--version-script",
+                                            folder / "exports"};
+      if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
+      if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
+      std::ranges::copy(linking_options(), std::back_inserter(arguments));
+      if (const Result<> started = start(arguments, form); !started && form == 0) return started;
+    }
+    return {};
+  }
+
+  // Only the first must have compiled. Any other is a short cut: see unequal_instructions().
+  Result<std::string> take_forms() {
+    std::array<std::string, forms.size()> libraries;
+    for (std::size_t form = 1; form < forms.size(); ++form) {
+      if (const pid_t child = std::exchange(children[form], 0); child != 0 && succeeds(child))
+        libraries[form] = read_file(scratch.path() / named("physics.so", form));
+    }
+    return take("physics.so").map([&](std::string first) {
+      libraries[0] = std::move(first);
+      return joined(libraries);
+    });
   }
 
   Result<std::string> diagnose(const std::string& text) {
@@ -287,15 +333,15 @@ struct Compilation::Run {
     if (!write_file(file, text)) return failure(cannot_write);
     TW_TRY(start(
         {file, "-fsyntax-only", "-fno-access-control", "-fmax-errors=0", "-fno-diagnostics-show-caret"}));
-    succeeds(child);
+    succeeds(children[0]);
     return read_file(scratch.path() / "log");
   }
 
   Result<std::string> take_library() {
-    Result<std::string> library = take("physics.so");
+    Result<std::string> library = take_forms();
     if (library && needs_later_libstdcxx(*library)) {
       TW_TRY(start_compiling(/*with_own_libstdcxx=*/true));
-      library = take("physics.so");
+      library = take_forms();
     }
     TW_TRY(library);
     const Result<> checked = check_final_templates(*library, read_file(scratch.path() / "physics.ii"),
@@ -309,9 +355,10 @@ struct Compilation::Run {
 Compilation::Compilation(const std::string& source, const std::string& path) {
   const Result<> started = find_compiler().and_then([&](const fs::path& compiler) -> Result<> {
     std::unique_ptr<Run> run(new Run{compiler, path});
-    const std::string text = (std::ostringstream() << prelude << "#line 1 " << fs::path(path) << '\n'
-                                                   << source << '\n')
-                                 .str();
+    const std::string text =
+        (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << fs::path(path) << '\n'
+                              << source << '\n')
+            .str();
     if (!write_kit(run->scratch.path(), text)) return failure(cannot_write);
     const Result<std::string> preprocessed = run->preprocess();
     TW_TRY(preprocessed);

@@ -1,4 +1,4 @@
-// Compiles a physics file into a library that gives the same bits on any x86-64 processor.
+// Compiles a physics file into libraries, one for each instruction set (forms.hpp), that give the same bits.
 // It needs g++ and nothing else: the header and the maths are inside this program.
 #pragma once
 

@@ -220,10 +220,6 @@ double FieldView::z_at_height(const Vec& position, double time, double height) c
                   [&](field::Air air) { return air.z_at_height(position, time, height); });
 }
 
-Vec FieldView::moved_on_sphere(double x, double y, double z, double east, double north, double up) const {
-  return field::along_great_circle({x, y, z + up}, east / radius(), north / radius());
-}
-
 inline std::size_t FieldView::variable_named(std::string_view name) const {
   const auto is_named = [&](const field::Variable& variable) { return same_name(variable.name, name); };
   const auto found = std::ranges::find_if(field_.variables, is_named);

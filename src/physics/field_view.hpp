@@ -61,7 +61,6 @@ class FieldView final : public Field {
   detail::Cue& cue() const { return detail::Engine::cue_of(*this); }
   Vec work_out(detail::Question question, double x, double y, double z, double time,
                double dt) const override;
-  Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const override;
   double work_out_scalar(std::string_view name, const Vec& position, double time, bool was_guessed) const;
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,

@@ -10,7 +10,9 @@ EMBED(kit_atmosphere, "tidewright/atmosphere.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
 EMBED(kit_forward, "tidewright/detail/forward.hpp");
-EMBED(kit_random, "random.o");
+EMBED(kit_random, "tidewright/detail/random.hpp");
+EMBED(kit_declarations, "tidewright/detail/maths.hpp");
+EMBED(kit_formulas, "formulas.o");
 EMBED(kit_maths, "maths.o");
 
 namespace tidewright::physics::kit {
@@ -21,7 +23,9 @@ std::span<const File> files() {
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
                              {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},
-                             {"random.o", {kit_random, kit_random_end}},
+                             {"tidewright/detail/random.hpp", {kit_random, kit_random_end}},
+                             {"tidewright/detail/maths.hpp", {kit_declarations, kit_declarations_end}},
+                             {"formulas.o", {kit_formulas, kit_formulas_end}},
                              {"maths.o", {kit_maths, kit_maths_end}}};
   return all;
 }

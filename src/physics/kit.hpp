@@ -10,7 +10,7 @@ struct File {
   std::string_view name, contents;
 };
 
-// The public headers, random.o and maths.o.
+// The public headers, formulas.o and maths.o.
 std::span<const File> files();
 
 // The functions of maths.o whose results are not correctly rounded, with spaces between.

@@ -87,7 +87,7 @@ void ScalarLookahead::consider(std::size_t variable, const Vec& position, double
     if (!last_given || position != lane_of(last_given->values, lane)) return;
     guess = &last_given->values;
     finite = 0;
-    for (const std::uint32_t known : last_given->known) finite |= known;
+    for (const LaneMask known : last_given->known) finite |= known;
   }
   Answers& next = answers_[answered_];
   names_[answered_++] = field_.variables[variable].name;

@@ -26,7 +26,8 @@ struct Progress : detail::Cursor {
   // Whether the call has sampled a fill value, for its lane or for any of a whole batch.
   bool met_fill_value() const {
     return function == Function::step &&
-           (one_is_missing != 0 || (lane == whole_batch ? missing : missing >> (lane & 31) & 1) != 0);
+           (one_is_missing != 0 ||
+            (lane == whole_batch ? missing : missing >> (lane & (batch_size_max - 1)) & 1) != 0);
   }
   // Any bytes will do. `words` are such as "threw an exception", and are cut short if they are long.
   Error blame(const job::Job& job, std::string_view words) const;

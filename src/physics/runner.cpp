@@ -5,6 +5,7 @@
 #include <atomic>
 #include <bit>
 
+#include "field/maths/randoms.hpp"
 #include "physics/float_mode.hpp"
 
 namespace tidewright::physics {
@@ -18,6 +19,18 @@ constexpr std::string_view differs =
 bool same_bits(double a, double b) {
   return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b) ||
          (std::isnan(a) && std::isnan(b));
+}
+
+void begin_randoms(Bunch& bunch, field::InstructionSet set) {
+  if (set == field::InstructionSet::plain || bunch.size < 4) {
+    for (int i = 0; i < bunch.size; ++i)
+      bunch.randoms[i] = Random(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
+    return;
+  }
+  const auto begin = set == field::InstructionSet::avx512 ? field::maths::begin_randoms_avx512
+                                                          : field::maths::begin_randoms_avx2;
+  begin(bunch.seed, bunch.first_trajectory, bunch.id.data(), bunch.step.data(), bunch.size,
+        bunch.randoms.data());
 }
 
 }  // namespace
@@ -235,7 +248,7 @@ Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick
 // A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
 std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch) {
   const double dt = job_.timeline.dt;
-  bunch.has_randoms = false;
+  if (entry_.draws) begin_randoms(bunch, set_);
   announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
   entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
   while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {

@@ -82,7 +82,7 @@ void Binner::begin(std::uint32_t member) {
   const Step* const steps = terms.step.data();
   const double per_bin = 1.0 / grid_.every, sheet_size = sheet_size_;
   const auto [across, up] = axes_;
-  std::uint64_t marks = 0;  // outside in the lower half, and doubtful in the upper
+  LaneMask outside = 0, doubtful = 0;
 #pragma GCC ivdep
   for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
     double x = (xs[i] - across.from) * across.per_width;
@@ -99,9 +99,10 @@ void Binner::begin(std::uint32_t member) {
     const double cell =
         bin * sheet_size + ((classes[i] * layers + layer[i]) * up.cells + row) * across.cells + column;
     cells[i] = std::bit_cast<Cell>(cell + shifter) - std::bit_cast<Cell>(shifter);
-    marks |= ((is_inside ^ 1) | (is_sure ^ 1) << 32) << i;
+    outside |= (is_inside ^ 1) << i;
+    doubtful |= (is_sure ^ 1) << i;
   }
-  return {marks & field::first_lanes(32), marks >> 32};
+  return {outside, doubtful};
 }
 
 void Binner::try_layer_of(double z) {

@@ -13,7 +13,7 @@ DIGESTS = {
     "jet": "38a3738abc45f192f806e9a9112251a5",
     "plume": "48e88a745ee1b2b94006cf393bc8a346",
     "vortices": "e7aed91f99e76eb3d0359cbd0feeb8f7",
-    "sphere": "398521604fde24ccecae9dbe298c485c",
+    "sphere": "caa317f6acb6131daf56378ebb6679b1",
 }
 
 DECAY = """

@@ -39,30 +39,13 @@ struct alignas(64) Bunch {
   Lanes<double> time;
   Lanes<std::uint64_t> id;
   Lanes<std::uint32_t> step;
-  Lanes<bool> stopped;
+  Lanes<std::uint64_t> stopped;  // 0 or 1; as wide as a position, so that a loop which sets it is vectorised
+  Lanes<Random> randoms;         // begun for this step, if the physics may draw
   void* states;
   std::uint64_t seed, first_trajectory;
   std::uint32_t member;
   int size;
   std::span<const double> starting_values;  // from the seed file, while a particle is seeded
-
-  // When one particle draws a number, they all get their first four: side by side, that is much quicker.
-  bool has_randoms;
-  Lanes<Random> randoms;
-  void make_randoms();
-
-  Random& random(int i) {
-    if (!has_randoms) make_randoms();
-    return randoms[i];
-  }
-  // For a step that may never draw. If they have not been made, `promise` makes them when it is used.
-  Random& random(int i, Random& promise) {
-    if (has_randoms) return randoms[i];
-    promise.drawn_ = promise.made_ = 0;
-    promise.bunch_ = this;
-    promise.lane_ = i;
-    return promise;
-  }
 };
 
 // The way to what a physics does not see.
@@ -93,7 +76,7 @@ void Batch<State>::stop(int i) {
 
 template <class State>
 Random& Batch<State>::random(int i) {
-  return bunch_.random(i);
+  return bunch_.randoms[i];
 }
 
 inline Vec Field::ask(detail::Question question, const Vec& at, double time, double dt) const {

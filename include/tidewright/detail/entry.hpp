@@ -68,6 +68,7 @@ struct Entry {
   // Optional: as record() for these lanes, with a Picker that does not want the position.
   void (*pick)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, std::span<Pick>);
   const void* shared = nullptr;  // for create(), in an entry that is made at run time
+  bool draws = true;             // false if step() is known to draw no random number
 };
 
 constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a Random's `when` that no step has
@@ -353,8 +354,7 @@ inline std::uint64_t float_mode() {
   return std::uint64_t{x87} << 32 | sse >> 6;
 }
 
-// Each function of a physics is called from one place. A second copy of it could have other bits, since what
-// the compiler works out for itself depends on what it has inlined.
+// Each function of a physics is called from one place, since a second copy would only take time to compile.
 template <class P, class State = typename StateOf<P>::type>
 struct Adapter {
   using One = Particle<State>;
@@ -468,13 +468,8 @@ struct Adapter {
         cue.next = cue.first;
         cue.lane = i;
         One one = take(bunch, i);
-        if constexpr (sizeof(State) >= sizeof(Random)) {  // it might be kept, and a promise is for one step
-          Random own(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
-          static_cast<const P*>(physics)->step(one, field, dt, own);
-        } else {
-          Random promise;
-          static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
-        }
+        Random random = bunch.randoms[i];
+        static_cast<const P*>(physics)->step(one, field, dt, random);
         if ((cursor.missing >> i & 1) == 0) put_back(one, bunch, i);
         if (float_mode() != mode) return;  // the engine deals with this particle before the next
       }

@@ -11,13 +11,15 @@
 
 namespace tidewright::field {
 
-constexpr int lanes_max = 32;  // the cells of 64 would not stay in a core's first-level cache
+constexpr int lanes_max = 64;
 template <class T>
 using Lanes = std::array<T, lanes_max>;
 using Vecs = std::array<Lanes<double>, 3>;
 using LaneMask = std::uint64_t;
 
-constexpr LaneMask first_lanes(int count) { return (LaneMask{1} << count) - 1; }
+constexpr LaneMask first_lanes(int count) {
+  return count < lanes_max ? (LaneMask{1} << count) - 1 : ~LaneMask{0};
+}
 
 // The cell of an uneven axis in which each lane was last seen. Most often it is still there.
 struct alignas(64) RecentCells {

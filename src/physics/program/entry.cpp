@@ -23,6 +23,14 @@ bool samples_in(const Program& program, Routine routine) {
   });
 }
 
+// Whatever draws changes the particle's Random, and so is barred from record().
+bool may_draw(const Program& program) {
+  return std::ranges::any_of(program.code(Routine::step), [&](const Instruction& each) {
+    return each.operation == Operation::call &&
+           program.calls[each.literal].function->shape.routines == for_changing;
+  });
+}
+
 // One thread's. A Performer is a Machine, or a Conversation with Python itself.
 template <class Performer>
 class Instance {
@@ -50,7 +58,8 @@ class Instance {
             .pick = [](const void* self, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor,
                        const Field& field,
                        std::span<detail::Pick> picks) { at(self).pick(bunch, lanes, cursor, field, picks); },
-            .shared = &loaded};
+            .shared = &loaded,
+            .draws = loaded.job.physics.converses || may_draw(loaded.program)};
   }
 
  private:

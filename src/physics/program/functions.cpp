@@ -5,6 +5,7 @@
 #include <bit>
 #include <tidewright/atmosphere.hpp>
 
+#include "field/kernels/in_vectors.hpp"
 #include "field/maths.hpp"
 #include "physics/complaint.hpp"
 #include "physics/program/program.hpp"
@@ -25,7 +26,7 @@ struct Lane {
   const std::string& text() const { return context.program->texts[call.text]; }
   const std::vector<Word>& table() const { return context.program->tables[call.literal]; }
   Random& random() const {
-    return context.seed_random ? *context.seed_random : context.bunch->random(place());
+    return context.seed_random ? *context.seed_random : context.bunch->randoms[place()];
   }
 };
 
@@ -78,6 +79,70 @@ constexpr Function of_one(std::string_view name) {
 template <double (*code)(double, double)>
 constexpr Function of_two(std::string_view name) {
   return each(name, anywhere, [](Lane, double x, double y) { return code(x, y); });
+}
+
+// So few are quicker one at a time. Seeds and records, which have one lane, are among them.
+bool are_few(LaneMask lanes) { return std::popcount(lanes) <= batch_size_max / 8; }
+
+// Makes a Function of code that g++ can vectorise, which is run for all lanes. Idle ones are given ones,
+// since what they hold might take the slow way.
+template <class Code, class Signature = decltype(+Code())>
+struct AllLanes;
+template <class Code, class Returned, class... Arguments>
+struct AllLanes<Code, Returned (*)(Lane, Arguments...)> {
+  static void run(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+    if (are_few(lanes)) return EachLane<Code>::run(context, call, registers, lanes);
+    field::in_vectors(context.set,
+                      [&] { run(context, call, registers, lanes, std::index_sequence_for<Arguments...>()); });
+  }
+  template <std::size_t... n>
+  static void run(Context& context, const Call& call, Register* registers, LaneMask lanes,
+                  std::index_sequence<n...>) {
+    const std::array<const double*, sizeof...(n)> from = {registers[call.from[n]].real.data()...};
+    double* to[words_in<Returned>];
+    for (std::size_t k = 0; k < words_in<Returned>; ++k) to[k] = registers[call.to[k]].real.data();
+#pragma GCC ivdep
+    for (std::uint64_t i = 0; i < batch_size_max; ++i) {
+      const auto argument = [&](double given) { return (lanes >> i & 1) != 0 ? given : 1.0; };
+      const Returned result = Code()({context, call, static_cast<int>(i)}, argument(from[n][i])...);
+      if constexpr (std::is_same_v<Returned, Vec>)
+        to[0][i] = result[0], to[1][i] = result[1], to[2][i] = result[2];
+      else
+        to[0][i] = result;
+    }
+  }
+};
+
+template <class Code>
+constexpr Function vectorised(std::string_view name, unsigned routines, Code code) {
+  Function function = each(name, routines, code);
+  function.run = AllLanes<Code>::run;
+  return function;
+}
+
+template <double (*code)(double) noexcept>
+constexpr Function vectorised_of_one(std::string_view name) {
+  return vectorised(name, anywhere, [](Lane, double x) { return code(x); });
+}
+
+// An idle lane's Random is left as it was.
+template <double (Random::*draw)()>
+void draw_numbers(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  if (are_few(lanes)) {
+    const auto one = [](Lane l) { return (l.random().*draw)(); };
+    return EachLane<decltype(one)>::run(context, call, registers, lanes);
+  }
+  Random* const randoms = context.bunch->randoms.data();
+  double* const numbers = registers[call.to[0]].real.data();
+  Lanes<Random> before;
+  const LaneMask idle = field::first_lanes(context.bunch->size) & ~lanes;
+  if (idle != 0) before = context.bunch->randoms;
+  field::in_vectors(context.set, [=] {
+#pragma GCC ivdep
+    for (int i = 0; i < batch_size_max; ++i) numbers[i] = (randoms[i].*draw)();
+  });
+  for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
+    randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
 }
 
 template <Word (*code)(Word, Word)>
@@ -282,16 +347,17 @@ void advect(Context& context, const Call& call, Register* registers, LaneMask la
 
 // clang-format off
 constexpr Function functions[] = {
-    of_one<maths::exp>("exp"), of_one<maths::exp2>("exp2"), of_one<maths::expm1>("expm1"),
-    of_one<maths::log>("log"), of_one<maths::log2>("log2"), of_one<maths::log10>("log10"),
+    vectorised_of_one<detail::exp>("exp"), vectorised_of_one<detail::exp2>("exp2"), of_one<maths::expm1>("expm1"),
+    vectorised_of_one<detail::log>("log"), of_one<maths::log2>("log2"), of_one<maths::log10>("log10"),
     of_one<maths::log1p>("log1p"), of_one<maths::cbrt>("cbrt"),
-    of_one<maths::sin>("sin"), of_one<maths::cos>("cos"), of_one<maths::tan>("tan"),
+    vectorised_of_one<detail::sin>("sin"), vectorised_of_one<detail::cos>("cos"), of_one<maths::tan>("tan"),
     of_one<maths::asin>("asin"), of_one<maths::acos>("acos"), of_one<maths::atan>("atan"),
     of_one<maths::sinh>("sinh"), of_one<maths::cosh>("cosh"), of_one<maths::tanh>("tanh"),
     of_one<maths::asinh>("asinh"), of_one<maths::acosh>("acosh"), of_one<maths::atanh>("atanh"),
     of_one<maths::erf>("erf"), of_one<maths::erfc>("erfc"), of_one<maths::tgamma>("tgamma"),
     each("lgamma", anywhere, [](Lane, double x) { int sign = 0; return maths::lgamma_r(x, &sign); }),
-    of_two<maths::pow>("pow"), of_two<maths::atan2>("atan2"), of_two<maths::hypot>("hypot"),
+    vectorised("pow", anywhere, [](Lane, double x, double y) { return detail::pow(x, y); }),
+    of_two<maths::atan2>("atan2"), of_two<maths::hypot>("hypot"),
     of_two<with_sign>("copysign"), of_two<truncated_modulo>("fmod"), of_two<modulo>("modulo"),
     of_two<floor_divide>("floor_divide"),
 
@@ -322,15 +388,15 @@ constexpr Function functions[] = {
          Literal::column),
     each("fail", for_particles, [](Lane l) -> void { fail(l.text()); }),
     each("stop", for_changing, [](Lane l) { l.context.bunch->stopped[l.place()] = true; }),
-    each("uniform", for_changing, [](Lane l) { return l.random().uniform(); }),
-    each("normal", for_changing, [](Lane l) { return l.random().normal(); }),
+    {"uniform", {0, 1, for_changing}, draw_numbers<&Random::uniform>},
+    {"normal", {0, 1, for_changing}, draw_numbers<&Random::normal>},
 
     {"wind", {4, 3, for_particles}, wind, true},
     naming_a_variable({"scalar", {4, 1, for_particles}, scalar, true}),
     {"rk4", {5, 3, for_particles}, advect<detail::Question::rk4>, true},
     {"midpoint", {5, 3, for_particles}, advect<detail::Question::midpoint>, true},
     {"euler", {5, 3, for_particles}, advect<detail::Question::euler>, true},
-    each("moved", for_particles, [](Lane l, double x, double y, double z, double dx, double dy, double dz) {
+    vectorised("moved", for_particles, [](Lane l, double x, double y, double z, double dx, double dy, double dz) {
       return l.field().moved({x, y, z}, {dx, dy, dz});
     }),
     naming_a_variable(each("at", for_particles, [](Lane l, Word i, Word j, Word k, Word snapshot) {

@@ -7,6 +7,7 @@
 #include <tidewright/physics.hpp>
 #include <vector>
 
+#include "field/kernels/kernels.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::physics::program {
@@ -60,6 +61,7 @@ struct Context {
   std::span<const std::optional<double>> starting;  // what the seed file gives, by keyword
   bool goes_on = false;   // those come from an earlier job, and the seed routine may not change them
   std::size_t where = 0;  // the text that quotes the latest instruction that could fail
+  field::InstructionSet set = field::InstructionSet::plain;
 };
 
 constexpr const char* overflow = "made an integer of more than 64 bits";

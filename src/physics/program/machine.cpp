@@ -102,7 +102,7 @@ template <int width>
       }
     };
     const auto copy_active = [&](auto* target, const auto& source) __attribute__((always_inline)) {
-      const Word bits = active;
+      const auto bits = static_cast<Word>(active);
       if (active == all) {
         EACH_LANE target[i] = source[i];
       } else {
@@ -244,6 +244,7 @@ void Machine::run_plain(Context& context, int lanes) { interpret<batch_size_max>
 }
 
 void Machine::run(Context& context, int lanes) {
+  context.set = set_;
   try {
     if (lanes == 1) return interpret<1>(context, 1);
     if (set_ == field::InstructionSet::avx512) return run_avx512(context, lanes);

@@ -1,4 +1,4 @@
-// A Python physics as nodes get it: a small program, which they check and then interpret for 32 particles at
+// A Python physics as nodes get it: a small program, which they check and then interpret for 64 particles at
 // a time. python/tidewright/language writes it. Its text is JSON:
 //
 //   {"version": 1, "setup": [...], "seed": [...], "step": [...], "record": [...], "keywords": ["mass"],

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "physics/complaint.hpp"
+#include "physics/forms.hpp"
 #include "physics/worker/confinement.hpp"
 
 namespace tidewright::physics::worker {
@@ -175,7 +176,7 @@ Served<> Pool::equip() {
     std::memcpy(copy->data(), tables->data(), tables->size());
     tables = copy;
   }
-  library_ = file_of(stage_.job->physics.library);
+  library_ = file_of(form_for(stage_.set, stage_.job->physics.library));
   interrupt_ = Descriptor(eventfd(0, EFD_CLOEXEC));
   if (library_.get() < 0 || interrupt_.get() < 0) return cannot_share();
   tables_ = std::move(tables);

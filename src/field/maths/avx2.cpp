@@ -1,0 +1,41 @@
+#include <immintrin.h>
+
+#include <cstdint>
+
+#define VECTOR_NAME(name, arity) _ZGVdN4##arity##_tidewright_vector_##name
+
+namespace tidewright::field::maths {
+namespace {
+
+using Real = double __attribute__((vector_size(32)));
+using Word = std::uint64_t __attribute__((vector_size(32)));
+using Truth = decltype(Real{} < Real{});
+
+Real fused(Real a, Real b, Real c) { return _mm256_fmadd_pd(a, b, c); }
+Word product_of_halves(Word a, std::uint64_t b) {
+  return Word(_mm256_mul_epu32(__m256i(a), __m256i(b + Word{})));
+}
+// It comes to the lower half of its lane, and what is above it then means nothing.
+Word upper_half(Word a) { return Word(_mm256_shuffle_epi32(__m256i(a), _MM_PERM_CDAB)); }
+Real look_up(const double* table, Word at) {
+  return Real{table[at[0]], table[at[1]], table[at[2]], table[at[3]]};
+}
+unsigned lanes_without(Truth truth) { return _mm256_movemask_pd(Real(truth)) ^ 0xf; }
+Word widened(const std::uint32_t* from) {
+  return Word(_mm256_cvtepu32_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from))));
+}
+void interleaved(Word a, Word b, Word (&both)[2]) {
+  both[0] = __builtin_shufflevector(a, b, 0, 4, 1, 5);
+  both[1] = __builtin_shufflevector(a, b, 2, 6, 3, 7);
+}
+
+}  // namespace
+}  // namespace tidewright::field::maths
+
+#include "field/maths/vectors.hpp"
+
+void tidewright::field::maths::begin_randoms_avx2(std::uint64_t seed, std::uint64_t first,
+                                                  const std::uint64_t* ids, const std::uint32_t* steps,
+                                                  int count, Random* randoms) {
+  begin_randoms<2>(seed, first, ids, steps, count, randoms);
+}
