@@ -34,6 +34,9 @@ std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& dat
                                   files_margin});
 }
 
+// They sleep unless bytes are moving. On a small node, waking one would cost more than it spares the loop.
+std::size_t network_threads(const Settings& settings) { return settings.threads / 4; }
+
 // Returns whether the node should begin again.
 Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesystem::path& data,
                         Settings settings, const Lodger& lodger, control::Reign& lapsed,
@@ -43,7 +46,8 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   loop.stop_on_signals();
   const auto disk = platform::make_disk(loop, data, settings.spared_disk_bytes);
   TW_TRY(disk);
-  const auto network = platform::make_node_network(loop, cluster, settings.address, log);
+  const auto network =
+      platform::make_node_network(loop, cluster, settings.address, log, network_threads(settings));
   TW_TRY(network);
   const auto clock = platform::make_clock(loop);
   const auto registry = platform::make_registry(loop, cluster);

@@ -9,21 +9,24 @@ namespace {
 
 void greet_a_stranger(ByteView bytes) {
   static const TlsContext context(Credentials::draw({}));
-  Bytes output, plain(KiB);
-  TlsSession session(context, TlsSession::Side::acceptor, output);
+  Bytes plain(KiB);
+  TlsSession session(context, TlsSession::Side::acceptor);
   session.supply(bytes);
   TW_CHECK(session.open(plain).value_or(0) == 0 && !session.peer_showed_key());
 }
 
 std::vector<std::pair<FrameKind, Bytes>> frames_in(ByteView stream, std::size_t piece_bytes) {
-  std::vector<std::pair<FrameKind, Bytes>> frames;
-  const auto keep = [&](FrameKind kind, ByteView frame) {
-    frames.emplace_back(kind, Bytes(frame.begin(), frame.end()));
-    return true;
-  };
-  FrameReader reader;
-  for (std::size_t at = 0; at < stream.size(); at += piece_bytes) {
-    if (!reader.feed(stream.subspan(at, std::min(piece_bytes, stream.size() - at)), keep)) break;
+  std::vector<Arrival> arrivals;
+  for (FrameReader reader; !stream.empty();) {
+    const std::size_t count = std::min({piece_bytes, reader.room().size(), stream.size()});
+    std::memcpy(reader.room().data(), stream.data(), count);
+    stream = stream.subspan(count);
+    if (!reader.advance(count, arrivals)) break;
+  }
+  std::vector<std::pair<FrameKind, Bytes>> frames(arrivals.size());
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    frames[i].first = arrivals[i].kind;
+    append(frames[i].second, arrivals[i].body.view());
   }
   return frames;
 }

@@ -16,8 +16,10 @@ namespace tidewright::platform {
 std::unique_ptr<Clock> make_clock(EventLoop& loop);
 
 // Listens on `address`, "host:port", which is also the name by which the others must ask for it.
+// `threads` of its own do the sockets, TLS and framing. With none, the loop does.
 Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const ClusterFile& cluster,
-                                                   const std::string& address, spdlog::logger& log);
+                                                   const std::string& address, spdlog::logger& log,
+                                                   std::size_t threads = 0);
 // Does not listen: nodes answer over the connections that it makes.
 std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster);
 

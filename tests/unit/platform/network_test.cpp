@@ -45,6 +45,8 @@ struct Party : Network::Receiver {
   }
   void on_frame(Peer from, ByteView frame) override {
     frames.emplace_back(frame.begin(), frame.end());
+    kept.push_back(network->keep(frame));
+    EXPECT_EQ(kept.back().view().data(), frame.data());
     last_sender = from;
   }
   void on_readers_frame(Peer from, ByteView frame) override {
@@ -71,12 +73,14 @@ struct Party : Network::Receiver {
   Credentials credentials;
   std::unique_ptr<Network> network;
   std::vector<Bytes> frames;
+  std::vector<SharedView> kept;
   std::vector<Peer> broken;
   Peer last_sender = 0;
   std::size_t readers_frames = 0, readers_bytes = 0;
 };
 
-struct RealNetwork : testing::Test {
+// With so many threads of their own in `a` and `b`.
+struct RealNetwork : testing::TestWithParam<std::size_t> {
   Descriptor dial_b() {
     Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
     TW_CHECK(::connect(socket.get(), b.port.generic(), sizeof b.port.endpoint) == 0);
@@ -84,10 +88,12 @@ struct RealNetwork : testing::Test {
   }
 
   EventLoop loop;
-  Party a{loop, "127.0.0.1"}, b{loop, "localhost"};
+  Party a{loop, "127.0.0.1", {.threads = GetParam()}}, b{loop, "localhost", {.threads = GetParam()}};
 };
 
-TEST_F(RealNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
+INSTANTIATE_TEST_SUITE_P(Threads, RealNetwork, testing::Values(0, 1, 3));
+
+TEST_P(RealNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
   std::vector<Bytes> sent;
   for (std::size_t size = 0; size < 40; ++size) sent.push_back(noise(size, size));
   for (std::size_t size = 16 * KiB - 12; size < 16 * KiB + 12; ++size) sent.push_back(noise(size, size));
@@ -98,10 +104,75 @@ TEST_F(RealNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_TRUE(b.frames == sent);
   EXPECT_EQ(b.last_sender, b.peer(a));
   EXPECT_EQ(a.network->frames_sent(), sent.size());
-  EXPECT_EQ(a.network->queued_bytes(a.peer(b)), 0u);
+  EXPECT_TRUE(run_until(loop, [&] { return a.network->queued_bytes(a.peer(b)) == 0; }));
 }
 
-TEST_F(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
+TEST_P(RealNetwork, PiecesArriveAsOneFrameAndAreLetGo) {
+  const auto whole = std::make_shared<const Bytes>(noise(MiB, 1));
+  const SharedView shared(whole);
+  for (Party* to : {&b, &a}) {
+    Bytes expected = bytes("head");
+    std::vector<SharedView> pieces;
+    for (const std::size_t size : {0UL, 1UL, 16 * KiB - 9, 16 * KiB, 0UL, 700 * KiB, 3UL, 0UL}) {
+      pieces.push_back(shared.keep(shared.view().subspan(pieces.size(), size)));
+      append(expected, pieces.back().view());
+    }
+    ASSERT_TRUE(a.network->send_pieces(a.peer(*to), Channel::store, bytes("head"), std::move(pieces)));
+    EXPECT_GT(whole.use_count(), 2);
+    ASSERT_TRUE(to->receives(1));
+    EXPECT_TRUE(to->frames[0] == expected);
+    EXPECT_TRUE(run_until(loop, [&] { return whole.use_count() == 2; }));
+  }
+}
+
+TEST_P(RealNetwork, BothWaysAtOnceAndWhatIsKeptOutlivesTheNetwork) {
+  std::vector<Bytes> sent;
+  for (unsigned i = 0; i < 300; ++i) {
+    sent.push_back(noise(i * 7919 % (100 * KiB), i));
+    ASSERT_TRUE(a.send(b, sent.back(), Channel::store));
+    ASSERT_TRUE(b.receives(1) && b.send(a, sent.back(), Channel::store));
+    loop.poll();
+  }
+  ASSERT_TRUE(a.receives(sent.size()) && b.receives(sent.size()));
+  for (Party* party : {&a, &b}) {
+    party->network.reset();
+    EXPECT_TRUE(std::ranges::equal(party->kept, sent, std::ranges::equal, &SharedView::view));
+  }
+}
+
+TEST_P(RealNetwork, ALoopThatStandsStillHoldsTheSenderBackButNotOtherPeers) {
+  EventLoop its_loop;
+  Party slow(its_loop, "127.0.0.1", {.threads = GetParam()});
+  const auto run_both_until = [&](std::size_t frames) {
+    return run_until(loop, [&] { return loop.wake(), its_loop.poll(), slow.frames.size() >= frames; });
+  };
+  ASSERT_TRUE(a.send(slow, {}) && b.send(slow, {}) && run_both_until(2));
+  std::size_t sent = 0;
+  for (int refusals = 0; refusals < 30; loop.run_until([] { return false; }, 1ms)) {
+    a.send(slow, Bytes(MiB), Channel::store) ? ++sent : ++refusals;
+    ASSERT_LT(sent, 128U);
+  }
+  ASSERT_TRUE(b.send(slow, bytes("urgent"), Channel::control));
+  loop.run_until([] { return false; }, 200ms);
+  ASSERT_TRUE(run_both_until(sent + 3));
+  EXPECT_LT(std::ranges::find(slow.frames, bytes("urgent")) - slow.frames.begin(), 30);
+}
+
+TEST_P(RealNetwork, ItMayBeDestroyedWhileBytesMove) {
+  for (std::size_t round = 1; round <= 20; ++round) {
+    const std::size_t before = b.frames.size();
+    ASSERT_TRUE(run_until(loop, [&] {
+      a.send(b, Bytes(200 * KiB));
+      b.send(a, Bytes(200 * KiB));
+      return b.frames.size() > before + round % 4;
+    }));
+    Party& victim = round % 2 == 0 ? a : b;
+    victim.network.reset();
+    victim.start();
+  }
+}
+
+TEST_P(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
   std::size_t taken = 0;
   while (a.send(b, Bytes(MiB), Channel::store)) ++taken;
   EXPECT_EQ(taken, Outbox::bytes_max[std::size_t(Channel::store)] / MiB);
@@ -110,7 +181,7 @@ TEST_F(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
   EXPECT_EQ(b.frames[0], bytes("urgent"));
 }
 
-TEST_F(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
+TEST_P(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
   Party reader(loop, "", {}, our_credentials().for_readers());
   reader.send(b, bytes("status"));
   ASSERT_TRUE(run_until(loop, [&] { return b.readers_frames == 1; }));
@@ -124,7 +195,7 @@ TEST_F(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
   EXPECT_EQ(b.readers_frames, 1U);
 }
 
-TEST_F(RealNetwork, AReadersLongFrameIsCutShort) {
+TEST_P(RealNetwork, AReadersLongFrameIsCutShort) {
   Party reader(loop, "", {}, our_credentials().for_readers());
   for (const std::size_t size : {frame_bytes_max, std::size_t{5}, 4 * KiB + 1, 4 * KiB, std::size_t{7}})
     ASSERT_TRUE(reader.send(b, noise(size, 1), Channel::store));
@@ -132,7 +203,7 @@ TEST_F(RealNetwork, AReadersLongFrameIsCutShort) {
   EXPECT_EQ(b.readers_bytes, 3 * 4 * KiB + 12);
 }
 
-TEST_F(RealNetwork, AReadersHelloCannotForgeALog) {
+TEST_P(RealNetwork, AReadersHelloCannotForgeALog) {
   std::ostringstream lines;
   spdlog::logger log("", std::make_shared<spdlog::sinks::ostream_sink_st>(lines));
   b.network.reset();
@@ -145,7 +216,7 @@ TEST_F(RealNetwork, AReadersHelloCannotForgeALog) {
   b.network.reset();
 }
 
-TEST_F(RealNetwork, ReadersGetAQuarterOfTheDescriptorsAndLittleMemory) {
+TEST_P(RealNetwork, ReadersGetAQuarterOfTheDescriptorsAndLittleMemory) {
   std::list<Party> readers;
   for (int i = 0; i < 70; ++i)
     readers.emplace_back(loop, "", NetworkSettings{}, our_credentials().for_readers());
@@ -168,7 +239,7 @@ TEST_F(RealNetwork, ReadersGetAQuarterOfTheDescriptorsAndLittleMemory) {
   EXPECT_EQ(takes(MiB), 32);
 }
 
-TEST_F(RealNetwork, PartOfAFrameIsHeard) {
+TEST_P(RealNetwork, PartOfAFrameIsHeard) {
   a.send(b, bytes("first"));
   ASSERT_TRUE(b.receives(1));
   b.network->heard_from(b.peer(a));
@@ -179,14 +250,14 @@ TEST_F(RealNetwork, PartOfAFrameIsHeard) {
   EXPECT_EQ(b.frames.size(), 1u);
 }
 
-TEST_F(RealNetwork, ANodeMaySendToItself) {
+TEST_P(RealNetwork, ANodeMaySendToItself) {
   a.send(a, bytes("note"));
   EXPECT_TRUE(a.frames.empty());
   ASSERT_TRUE(a.receives(1));
   EXPECT_EQ(a.last_sender, a.peer(a));
 }
 
-TEST_F(RealNetwork, AClientIsAnsweredUntilItLeaves) {
+TEST_P(RealNetwork, AClientIsAnsweredUntilItLeaves) {
   Party client(loop, "");
   client.send(a, bytes("question"));
   ASSERT_TRUE(a.receives(1));
@@ -199,7 +270,7 @@ TEST_F(RealNetwork, AClientIsAnsweredUntilItLeaves) {
   EXPECT_FALSE(a.network->send(a.last_sender, Channel::control, {}));
 }
 
-TEST_F(RealNetwork, DiallingAtOnceLeavesOneConnectionAndLosesNothing) {
+TEST_P(RealNetwork, DiallingAtOnceLeavesOneConnectionAndLosesNothing) {
   const std::size_t before = open_descriptors();
   for (int turn = 0; turn < 200; ++turn) {
     ASSERT_TRUE(a.send(b, Bytes(30 * KiB)) && b.send(a, Bytes(30 * KiB)));
@@ -211,7 +282,7 @@ TEST_F(RealNetwork, DiallingAtOnceLeavesOneConnectionAndLosesNothing) {
   EXPECT_TRUE(a.broken.empty() && b.broken.empty());
 }
 
-TEST_F(RealNetwork, QuietConnectionsCloseAndLoseNothing) {
+TEST_P(RealNetwork, QuietConnectionsCloseAndLoseNothing) {
   Party c(loop, "127.0.0.1", {.tick = 2ms});
   const std::size_t before = open_descriptors();
   for (std::size_t round = 1; round <= 3; ++round) {
@@ -230,7 +301,7 @@ TEST_F(RealNetwork, QuietConnectionsCloseAndLoseNothing) {
   }
 }
 
-TEST_F(RealNetwork, APeerThatRestartsIsReachedAgain) {
+TEST_P(RealNetwork, APeerThatRestartsIsReachedAgain) {
   a.send(b, bytes("before"));
   ASSERT_TRUE(b.receives(1));
   b.network.reset();
@@ -241,7 +312,7 @@ TEST_F(RealNetwork, APeerThatRestartsIsReachedAgain) {
   EXPECT_TRUE(run_until(loop, [&] { return a.send(b, bytes("after")) && b.frames.size() > 1; }));
 }
 
-TEST_F(RealNetwork, AnotherClusterOrVersionOrAddressIsRefused) {
+TEST_P(RealNetwork, AnotherClusterOrVersionOrAddressIsRefused) {
   Party foreign(loop, "127.0.0.1", {}, Credentials::draw({})), newer(loop, "127.0.0.1", {.version = "other"});
   for (Party* other : {&foreign, &newer}) {
     a.broken.clear();
@@ -257,7 +328,7 @@ TEST_F(RealNetwork, AnotherClusterOrVersionOrAddressIsRefused) {
   EXPECT_TRUE(b.frames.empty());
 }
 
-TEST_F(RealNetwork, StrangersNeitherPileUpNorKeepPeersOut) {
+TEST_P(RealNetwork, StrangersNeitherPileUpNorKeepPeersOut) {
   const std::size_t before = open_descriptors();
   std::vector<Descriptor> strangers;
   for (unsigned i = 0; i < 600; ++i) {
@@ -272,6 +343,16 @@ TEST_F(RealNetwork, StrangersNeitherPileUpNorKeepPeersOut) {
   EXPECT_TRUE(a.broken.empty());
 }
 
+bool read_frames(ByteView stream, std::size_t piece, std::vector<Arrival>& found) {
+  for (FrameReader reader; !stream.empty();) {
+    const std::size_t count = std::min({piece, reader.room().size(), stream.size()});
+    std::memcpy(reader.room().data(), stream.data(), count);
+    stream = stream.subspan(count);
+    if (!reader.advance(count, found)) return false;
+  }
+  return true;
+}
+
 TEST(FrameReader, CutsFramesHoweverTheBytesCome) {
   const std::vector<Bytes> frames{noise(5, 0), {}, noise(300, 1), {}};
   Bytes stream;
@@ -280,24 +361,18 @@ TEST(FrameReader, CutsFramesHoweverTheBytesCome) {
     append(stream, frame);
   }
   for (std::size_t piece = 1; piece <= stream.size(); ++piece) {
-    FrameReader reader;
-    std::vector<Bytes> found;
-    for (std::size_t at = 0; at < stream.size(); at += piece) {
-      ASSERT_TRUE(reader.feed(ByteView(stream).subspan(at, std::min(piece, stream.size() - at)),
-                              [&](FrameKind, ByteView frame) {
-                                found.emplace_back(frame.begin(), frame.end());
-                                return true;
-                              }));
-    }
-    ASSERT_EQ(found, frames) << piece;
+    std::vector<Arrival> found;
+    ASSERT_TRUE(read_frames(stream, piece, found));
+    const auto body = [](const Arrival& frame) { return frame.body.view(); };
+    ASSERT_TRUE(std::ranges::equal(found, frames, std::ranges::equal, body)) << piece;
   }
 }
 
 TEST(FrameReader, RefusesAnOversizedFrameOrAnUnknownKindFromItsHeader) {
-  const auto take = [](FrameKind, ByteView) { return true; };
-  EXPECT_TRUE(FrameReader().feed(bytes_of(frame_header(FrameKind(0), frame_bytes_max)), take));
-  EXPECT_FALSE(FrameReader().feed(bytes_of(frame_header(FrameKind(0), frame_bytes_max + 1)), take));
-  EXPECT_FALSE(FrameReader().feed(bytes_of(frame_header(FrameKind(9), 0)), take));
+  std::vector<Arrival> found;
+  EXPECT_TRUE(read_frames(bytes_of(frame_header(FrameKind(0), frame_bytes_max)), 4, found));
+  EXPECT_FALSE(read_frames(bytes_of(frame_header(FrameKind(0), frame_bytes_max + 1)), 4, found));
+  EXPECT_FALSE(read_frames(bytes_of(frame_header(FrameKind(9), 0)), 4, found));
 }
 
 }  // namespace

@@ -4,66 +4,78 @@
 #include <utility>
 
 namespace tidewright::platform {
-namespace {
 
-constexpr std::size_t header_bytes = sizeof(FrameHeader);
-
-FrameKind kind_of(ByteView frame) { return FrameKind(load<FrameHeader>(frame.data()) >> 28); }
-
-// The size, with its header, of the frame that begins `start`, as far as can be told; 0 if it is impossible.
-std::size_t extent_of(ByteView start) {
-  if (start.size() < header_bytes) return header_bytes;
-  const std::size_t size = load<FrameHeader>(start.data()) & 0x0fff'ffff;
-  return size > frame_bytes_max || kind_of(start) > FrameKind::goodbye ? 0 : header_bytes + size;
+std::span<std::byte> FrameReader::room() {
+  if (body_) return {body_.get() + filled_, size_ - filled_};
+  return std::span(header_).subspan(filled_);
 }
 
-}  // namespace
+bool FrameReader::advance(std::size_t count, std::vector<Arrival>& whole, std::size_t kept_bytes_max) {
+  filled_ += count;
+  if (!room().empty()) return true;
+  filled_ = 0;
+  const auto header = load<FrameHeader>(header_.data());
+  const auto kind = FrameKind(header >> 28);
+  if (!body_) {
+    left_ = header & 0x0fff'ffff;
+    if (left_ > frame_bytes_max || kind > FrameKind::goodbye) return false;
+    is_skipping_ = false;
+    if (left_ == 0) whole.push_back({kind});
+  } else {
+    const ByteView body(body_.get(), size_);
+    if (!std::exchange(is_skipping_, true)) whole.push_back({kind, {std::move(body_), body}});
+    body_.reset();
+  }
+  size_ = std::min(left_, kept_bytes_max);
+  left_ -= size_;
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): it takes no memory until the bytes come
+  if (size_ > 0) body_ = std::make_shared_for_overwrite<std::byte[]>(size_);
+  return true;
+}
 
-bool FrameReader::feed(ByteView bytes, const Deliver& deliver, std::size_t kept_bytes_max) {
+FrameWriter::FrameWriter(Frame frame) : frame_(std::move(frame)), left_(frame_.size()) {}
+
+ByteView FrameWriter::rest_of_piece() {
   while (true) {
-    const std::size_t skipped = std::min(skipping_, bytes.size());
-    skipping_ -= skipped;
-    bytes = bytes.subspan(skipped);
-    // Frames that lie whole in `bytes` are delivered from there, without a copy.
-    const ByteView start = partial_.empty() ? bytes : ByteView(partial_);
-    const std::size_t whole = extent_of(start), extent = std::min(whole, header_bytes + kept_bytes_max);
-    if (extent == 0) return false;
-    if (start.size() >= extent) {
-      if (!deliver(kind_of(start), start.subspan(header_bytes, extent - header_bytes))) return false;
-      if (partial_.empty()) bytes = bytes.subspan(extent);
-      partial_ = Bytes();
-      skipping_ = whole - extent;
-      continue;
-    }
-    if (bytes.empty()) return true;
-    const std::size_t taken = std::min(bytes.size(), extent - partial_.size());
-    partial_.reserve(extent);  // takes no memory until the bytes come
-    append(partial_, bytes.first(taken));
-    bytes = bytes.subspan(taken);
+    const ByteView piece = piece_ == 0 ? ByteView(frame_.head) : frame_.pieces[piece_ - 1].view();
+    if (taken_ < piece.size() || left_ == 0) return piece.subspan(taken_);
+    ++piece_;
+    taken_ = 0;
   }
 }
 
-bool Outbox::push(Channel channel, Bytes frame) {
-  Queue& queue = queues_[std::size_t(channel)];
-  if (queue.bytes >= bytes_max[std::size_t(channel)]) return false;
-  queue.bytes += header_bytes + frame.size();
+ByteView FrameWriter::take(std::size_t most) {
+  const ByteView rest = rest_of_piece(), taken = rest.first(std::min(most, rest.size()));
+  taken_ += taken.size();
+  left_ -= taken.size();
+  return taken;
+}
+
+bool Outbox::push(Frame frame) {
+  Queue& queue = queues_[std::size_t(frame.kind)];
+  if (queue.bytes >= bytes_max[std::size_t(frame.kind)]) return false;
+  const std::scoped_lock lock(mutex_);
+  queue.bytes += sizeof(FrameHeader) + frame.size();
   queue.frames.push_back(std::move(frame));
   return true;
 }
 
 std::optional<Frame> Outbox::pop() {
-  for (std::size_t channel = 0; channel < channel_count; ++channel) {
-    Queue& queue = queues_[channel];
+  const std::scoped_lock lock(mutex_);
+  for (Queue& queue : queues_) {
     if (queue.frames.empty()) continue;
-    Frame frame{FrameKind(channel), std::move(queue.frames.front())};
+    Frame frame = std::move(queue.frames.front());
     queue.frames.pop_front();
-    queue.bytes -= header_bytes + frame.body.size();
+    queue.bytes -= sizeof(FrameHeader) + frame.size();
     return frame;
   }
   return std::nullopt;
 }
 
-bool Outbox::empty() const { return bytes() == 0; }
+void Outbox::clear() {
+  while (pop()) {
+  }
+}
 
 std::size_t Outbox::bytes() const {
   std::size_t total = 0;

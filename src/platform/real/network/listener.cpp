@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "platform/real/loop_core.hpp"
 #include "platform/real/resolve.hpp"
 
 namespace tidewright::platform {
@@ -20,8 +21,11 @@ constexpr auto greeting_patience = 2s;  // when there is no room
 
 }  // namespace
 
-Listener::Listener(boost::asio::io_context& io, Adopt adopt)
-    : acceptor_(io), pause_(io), adopt_(std::move(adopt)) {}
+Listener::Listener(Pump& pump, Adopt adopt)
+    : pump_(pump),
+      acceptor_(pump.loop().core().io),
+      pause_(pump.loop().core().io),
+      adopt_(std::move(adopt)) {}
 
 Result<> Listener::listen(const Address& address) {
   const auto local = listening_address(address);
@@ -65,13 +69,13 @@ void Listener::admit() {
   for (int accepts = 0; accepts < accepts_per_event_max; ++accepts) {
     if (!make_room()) return pause();
     ErrorCode error;
-    Tcp::socket socket = acceptor_.accept(error);
+    Tcp::socket socket = acceptor_.accept(pump_.io(), error);
     if (error == boost::asio::error::would_block) break;
     if (error) return pause();  // out of descriptors, most likely
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    const auto connection = adopt_(std::move(socket));
+    const auto connection = adopt_();
     newcomers_.push_back({connection, SteadyClock::now()});
-    connection->accept();
+    connection->accept(std::move(socket));
   }
   await_newcomers();
 }

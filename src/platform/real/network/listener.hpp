@@ -13,12 +13,12 @@ namespace tidewright::platform {
 class Listener {
  public:
   using Tcp = boost::asio::ip::tcp;
-  using Adopt = std::function<std::shared_ptr<Connection>(Tcp::socket)>;
+  using Adopt = std::function<std::shared_ptr<Connection>()>;
 
   static constexpr std::size_t strangers_max = 24;  // then the oldest is thrown out
   static constexpr std::size_t greetings_max = 48;  // then newcomers wait in the kernel's queue
 
-  Listener(boost::asio::io_context& io, Adopt adopt);
+  Listener(Pump& pump, Adopt adopt);
   Result<> listen(const Address& address);
   const boost::asio::ip::address& ip() const { return ip_; }
 
@@ -33,6 +33,7 @@ class Listener {
   bool make_room();
   void pause();
 
+  Pump& pump_;
   Tcp::acceptor acceptor_;
   boost::asio::ip::address ip_;
   boost::asio::steady_timer pause_;

@@ -46,8 +46,8 @@ std::string printable(const std::string& text) {
 
 // All that concerns one peer.
 struct Link {
-  std::string address;  // empty for a client
-  Outbox outbox;
+  std::string address;                   // empty for a client
+  std::shared_ptr<Outbox> outbox;        // made with the first frame, since many peers are only named
   std::vector<Connection*> connections;  // oldest first; several only while one replaces another
   bool flush_due = false;
   Duration backoff{};
@@ -60,7 +60,7 @@ struct Link {
     return found == connections.rend() ? nullptr : *found;
   }
   std::size_t queued_bytes() const {
-    std::size_t bytes = outbox.bytes();
+    std::size_t bytes = outbox ? outbox->bytes() : 0;
     for (const Connection* connection : connections) bytes += connection->unsent_bytes();
     return bytes;
   }
@@ -79,13 +79,13 @@ class TcpNetwork final : public Network, Connection::Owner {
         tick_(settings.tick),
         clock_(make_clock(loop)),
         ticker_(clock_->alarm([this] { tick(); })),
-        commons_(credentials, {settings.version, address}),
-        listener_(loop.core().io,
-                  [this](Connection::Tcp::socket socket) { return adopt(std::move(socket)); }),
+        pump_(loop, credentials, {settings.version, address}, settings.threads),
+        listener_(pump_, [this] { return adopt(); }),
         self_(address.empty() ? 0 : peer(address)) {}
 
   ~TcpNetwork() override {
     for (const auto& connection : connections_) connection->abandon();
+    pump_.stop();
   }
 
   Result<> open_port(const Address& address) { return listener_.listen(address); }
@@ -99,15 +99,25 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   bool send(Peer to, Channel channel, Bytes frame) override {
+    return send_pieces(to, channel, std::move(frame), {});
+  }
+
+  bool send_pieces(Peer to, Channel channel, Bytes head, std::vector<SharedView> pieces) override {
+    Frame frame{FrameKind(channel), std::move(head), std::move(pieces)};
     if (frame.size() > frame_bytes_max) return false;
     const auto found = links_.find(to);
     if (found == links_.end()) return false;
     Link& link = found->second;
     if (link.connections.empty() && clock_->now() < link.refused_until) return false;
     if (readers_.contains(to) && queued_for_readers() >= readers_bytes_max) return false;
-    if (!link.outbox.push(channel, std::move(frame))) return false;
+    if (!link.outbox) link.outbox = std::make_shared<Outbox>();
+    if (!link.outbox->push(std::move(frame))) return false;
     flush_soon(to, link);
     return true;
+  }
+
+  SharedView keep(ByteView part) const override {
+    return delivering_ ? delivering_->keep(part) : Network::keep(part);
   }
 
   std::size_t queued_bytes(Peer to) const override {
@@ -119,25 +129,25 @@ class TcpNetwork final : public Network, Connection::Owner {
 
   std::size_t queued_on(Peer to, Channel channel) const override {
     const auto found = links_.find(to);
-    return found == links_.end() ? 0 : found->second.outbox.bytes(channel);
+    return found == links_.end() || !found->second.outbox ? 0 : found->second.outbox->bytes(channel);
   }
 
   bool heard_from(Peer from) override {
     const auto found = links_.find(from);
     if (found == links_.end()) return false;
     bool heard = false;
-    for (Connection* connection : found->second.connections) heard |= std::exchange(connection->heard, false);
+    for (Connection* connection : found->second.connections) heard |= connection->take_heard();
     return heard;
   }
 
-  Duration slowest_frame() override { return std::exchange(commons_.slowest_frame, {}); }
-  std::uint64_t frames_sent() const override { return commons_.frames_sent; }
-  std::uint64_t bytes_sent() const override { return commons_.bytes_sent; }
+  Duration slowest_frame() override { return pump_.slowest_frame.exchange({}); }
+  std::uint64_t frames_sent() const override { return pump_.frames_sent; }
+  std::uint64_t bytes_sent() const override { return pump_.bytes_sent; }
 
  private:
-  std::shared_ptr<Connection> adopt(Connection::Tcp::socket socket) {
+  std::shared_ptr<Connection> adopt() {
     Connection::Owner& owner = *this;
-    auto connection = std::make_shared<Connection>(owner, commons_, std::move(socket));
+    auto connection = std::make_shared<Connection>(owner, pump_);
     connections_.insert(connection);
     if (!ticker_->is_set()) ticker_->set(tick_);
     return connection;
@@ -157,12 +167,17 @@ class TcpNetwork final : public Network, Connection::Owner {
   void deliver_to_self() {
     Link& link = links_.at(self_);
     link.flush_due = false;
-    Outbox waiting = std::exchange(link.outbox, {});
-    while (const auto frame = waiting.pop()) deliver(self_, Channel(frame->kind), frame->body);
+    const std::shared_ptr<Outbox> waiting = std::move(link.outbox);
+    while (auto frame = waiting->pop()) {
+      for (const SharedView& piece : frame->pieces) append(frame->head, piece.view());
+      deliver(self_, Channel(frame->kind), SharedView(std::move(frame->head)), &Receiver::on_frame);
+    }
   }
 
-  void deliver(Peer from, Channel channel, ByteView frame) {
-    if (Receiver* receiver = receivers_[std::size_t(channel)]) receiver->on_frame(from, frame);
+  void deliver(Peer from, Channel channel, const SharedView& frame, void (Receiver::*take)(Peer, ByteView)) {
+    delivering_ = &frame;
+    if (Receiver* receiver = receivers_[std::size_t(channel)]) (receiver->*take)(from, frame.view());
+    delivering_ = nullptr;
   }
 
   void flush(Peer to) {
@@ -170,31 +185,30 @@ class TcpNetwork final : public Network, Connection::Owner {
     if (found == links_.end()) return;
     Link& link = found->second;
     link.flush_due = false;
-    if (!link.outbox.empty() && !link.address.empty() && !link.open_or_opening()) dial(to, link);
+    const bool has_frames = link.outbox && !link.outbox->empty();
+    if (has_frames && !link.address.empty() && !link.open_or_opening()) dial(to, link);
     // Flushing may close a connection, and a client's link goes with its only connection.
     const Connection* writer = link.writer();
     for (Connection* connection : std::vector(link.connections)) {
-      connection->flush(connection == writer ? &link.outbox : nullptr);
+      connection->flush(connection == writer ? link.outbox : nullptr);
     }
   }
 
   void dial(Peer to, Link& link) {
     const auto address = Address::parse(link.address);
     if (!address) return give_up(to, link, Ending::refused);
-    const auto connection = adopt(Connection::Tcp::socket(loop_.core().io));
+    const auto connection = adopt();
     connection->peer = to;
     link.connections.push_back(connection.get());
-    connection->dial(loop_.core().io, *address, listener_.ip());
+    connection->dial(*address, listener_.ip());
   }
 
   void wants_flush(Connection& connection) override {
-    if (connection.peer != 0) return flush_soon(connection.peer, links_.at(connection.peer));
-    loop_.core().at_end_of_turn.emplace_back(
-        [kept = connection.shared_from_this()] { kept->flush(nullptr); });
+    flush_soon(connection.peer, links_.at(connection.peer));
   }
 
   bool on_hello(Connection& connection, const Hello& hello) override {
-    const Hello& own = commons_.hello;
+    const Hello& own = pump_.hello;
     if (hello.version != own.version) {
       return refuse(hello, "it speaks version " + printable(hello.version) + ", and we " + own.version);
     }
@@ -219,7 +233,7 @@ class TcpNetwork final : public Network, Connection::Owner {
 
   // The quietest makes room, and dials again when it has more to ask.
   void admit_reader(Connection& connection) {
-    const auto quiet_ticks = [](const auto& reader) { return reader.second->quiet_ticks; };
+    const auto quiet_ticks = [](const auto& reader) { return reader.second->quiet_ticks(); };
     while (readers_.size() >= readers_max())
       std::ranges::max_element(readers_, {}, quiet_ticks)->second->close();
     readers_[connection.peer] = &connection;
@@ -248,13 +262,12 @@ class TcpNetwork final : public Network, Connection::Owner {
       Connection* older = std::exchange(connection->dialled() ? dialled : accepted, connection);
       if (older) older->retire();
     }
-    if (dialled && accepted && commons_.hello.address > link.address) dialled->retire();
+    if (dialled && accepted && pump_.hello.address > link.address) dialled->retire();
   }
 
-  void on_frame(Connection& connection, Channel channel, ByteView frame) override {
-    if (!connection.peer_may_only_read()) return deliver(connection.peer, channel, frame);
-    if (Receiver* receiver = receivers_[std::size_t(channel)])
-      receiver->on_readers_frame(connection.peer, frame);
+  void on_frame(Connection& connection, Channel channel, const SharedView& frame) override {
+    deliver(connection.peer, channel, frame,
+            connection.peer_may_only_read() ? &Receiver::on_readers_frame : &Receiver::on_frame);
   }
 
   void on_closed(Connection& connection, Ending ending) override {
@@ -274,7 +287,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   void give_up(Peer to, Link& link, Ending ending) {
-    link.outbox = {};
+    if (link.outbox) link.outbox->clear();
     if (ending == Ending::refused) {
       link.backoff = std::clamp(2 * link.backoff, backoff_min, backoff_max);
       link.refused_until = clock_->now() + link.backoff;
@@ -300,26 +313,26 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   void tick() {
-    std::vector<Connection*> open;
+    std::vector<std::pair<unsigned, Connection*>> open;  // with how long each has been quiet
     for (const auto& connection : std::vector(connections_.begin(), connections_.end())) {
-      if (++connection->quiet_ticks > patience_ticks(*connection)) {
+      connection->tick();
+      if (connection->quiet_ticks() > patience_ticks(*connection)) {
         connection->stage() == Stage::open ? connection->retire() : connection->close();
       } else if (connection->stage() == Stage::open) {
-        open.push_back(connection.get());
+        open.emplace_back(connection->quiet_ticks(), connection.get());
       }
     }
     thin_out(std::move(open));
     if (!connections_.empty()) ticker_->set(tick_);
   }
 
-  void thin_out(std::vector<Connection*> open) {
+  void thin_out(std::vector<std::pair<unsigned, Connection*>> open) {
     if (self_ == 0 || open.size() <= connections_wanted_max) return;
-    std::ranges::sort(open, std::greater(), &Connection::quiet_ticks);
+    std::ranges::sort(open, std::greater());
     open.resize(open.size() - connections_wanted_max);
-    for (Connection* connection : open) {
+    for (const auto& [quiet_ticks, connection] : open) {
       const bool client = links_.at(connection->peer).address.empty();
-      if (connection->quiet_ticks > (client ? crowded_client_ticks : crowded_node_ticks))
-        connection->retire();
+      if (quiet_ticks > (client ? crowded_client_ticks : crowded_node_ticks)) connection->retire();
     }
   }
 
@@ -328,9 +341,10 @@ class TcpNetwork final : public Network, Connection::Owner {
   Duration tick_;
   std::unique_ptr<Clock> clock_;
   std::unique_ptr<Alarm> ticker_;
-  Commons commons_;
+  Pump pump_;
   Listener listener_;
   std::array<Receiver*, channel_count> receivers_{};
+  const SharedView* delivering_ = nullptr;
   std::unordered_set<std::shared_ptr<Connection>> connections_;
   std::unordered_map<Peer, Link> links_;
   std::map<std::string, Peer, std::less<>> nodes_;
@@ -356,9 +370,10 @@ Result<std::unique_ptr<Network>> make_tcp_network(EventLoop& loop, const Credent
 }
 
 Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const ClusterFile& cluster,
-                                                   const std::string& address, spdlog::logger& log) {
+                                                   const std::string& address, spdlog::logger& log,
+                                                   std::size_t threads) {
   TW_TRY(Address::parse(address));
-  return make_tcp_network(loop, cluster.credentials, address, &log);
+  return make_tcp_network(loop, cluster.credentials, address, &log, {.threads = threads});
 }
 
 std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster) {

@@ -13,6 +13,8 @@ struct NetworkSettings {
   std::string version = TIDEWRIGHT_VERSION "/18";
   // Patience is counted in ticks of our own loop, so a node that was paused blames nobody for it.
   Duration tick = std::chrono::seconds(1);
+  // For sockets, TLS and framing. With none, the loop does that.
+  std::size_t threads = 0;
 };
 
 // With an empty address it is a client's.

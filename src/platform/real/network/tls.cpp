@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 
 #include "base/result.hpp"
 
@@ -68,7 +69,7 @@ const BIO_METHOD* TlsSession::memory_method() {
   static const Owned<BIO_METHOD, BIO_meth_free> method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "memory");
     BIO_meth_set_write(made, [](BIO* bio, const char* from, int size) {
-      append(static_cast<TlsSession*>(BIO_get_data(bio))->output_, std::as_bytes(std::span(from, size)));
+      append(*static_cast<TlsSession*>(BIO_get_data(bio))->output_, std::as_bytes(std::span(from, size)));
       return size;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* to, int size) {
@@ -89,8 +90,7 @@ const BIO_METHOD* TlsSession::memory_method() {
   return method.get();
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side, Bytes& output)
-    : ssl_(SSL_new(context.context_.get())), output_(output) {
+TlsSession::TlsSession(const TlsContext& context, Side side) : ssl_(SSL_new(context.context_.get())) {
   BIO* bio = BIO_new(memory_method());
   TW_CHECK(ssl_ && bio);
   SSL_set_app_data(ssl_.get(), this);
@@ -106,8 +106,12 @@ TlsSession::TlsSession(const TlsContext& context, Side side, Bytes& output)
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
 }
 
-std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
+void TlsSession::supply(ByteView input) {
   ERR_clear_error();
+  input_ = input;
+}
+
+std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
   const auto only_hungry = [&](int result) {
     return SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ;
   };
@@ -119,6 +123,9 @@ std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
   }
   std::size_t size = 0;
   while (size < plain.size() && (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
+    // Its buffer is given up after the last record, and not after each.
+    input_.size() > 2 * tls_record_bytes ? SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS)
+                                         : SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
     const int result = SSL_read(ssl_.get(), plain.data() + size, int(plain.size() - size));
     if (result > 0) {
       size += result;
@@ -129,7 +136,14 @@ std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
   return size;
 }
 
-bool TlsSession::seal(ByteView plain) { return SSL_write(ssl_.get(), plain.data(), int(plain.size())) > 0; }
+void TlsSession::take_output(Bytes& to) { append(to, std::exchange(own_output_, {})); }
+
+bool TlsSession::seal(ByteView plain, Bytes& to) {
+  output_ = &to;
+  const bool is_sealed = SSL_write(ssl_.get(), plain.data(), int(plain.size())) > 0;
+  output_ = &own_output_;
+  return is_sealed;
+}
 
 bool TlsSession::peer_showed_key() const { return SSL_session_reused(ssl_.get()) == 1; }
 

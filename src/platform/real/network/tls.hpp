@@ -33,17 +33,18 @@ class TlsSession {
  public:
   enum class Side { dialler, acceptor };
 
-  // Whatever is to be sent is appended to `output`.
-  TlsSession(const TlsContext& context, Side side, Bytes& output);
+  TlsSession(const TlsContext& context, Side side);
   TlsSession(const TlsSession&) = delete;
 
-  // Bytes from the peer. They must stay in place until open() has returned 0.
-  void supply(ByteView input) { input_ = input; }
+  // Bytes from the peer. They must stay in place until open() has left some of `plain` unfilled.
+  void supply(ByteView input);
   // Advances the handshake, and decrypts what it can into `plain`. Returns how much, or nothing
   // if the session has failed.
   std::optional<std::size_t> open(std::span<std::byte> plain);
-  // Only once established.
-  bool seal(ByteView plain);
+  // Appends what open() has to say to the peer. It must go before whatever is sealed later.
+  void take_output(Bytes& to);
+  // Only once established. Appends the records.
+  bool seal(ByteView plain, Bytes& to);
 
   // The peer's first message was made with the key. It may still be a replay.
   bool peer_showed_key() const;
@@ -56,7 +57,8 @@ class TlsSession {
 
   Owned<SSL, SSL_free> ssl_;
   ByteView input_;
-  Bytes& output_;
+  Bytes own_output_;
+  Bytes* output_ = &own_output_;
   bool established_ = false, reader_ = false;
 };
 
