@@ -95,7 +95,7 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
 Result<> Home::take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one) {
   const std::size_t size = item_bytes(job_, bundle.head.kind);
   const auto first_id = static_cast<ParticleId>(range_.first % job_.seeding.count);
-  for (ByteView rest = bundle.items; !rest.empty(); rest = rest.subspan(size)) {
+  for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size)) {
     if (rest.size() > prefetched_items * size)
       prefetch(load<ParticleId>(&rest[prefetched_items * size]) - first_id);
     const std::size_t i = load<ParticleId>(rest.data()) - first_id;

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 // A batch and its sorted copy stay in a core's cache.
 constexpr std::size_t batch_bytes = 384 * KiB;
+constexpr std::size_t bundle_overhead_bytes = 160;
 // The more records a shard takes at once, the fewer cache misses each costs. But a particle that has returned
 // is not stepped while it waits.
 constexpr platform::Duration patience = 32ms, patience_for_returned = 4ms;
@@ -28,14 +29,15 @@ class Splitter {
   void split(std::span<const Bundle> alike, auto&& take) {
     const BundleHead head = alike.front().head;
     const std::size_t size = item_bytes(job_, head.kind);
-    for_each_item(alike, size, [&](std::uint32_t shard, const std::byte*) {
-      if (slots_[shard].items++ == 0) shards_.push_back(shard);
+    Slot* const slots = slots_.data();
+    for_each_item(alike, size, [this, slots](std::uint32_t shard, const std::byte*) {
+      if (slots[shard].items++ == 0) shards_.push_back(shard);
     });
     std::vector<Bytes> parts;
     for (const std::uint32_t shard : shards_)
       slots_[shard].next = parts.emplace_back(slots_[shard].items * size).data();
-    for_each_item(alike, size, [&](std::uint32_t shard, const std::byte* item) {
-      copy_small({item, size}, std::exchange(slots_[shard].next, slots_[shard].next + size));
+    for_each_item(alike, size, [slots, size](std::uint32_t shard, const std::byte* item) {
+      copy_small({item, size}, std::exchange(slots[shard].next, slots[shard].next + size));
     });
     for (std::size_t i = 0; i < shards_.size(); ++i) {
       slots_[shards_[i]] = {};
@@ -54,7 +56,7 @@ class Splitter {
     const std::uint64_t count = job_.seeding.count;
     const std::uint32_t shard_size = job_.plan.shard_size;
     for (const Bundle& bundle : bundles) {
-      for (ByteView rest = bundle.items; rest.size() >= size; rest = rest.subspan(size))
+      for (ByteView rest = bundle.items.view(); rest.size() >= size; rest = rest.subspan(size))
         if (const auto id = load<ParticleId>(rest.data()); id < count) visit(id / shard_size, rest.data());
     }
   }
@@ -67,7 +69,7 @@ class Splitter {
 }  // namespace
 
 void Mail::add(Bundle bundle) {
-  bytes += bundle.items.capacity() + 2 * sizeof bundle;
+  bytes += bundle.items.size() + bundle_overhead_bytes;
   bundles.push_back(std::move(bundle));
 }
 

@@ -6,10 +6,6 @@ namespace tidewright::ledger {
 namespace {
 
 constexpr std::uint32_t audited_shards = 4;
-// Beyond this a shard stores one chunk at a time. Each is held twice, here and by its second holder.
-constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
-// A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
-constexpr std::size_t unstored_bytes_max = 16 * MiB;
 constexpr std::size_t unstored_legs_max = 4;  // of a shard
 constexpr std::uint32_t open_legs_max = 24;
 constexpr std::size_t held_bytes_unfelt = 4 * MiB;
@@ -18,6 +14,8 @@ constexpr std::size_t posting_bytes = MiB;  // about half a millisecond's work
 constexpr std::size_t waiting_bytes_min = MiB, waiting_share = 32;
 constexpr std::size_t swamped_at = 4;  // times that
 constexpr std::size_t dropped_bytes_min = 48 * MiB;
+// A smaller letter is copied, since to keep it is to keep its whole frame.
+constexpr std::size_t kept_bytes_min = 16 * KiB;
 
 }  // namespace
 
@@ -50,7 +48,6 @@ void Ledger::abandon(std::uint32_t shard) {
   mail_bytes_ -= found->second.mail.bytes;
   shards_.erase(found);
   postable_.erase(shard);
-  closable_.erase(shard);
   std::erase(waiting_, shard);
   std::erase(unseeded_, shard);
 }
@@ -132,8 +129,9 @@ void Ledger::take(Bundle bundle) {
 }
 
 void Ledger::receive(const BundleHead& head, ByteView items) {
-  if (waiting_bytes() < std::max(memory_bytes_ / 2, dropped_bytes_min))
-    take({head, {items.begin(), items.end()}});
+  if (waiting_bytes() >= std::max(memory_bytes_ / 2, dropped_bytes_min)) return;
+  if (items.size() >= kept_bytes_min) return take({head, platform_.network.keep(items)});
+  take({head, Bytes(items.begin(), items.end())});
 }
 
 std::optional<Sorting> Ledger::next_sorting(bool is_idle) {
@@ -198,6 +196,10 @@ void Ledger::look_at_home(Shard& shard) {
   held_bytes_ += shard.held_bytes;
 }
 
+void Ledger::note_closable(const Shard& shard) {
+  if (shard.home && shard.home->can_close()) closable_.emplace(shard.oldest_leg.value(), shard.order.shard);
+}
+
 void Ledger::take_posted(Posting& posting) {
   if (!posting.outcome && !failure_) failure_ = posting.outcome.error();
   if (posting.lost > 0)
@@ -213,15 +215,20 @@ void Ledger::take_posted(Posting& posting) {
     // A survey that came meanwhile could not find those particles.
     if (part.has_released) shard.survey.reset();
     look_at_home(shard);
-    if (shard.home->can_close()) closable_.insert(part.shard);
+    note_closable(shard);
   }
 }
 
 std::optional<Ledger::Sealing> Ledger::next_sealing() {
-  while (!failure_ && !closable_.empty() && unstored_bytes_ + sealing_bytes_ < unstored_bytes_max) {
-    const std::uint32_t number = closable_.extract(closable_.begin()).value();
-    Shard& shard = shards_.at(number);
-    if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
+  // A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
+  const std::size_t bytes_max = store::unstored_bytes_max(memory_bytes_);
+  while (!failure_ && !closable_.empty() && unstored_bytes_ + sealing_bytes_ < bytes_max) {
+    const std::uint32_t number = closable_.extract(closable_.begin()).value().second;
+    const auto found = shards_.find(number);
+    if (found == shards_.end()) continue;
+    Shard& shard = found->second;
+    // Once a quarter of that is taken, each shard stores one chunk at a time.
+    if (shard.unstored_bytes > 0 && unstored_bytes_ > bytes_max / 4) continue;
     if (!shard.home || !shard.home->can_close() || !shard.tally || shard.unstored_legs >= unstored_legs_max)
       continue;
     sealing_bytes_ += job_.trajectories_of(number).size() * job::leg_bytes(job_);
@@ -240,7 +247,7 @@ void Ledger::take_sealed(Sealing sealing) {
   if (failure_ || sealing.admitted.expired()) return;
   const std::uint32_t number = sealing.shard, leg = sealing.leg;
   shards_.at(number).tally = sealing.tally;
-  closable_.insert(number);
+  note_closable(shards_.at(number));
   const std::size_t bytes = (*sealing.chunk)->size();
   shards_.at(number).unstored_bytes += bytes;
   unstored_bytes_ += bytes;
@@ -251,7 +258,7 @@ void Ledger::take_sealed(Sealing sealing) {
                  shard.stored_legs.insert(leg);
                  shard.unstored_bytes -= bytes;
                  unstored_bytes_ -= bytes;
-                 closable_.insert(number);
+                 note_closable(shard);
                  if (--shard.unstored_legs == 0 && !shard.oldest_leg) abandon(number);
                });
 }

@@ -112,6 +112,7 @@ class Ledger {
   std::size_t waiting_bytes_wanted() const;
   Posting::Part lend(Shard& shard, bool with_survey);
   void look_at_home(Shard& shard);
+  void note_closable(const Shard& shard);
 
   platform::Platform platform_;
   store::Keeper& keeper_;
@@ -120,9 +121,10 @@ class Ledger {
   NodeId self_;
   std::map<std::uint32_t, Shard> shards_;
   std::deque<std::uint32_t> waiting_, unseeded_;
-  std::set<std::uint32_t> closable_;  // shards that may have a complete leg
-  std::size_t trajectories_ = 0;      // of the admitted shards
-  std::uint32_t open_legs_;           // that each of them has room for
+  // Complete legs, and their shards. The oldest is sealed first, since it holds the particles back.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> closable_;
+  std::size_t trajectories_ = 0;  // of the admitted shards
+  std::uint32_t open_legs_;       // that each of them has room for
   std::size_t unstored_bytes_ = 0, sealing_bytes_ = 0;
   std::size_t held_bytes_ = 0, memory_bytes_ = 0;
   bool warned_of_room_ = false;

@@ -2,6 +2,7 @@
 // within its member, and then what the home does not know already.
 #pragma once
 
+#include "base/shared_view.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::ledger {
@@ -24,8 +25,11 @@ struct [[gnu::packed]] BundleHead {
 };
 
 struct Bundle {
+  Bundle(BundleHead its, SharedView shared) : head(its), items(std::move(shared)) {}
+  Bundle(BundleHead its, Bytes owned) : Bundle(its, SharedView(std::move(owned))) {}
+
   BundleHead head;
-  Bytes items;
+  SharedView items;
 };
 
 inline std::size_t checkpoint_bytes(const job::Job& job) {

@@ -7,8 +7,8 @@
 #include <functional>
 #include <string>
 
-#include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "base/shared_view.hpp"
 
 namespace tidewright::platform {
 
@@ -28,7 +28,7 @@ class Disk {
   // Makes the next read of these synced bytes come from the device, and not from a cache.
   virtual void uncache(const std::string& /*name*/, std::uint64_t /*offset*/, std::size_t /*size*/) {}
   // Creates the file if need be. After an error any part of `bytes` may have been written.
-  virtual void append(const std::string& name, SharedBytes bytes, Done<> done) = 0;
+  virtual void append(const std::string& name, SharedView bytes, Done<> done) = 0;
   // Makes the file's name and earlier appends survive a power loss. After an error those appends
   // may be lost even if a later sync succeeds, and even though they can still be read.
   // It fails, once, if another program has removed, moved or resized the file since this Disk first

@@ -161,12 +161,13 @@ void Courier::put(Delivery& delivery) {
     });
   }
   if (ticket.to == self_) {
-    return shelf_.put(ticket, delivery.chunk,
+    return shelf_.put(ticket, SharedView(delivery.chunk),
                       [this, ticket](Verdict verdict) { answer_self(ticket, std::move(verdict)); });
   }
   // Behind a long queue goes only a question, and the chunk follows its answer.
-  if (platform_.network.queued_bytes(peer_of(ticket.to)) > queued_bytes_max) return ask(ticket);
-  send(platform_.network, peer_of(ticket.to), Put{ticket, delivery.chunk});
+  if (platform_.network.queued_on(peer_of(ticket.to), platform::Channel::store) > queued_bytes_max)
+    return ask(ticket);
+  send_chunk(platform_.network, peer_of(ticket.to), ticket, SharedView(delivery.chunk));
 }
 
 void Courier::answer_self(const Ticket& ticket, Verdict verdict) {

@@ -3,9 +3,16 @@
 
 #include "store/chunk.hpp"
 
+#include <algorithm>
 #include <functional>
 
 namespace tidewright::store {
+
+// Of the chunks that a job's homes have on their way to the disks. A disk is busy only if they last for a
+// whole sync, and the journey to it.
+constexpr std::size_t unstored_bytes_max(std::size_t particle_memory_bytes) {
+  return std::clamp(particle_memory_bytes / 32, 16 * MiB, 64 * MiB);
+}
 
 class Keeper {
  public:

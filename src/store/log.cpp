@@ -30,7 +30,7 @@ std::uint64_t hex_at(std::string_view name, std::size_t at) {
   return value;
 }
 
-SharedBytes share(ByteView bytes) { return std::make_shared<const Bytes>(bytes.begin(), bytes.end()); }
+SharedView share(ByteView bytes) { return SharedView(Bytes(bytes.begin(), bytes.end())); }
 
 }  // namespace
 
@@ -105,9 +105,9 @@ platform::Duration Log::busy_for() const {
   return after_step_ ? platform_.clock.now() - step_began_ : platform::Duration{};
 }
 
-void Log::write(JobId job, SharedBytes chunk, platform::Disk::Done<Place> done) {
+void Log::write(JobId job, SharedView chunk, platform::Disk::Done<Place> done) {
   TW_CHECK(disk_);
-  unsynced_bytes_ += chunk->size();
+  unsynced_bytes_ += chunk.size();
   waiting_.push_back({job, std::move(chunk), std::move(done)});
   next();
 }
@@ -123,7 +123,7 @@ void Log::erase(JobId job) {
   for (Write& write : std::exchange(waiting_, {}))
     (write.job == job ? dropped : waiting_).push_back(std::move(write));
   for (const Write& write : dropped) {
-    unsynced_bytes_ -= write.chunk->size();
+    unsynced_bytes_ -= write.chunk.size();
     write.done(unavailable("the job was deleted"));
   }
   next();
@@ -157,7 +157,7 @@ void Log::next() {
   }
   if (failure_.empty()) return waiting_.empty() ? void() : append_group();
   for (const Write& write : std::exchange(waiting_, {})) {
-    unsynced_bytes_ -= write.chunk->size();
+    unsynced_bytes_ -= write.chunk.size();
     write.done(unavailable(failure_));
   }
 }
@@ -170,7 +170,7 @@ void Log::append_group() {
     const std::string name = file_for(write.job);
     std::uint64_t& end = ends.try_emplace(name, files_.at(name).size).first->second;
     write.place = {name, end};
-    end += write.chunk->size();
+    end += write.chunk.size();
     platform_.disk.append(name, write.chunk, part_of_step(name));
   }
   for (const auto& [name, end] : ends) platform_.disk.sync(name, part_of_step(name));
@@ -185,11 +185,11 @@ void Log::finish_group() {
   const std::vector<Write> group = std::exchange(group_, {});
   std::set<std::string> synced;
   for (const Write& write : group) {
-    unsynced_bytes_ -= write.chunk->size();
+    unsynced_bytes_ -= write.chunk.size();
     const auto current = current_.find(write.job);
     if (current == current_.end() || current->second != write.place.file) continue;
     File& file = files_.at(write.place.file);
-    file.size = write.place.offset + write.chunk->size();
+    file.size = write.place.offset + write.chunk.size();
     file.barren = false;
     synced.insert(write.place.file);
   }

@@ -51,7 +51,7 @@ class Log {
   platform::Duration busy_for() const;
 
   // Once open. `done` comes when the chunk is synced, or cannot be.
-  void write(JobId job, SharedBytes chunk, platform::Disk::Done<Place> done);
+  void write(JobId job, SharedView chunk, platform::Disk::Done<Place> done);
   // The job's files leave files() at once, and its waiting writes fail.
   void erase(JobId job);
   // The file takes no more chunks. Only a barren one is removed.
@@ -68,7 +68,7 @@ class Log {
  private:
   struct Write {
     JobId job = 0;
-    SharedBytes chunk;
+    SharedView chunk;
     platform::Disk::Done<Place> done;
     Place place;
   };

@@ -21,16 +21,18 @@ struct Ticket {
   void serialize(auto& archive) { archive(to, key, fingerprint, bytes, attempt, confirmed); }
 };
 
-// "Sync this chunk."
+// "Sync this chunk." It is the rest of the frame, so it need not be copied at either end.
 struct Put {
   Ticket ticket;
-  SharedBytes chunk;
+  ByteView chunk;
 
-  void save(wire::Writer& out) const { out(ticket, *chunk); }
+  void save(wire::Writer& out) const {
+    out(ticket);
+    out.put(chunk.data(), chunk.size());
+  }
   void load(wire::Reader& in) {
-    Bytes bytes;
-    in(ticket, bytes);
-    chunk = std::make_shared<const Bytes>(std::move(bytes));
+    in(ticket);
+    chunk = in.take(in.left());
   }
 };
 
@@ -141,6 +143,8 @@ struct Busy {
 using Message = std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy>;
 
 bool send(platform::Network& network, platform::Peer to, const Message& message);
+bool send_chunk(platform::Network& network, platform::Peer to, const Ticket& ticket,
+                SharedView chunk);  // a Put
 std::optional<Message> decode_message(ByteView frame);
 
 }  // namespace tidewright::store

@@ -314,10 +314,9 @@ void Papers::append(const std::string& name, Bytes bytes, std::function<void(boo
     if (!result) shelf_.note_failed_write(result.error());
     finish();
   };
-  platform_.disk.append(name, std::make_shared<const Bytes>(std::move(bytes)),
-                        [this, name, end](const Result<>& appended) {
-                          appended ? platform_.disk.sync(name, end) : end(appended);
-                        });
+  platform_.disk.append(name, SharedView(std::move(bytes)), [this, name, end](const Result<>& appended) {
+    appended ? platform_.disk.sync(name, end) : end(appended);
+  });
 }
 
 void Papers::set(JobId job, Filed filed) {

@@ -79,25 +79,26 @@ void Remakes::write_next() {
   const Piece piece{spool_, spool_->size, header.fingerprint, header.bytes};
   spool_->size += header.bytes;
   writing_ = true;
-  platform_.disk.append(spool_->name, arrival.chunk, [this, arrival, piece](const Result<>& appended) {
-    writing_ = false;
-    if (!appended) spool_.reset();
-    if (arrival.run->dropped) return write_next();
-    if (!appended) return stumble("its disk is failing: " + appended.error().message);
-    const auto is_passing = [](const auto& trouble) {
-      return trouble.second.kind == Error::Kind::unavailable;
-    };
-    if (std::erase_if(troubles_, is_passing) > 0) changed_();
-    arrivals_.pop_front();
-    arrival.run->pieces.push_back(piece);
-    if (arrival.done) {
-      arrival.done();
-    } else {
-      proven_.push_back(arrival.run);
-      release_more();
-    }
-    write_next();
-  });
+  platform_.disk.append(spool_->name, SharedView(arrival.chunk),
+                        [this, arrival, piece](const Result<>& appended) {
+                          writing_ = false;
+                          if (!appended) spool_.reset();
+                          if (arrival.run->dropped) return write_next();
+                          if (!appended) return stumble("its disk is failing: " + appended.error().message);
+                          const auto is_passing = [](const auto& trouble) {
+                            return trouble.second.kind == Error::Kind::unavailable;
+                          };
+                          if (std::erase_if(troubles_, is_passing) > 0) changed_();
+                          arrivals_.pop_front();
+                          arrival.run->pieces.push_back(piece);
+                          if (arrival.done) {
+                            arrival.done();
+                          } else {
+                            proven_.push_back(arrival.run);
+                            release_more();
+                          }
+                          write_next();
+                        });
 }
 
 void Remakes::stumble(const std::string& why) {

@@ -10,7 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Verdict::Kind;
 
-constexpr std::size_t unsynced_bytes_max = 32 * MiB;
 constexpr std::size_t waiters_max = 16;  // for one chunk
 constexpr auto stalled_after = 2s;
 constexpr auto rewrite_interval = 3s;
@@ -23,8 +22,9 @@ constexpr auto erased_jobs_refused_for = 10s;
 
 }  // namespace
 
-Shelf::Shelf(platform::Platform platform, std::function<void()> changed)
+Shelf::Shelf(platform::Platform platform, std::size_t unsynced_bytes_max, std::function<void()> changed)
     : platform_(platform),
+      unsynced_bytes_max_(unsynced_bytes_max),
       changed_(std::move(changed)),
       later_(platform.clock),
       log_(platform,
@@ -134,7 +134,7 @@ void Shelf::rewrite(ChunkKey key, const Entry& entry) {
     return later_([this] { recover_next(); });
   read(key, [this](std::optional<Bytes> chunk) {
     if (!chunk) return recover_next();
-    put(std::make_shared<const Bytes>(std::move(*chunk)), [this](const Verdict&) { recover_next(); });
+    put(SharedView(std::move(*chunk)), [this](const Verdict&) { recover_next(); });
   });
 }
 
@@ -153,12 +153,12 @@ Verdict Shelf::ask(const Ticket& ticket) {
     if (std::exchange(refused_bytes_, ticket.bytes) == 0) changed_();
     return {Kind::refused, std::move(fault)};
   }
-  const bool swamped = log_.unsynced_bytes() >= unsynced_bytes_max || log_.busy_for() > stalled_after;
+  const bool swamped = log_.unsynced_bytes() >= unsynced_bytes_max_ || log_.busy_for() > stalled_after;
   return {swamped ? Kind::wait : Kind::wanted};
 }
 
-void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
-  const auto header = load<ChunkHeader>(chunk->data());
+void Shelf::put(SharedView chunk, std::function<void(Verdict)> done) {
+  const auto header = load<ChunkHeader>(chunk.view().data());
   const auto arrival = arriving_.find(header.key);
   if (arrival != arriving_.end() && arrival->second.fingerprint == header.fingerprint &&
       arrival->second.waiters.size() < waiters_max) {
@@ -169,29 +169,29 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
 
   if (inventory_.find(header.key) != nullptr) {
     return read(header.key, [chunk, done = std::move(done)](std::optional<Bytes> held) {
-      const bool differs =
-          held && load<ChunkHeader>(held->data()).fingerprint != load<ChunkHeader>(chunk->data()).fingerprint;
-      done(differs ? Verdict{Kind::differs, describe_difference(*held, *chunk)} : Verdict{Kind::wait});
+      const bool differs = held && load<ChunkHeader>(held->data()).fingerprint !=
+                                       load<ChunkHeader>(chunk.view().data()).fingerprint;
+      done(differs ? Verdict{Kind::differs, describe_difference(*held, chunk.view())} : Verdict{Kind::wait});
     });
   }
   arriving_[header.key] = {header.fingerprint, {std::move(done)}};
   write(header.key, chunk);
 }
 
-void Shelf::put(const Ticket& ticket, SharedBytes chunk, std::function<void(Verdict)> done) {
+void Shelf::put(const Ticket& ticket, SharedView chunk, std::function<void(Verdict)> done) {
   const Entry* held = inventory_.find(ticket.key);
   if (ticket.confirmed && held != nullptr && held->fingerprint != ticket.fingerprint)
     drop(ticket.key, Place(held->place), "it differs from the results that were confirmed");
   put(std::move(chunk), std::move(done));
 }
 
-void Shelf::write(ChunkKey key, const SharedBytes& chunk) {
+void Shelf::write(ChunkKey key, const SharedView& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
     Verdict verdict{Kind::stored};
     if (!place) {
       verdict = {Kind::refused, place.error().message};
     } else {
-      Entry entry = Entry::of(*chunk, std::move(*place));
+      Entry entry = Entry::of(chunk.view(), std::move(*place));
       const std::uint64_t fingerprint = entry.fingerprint;
       unsynced_.remove(key);
       inventory_.add(key, std::move(entry));

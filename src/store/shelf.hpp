@@ -15,7 +15,8 @@ namespace tidewright::store {
 // It never calls back from inside the call that asked.
 class Shelf {
  public:
-  Shelf(platform::Platform platform, std::function<void()> changed);
+  // It takes no more chunks while `unsynced_bytes_max` wait for the disk.
+  Shelf(platform::Platform platform, std::size_t unsynced_bytes_max, std::function<void()> changed);
 
   const Log& log() const { return log_; }
   const Inventory& inventory() const { return inventory_; }
@@ -39,9 +40,9 @@ class Shelf {
   // What a `put` of this chunk would meet with.
   Verdict ask(const Ticket& ticket);
   // For a checked chunk. The verdict is never `wanted`.
-  void put(SharedBytes chunk, std::function<void(Verdict)> done);
+  void put(SharedView chunk, std::function<void(Verdict)> done);
   // The same, but one that is confirmed takes the place of one that differs. That stays in its file.
-  void put(const Ticket& ticket, SharedBytes chunk, std::function<void(Verdict)> done);
+  void put(const Ticket& ticket, SharedView chunk, std::function<void(Verdict)> done);
   void erase(JobId job);
 
   // A checked chunk, or nothing.
@@ -74,10 +75,11 @@ class Shelf {
                                          const Log::Listing& listing);
   bool was_just_erased(JobId job) const;
   void rewrite(ChunkKey key, const Entry& entry);
-  void write(ChunkKey key, const SharedBytes& chunk);
+  void write(ChunkKey key, const SharedView& chunk);
   void drop(ChunkKey key, const Place& place, std::string_view why);
 
   platform::Platform platform_;
+  const std::size_t unsynced_bytes_max_;
   std::function<void()> changed_, suspect_ = [] {};
   std::function<void(const Log::Listing&)> listed_ = [](const Log::Listing&) {};
   Later later_;

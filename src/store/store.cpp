@@ -1,5 +1,6 @@
 #include "store/store.hpp"
 
+#include "store/checker.hpp"
 #include "store/checkpoint_finder.hpp"
 #include "store/papers.hpp"
 #include "store/remakes.hpp"
@@ -14,15 +15,19 @@ namespace {
 
 constexpr const char* hung = "its disk has not answered for a minute";
 
+// A node takes its own chunks, and as many again from others, though seldom evenly.
+std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored_bytes - 32 * MiB; }
+
 }  // namespace
 
 struct Store::Parts final : platform::Network::Receiver {
-  Parts(platform::Platform given, ClusterId cluster)
+  Parts(platform::Platform given, ClusterId cluster, std::size_t unstored_bytes)
       : disk(given.disk, given.clock, [this] { on_hang_or_answer(); }),
         platform{given.clock,      given.network, disk,         given.registry,
                  given.background, given.objects, given.random, given.log},
         announcement(platform.clock.alarm([this] { announce(); })),
-        shelf(platform, [this] { changed(); }),
+        checker(platform.background, unstored_bytes),
+        shelf(platform, unsynced_bytes_max(unstored_bytes), [this] { changed(); }),
         scrubber(platform.clock, shelf),
         courier(platform, shelf,
                 [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
@@ -54,13 +59,16 @@ struct Store::Parts final : platform::Network::Receiver {
   void on_broken(platform::Peer peer) override { courier.on_broken(peer); }
 
   void handle(platform::Peer from, const Put& put) {
-    const std::optional<ChunkHeader> header = check_chunk(*put.chunk);
-    if (!header || header->key != put.ticket.key || header->fingerprint != put.ticket.fingerprint) return;
-    shelf.put(put.ticket, put.chunk, [this, from, ticket = put.ticket](Verdict verdict) {
-      answer(from, ticket, std::move(verdict));
+    const SharedView chunk = platform.network.keep(put.chunk);
+    checker.check(put.ticket.key, put.ticket.fingerprint, chunk, [this, from, ticket = put.ticket, chunk] {
+      shelf.put(ticket, chunk,
+                [this, from, ticket](Verdict verdict) { answer(from, ticket, std::move(verdict)); });
     });
   }
-  void handle(platform::Peer from, const Ask& ask) { answer(from, ask.ticket, shelf.ask(ask.ticket)); }
+  void handle(platform::Peer from, const Ask& ask) {
+    answer(from, ask.ticket,
+           checker.has(ask.ticket.key) ? Verdict{Verdict::Kind::wait} : shelf.ask(ask.ticket));
+  }
   void handle(platform::Peer, const Answer& body) { courier.on_answer(body); }
   void handle(platform::Peer from, const Fetch& request) { server.serve(from, request); }
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
@@ -137,6 +145,7 @@ struct Store::Parts final : platform::Network::Receiver {
   NodeId self = no_node;
   std::map<JobId, std::string> differences;
 
+  Checker checker;
   Shelf shelf;
   Scrubber scrubber;
   Courier courier;
@@ -148,8 +157,8 @@ struct Store::Parts final : platform::Network::Receiver {
   Remakes remakes;
 };
 
-Store::Store(platform::Platform platform, ClusterId cluster)
-    : parts_(std::make_unique<Parts>(platform, cluster)) {}
+Store::Store(platform::Platform platform, ClusterId cluster, std::size_t particle_memory_bytes)
+    : parts_(std::make_unique<Parts>(platform, cluster, unstored_bytes_max(particle_memory_bytes))) {}
 Store::~Store() = default;
 
 std::optional<DiskId> Store::disk() const { return parts_->shelf.log().disk(); }

@@ -27,7 +27,7 @@ class WatchedDisk final : public platform::Disk {
   void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
     disk_.uncache(name, offset, size);
   }
-  void append(const std::string& name, SharedBytes bytes, Done<> done) override {
+  void append(const std::string& name, SharedView bytes, Done<> done) override {
     disk_.append(name, std::move(bytes), watched(changes_, std::move(done)));
   }
   void sync(const std::string& name, Done<> done) override {

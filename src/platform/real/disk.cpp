@@ -178,8 +178,8 @@ class FolderDisk final : public Disk {
   void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
     reads_->run([=, this] { drop_from_cache(folder_ / name, offset, size); }, [] {});
   }
-  void append(const std::string& name, SharedBytes bytes, Done<> done) override {
-    run(*changes_, std::move(done), [=, this] { return writer_.append(name, *bytes); });
+  void append(const std::string& name, SharedView bytes, Done<> done) override {
+    run(*changes_, std::move(done), [=, this] { return writer_.append(name, bytes.view()); });
   }
   void sync(const std::string& name, Done<> done) override {
     run(*changes_, std::move(done), [=, this] { return writer_.sync(name); });

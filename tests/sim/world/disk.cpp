@@ -42,16 +42,16 @@ void Disk::read(const std::string& name, std::uint64_t offset, std::size_t size,
   });
 }
 
-void Disk::append(const std::string& name, SharedBytes bytes, Done<> done) {
+void Disk::append(const std::string& name, SharedView bytes, Done<> done) {
   ask({Change::Kind::append, name, std::move(bytes), std::move(done)});
 }
 
 void Disk::sync(const std::string& name, Done<> done) {
-  ask({Change::Kind::sync, name, nullptr, std::move(done)});
+  ask({Change::Kind::sync, name, {}, std::move(done)});
 }
 
 void Disk::remove(const std::string& name, Done<> done) {
-  ask({Change::Kind::remove, name, nullptr, std::move(done)});
+  ask({Change::Kind::remove, name, {}, std::move(done)});
 }
 
 void Disk::ask(Change change) {
@@ -64,7 +64,7 @@ void Disk::begin_next() {
   const Change& change = changes_.front();
   const Duration latency = change.kind == Change::Kind::sync ? conditions_.sync_latency : conditions_.latency;
   scheduler_.after(
-      occupy(time_for(latency, change.bytes ? change.bytes->size() : 0)), [this] { finish_first(); }, this);
+      occupy(time_for(latency, change.bytes.size())), [this] { finish_first(); }, this);
 }
 
 void Disk::finish_first() {
@@ -73,8 +73,8 @@ void Disk::finish_first() {
   Result<> result;
   switch (change.kind) {
     case Change::Kind::append:
-      scheduler_.note(change.bytes->size());
-      result = append_now(change.name, *change.bytes);
+      scheduler_.note(change.bytes.size());
+      result = append_now(change.name, change.bytes.view());
       break;
     case Change::Kind::sync: result = sync_now(change.name); break;
     case Change::Kind::remove:
@@ -108,7 +108,7 @@ Result<> Disk::sync_now(const std::string& name) {
 void Disk::stop() {
   scheduler_.cancel_all_of(this);
   if (!changes_.empty() && changes_.front().kind == Change::Kind::append) {
-    const ByteView bytes = *changes_.front().bytes;
+    const ByteView bytes = changes_.front().bytes.view();
     std::ignore = drive_.append(changes_.front().name, bytes.first(dice_.below(bytes.size() + 1)));
   }
   changes_.clear();

@@ -16,7 +16,7 @@ class Disk : public platform::Disk {
 
   void list(Done<std::vector<File>> done) override;
   void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override;
-  void append(const std::string& name, SharedBytes bytes, Done<> done) override;
+  void append(const std::string& name, SharedView bytes, Done<> done) override;
   void sync(const std::string& name, Done<> done) override;
   void remove(const std::string& name, Done<> done) override;
   std::uint64_t free_bytes() const override { return drive_.spares_all ? 0 : all_free_bytes(); }
@@ -32,7 +32,7 @@ class Disk : public platform::Disk {
   struct Change {
     enum class Kind { append, sync, remove } kind;
     std::string name;
-    SharedBytes bytes;
+    SharedView bytes;
     Done<> done;
   };
   void ask(Change change);

@@ -374,8 +374,8 @@ TEST_F(OneShard, ResultsWaitForCompanyOnABusyNodeButNotForLong) {
 TEST_F(OneShard, WhatWaitsIsCountedAndBounded) {
   begin();
   const std::size_t before = ledger->held_bytes();
-  const Bundle bundle{{0, 0, 0, ResultKind::record}, Bytes(96 * KiB)};
-  for (int i = 0; i < 1000; ++i) ledger->receive(bundle.head, bundle.items);
+  const Bytes items(96 * KiB);
+  for (int i = 0; i < 1000; ++i) ledger->receive({0, 0, 0, ResultKind::record}, items);
   EXPECT_TRUE(ledger->is_swamped());
   EXPECT_GT(ledger->held_bytes(), 4 * MiB);
   EXPECT_LT(ledger->held_bytes(), 49 * MiB);

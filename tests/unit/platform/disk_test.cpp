@@ -17,7 +17,7 @@ struct RealDisk : testing::Test {
     return result.value();
   }
   Result<> append(const std::string& name, std::string_view text) {
-    return await(&Disk::append, name, std::make_shared<const Bytes>(bytes(text)));
+    return await(&Disk::append, name, SharedView(bytes(text)));
   }
 
   EventLoop loop;

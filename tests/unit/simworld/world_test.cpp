@@ -26,7 +26,7 @@ struct Inbox : platform::Network::Receiver {
 struct TwoProcesses : testing::Test {
   bool send(std::size_t size) { return a.network.send(a.network.peer("b:1"), Channel::control, Bytes(size)); }
   void write(const std::string& name, std::size_t size) {
-    a.disk.append(name, std::make_shared<Bytes>(size, std::byte{1}), [](Result<>) {});
+    a.disk.append(name, SharedView(Bytes(size, std::byte{1})), [](Result<>) {});
   }
   Result<> sync(const std::string& name) {
     std::optional<Result<>> result;

@@ -23,8 +23,8 @@ TEST(Garbage, MangledFramesHarmNothingThatIsStored) {
   const SharedBytes chunk = sample::chunk(cluster.job, key);
   const Ticket ticket = {0, key, read_header(*chunk)->fingerprint, std::uint32_t(chunk->size())};
   const std::vector<Message> messages = {
-      Put{ticket, chunk}, Ask{ticket},          Answer{ticket, *cluster[0].disk(), {Verdict::Kind::stored}},
-      Fetch{key},         Fetched{key, *chunk}, ReadSlices{1, sample::id, 0, 0, 4, 0, 2},
+      Put{ticket, *chunk}, Ask{ticket},          Answer{ticket, *cluster[0].disk(), {Verdict::Kind::stored}},
+      Fetch{key},          Fetched{key, *chunk}, ReadSlices{1, sample::id, 0, 0, 4, 0, 2},
       Verify{1, key}};
   platform::Network& network = cluster.machine(0).running()->network;
   sim::Dice dice(1);

@@ -1,3 +1,4 @@
+#include "store/messages.hpp"
 #include "unit/store/cluster.hpp"
 
 namespace tidewright::store {
@@ -38,6 +39,22 @@ TEST(Keep, TheSameChunkFromTwoHomesIsStoredOnce) {
   cluster.world.run_for(1s);
   ASSERT_TRUE(cluster.keep(0, first));
   EXPECT_LT(cluster.drive(1).used_bytes(), sample::chunk(cluster.job, first)->size() + 100);
+}
+
+TEST(Keep, ALargeChunkIsCheckedBeforeItIsStored) {
+  Cluster cluster(2);
+  cluster.job = sample::make_job(5000, 5000);
+  const SharedBytes chunk = sample::chunk(cluster.job, first);
+  ASSERT_GT(chunk->size(), 256 * KiB);
+  const Ticket ticket = {1, first, read_header(*chunk)->fingerprint, std::uint32_t(chunk->size())};
+  platform::Network& network = cluster.machine(0).running()->network;
+  Bytes damaged = *chunk;
+  damaged[damaged.size() / 2] ^= std::byte{1};
+  send_chunk(network, network.peer("n1:1"), ticket, SharedView(damaged));
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.holders(first), Nodes{});
+  ASSERT_TRUE(cluster.keep(0, first, 1s));
+  EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
 }
 
 TEST(Keep, GoesRoundAPartnerThatFailsInAnyWay) {
