@@ -3,6 +3,7 @@
 // Each part reads its settings from the job file's `parameters`, and its apply() takes one particle through
 // one step. Call it after the wind has moved the particle, with the time at the end of the step. Each is the
 // same process backward as forward, since each keeps a well-mixed air well mixed.
+// Each also has an apply() for a whole Batch, which gives the same bits several times faster.
 #pragma once
 
 #include <stdexcept>
@@ -34,6 +35,12 @@ class Ceiling {
     field.check_metres(variable_);
     return field.scalar(variable_, position, time);
   }
+  void at(const Field& field, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+          Lanes<double>& heights) const {
+    if (variable_.empty()) return heights.fill(height_);
+    field.check_metres(variable_);
+    field.scalar(lanes, variable_, positions, times, heights);
+  }
 
  private:
   std::string variable_;
@@ -41,8 +48,53 @@ class Ceiling {
 };
 
 // Of something that happens once in `mean_time` on average, and at every step if that is 0.
+inline double chance_in(double dt, double mean_time) { return -expm1(-abs(dt) / mean_time); }
 inline bool happens(double dt, double mean_time, Random& random) {
-  return mean_time == 0 || random.uniform() < -expm1(-abs(dt) / mean_time);
+  return mean_time == 0 || random.uniform() < chance_in(dt, mean_time);
+}
+
+// Of the first `size` lanes, those for which it holds. It is asked of each in turn.
+[[gnu::always_inline]] inline LaneMask where(int size, auto holds) {
+  LaneMask lanes = 0;
+  for (LaneMask i = 0; i < static_cast<LaneMask>(size); ++i) lanes |= LaneMask{holds(i)} << i;
+  return lanes;
+}
+
+template <class State>
+LaneMask all_of(const Batch<State>& batch) {
+  return ~LaneMask{0} >> (batch_size_max - batch.size);
+}
+
+template <class State>
+Lanes<double> ends_of_step(const Batch<State>& batch, double dt) {
+  Lanes<double> times;
+  for (int i = 0; i < batch_size_max; ++i) times[i] = batch.time[i] + dt;
+  return times;
+}
+
+template <class State>
+LaneMask happens(double dt, double mean_time, Batch<State>& batch) {
+  if (mean_time == 0) return all_of(batch);
+  return where(batch.size, [randoms = &batch.random(0), chance = chance_in(dt, mean_time)](LaneMask i) {
+    return randoms[i].uniform() < chance;
+  });
+}
+
+// Air is spread evenly along pressure. There the diffusivity is K (rho g)^2, and its slope is the drift.
+constexpr double just_above = 0.999;  // of z, where the slope is taken
+[[gnu::always_inline]] inline double spread_in(double dt, double diffusivity, double density,
+                                               double pascals_per_unit) {
+  const double per_metre = 9.80665 * density / pascals_per_unit;
+  return diffusivity * abs(dt) * per_metre * per_metre;
+}
+[[gnu::always_inline]] inline double jump_along(double z, double spread, double spread_above, double normal) {
+  return (spread - spread_above) / (0.001 * z) + sqrt(2 * spread) * normal;
+}
+
+// Where mix_below() puts a particle.
+inline double anywhere_between(double ceiling, double top_level, double ground, Random& random) {
+  const double top = fmax(ceiling, top_level);
+  return top + (ground - top) * random.uniform();
 }
 
 }  // namespace detail
@@ -53,9 +105,25 @@ inline void mix_below(double height, Vec& position, double time, const Field& fi
   if (!(height > 0)) return;
   const double ceiling = field.z_at_height(position, time, height);
   if (!(position[2] >= ceiling)) return;
-  const double top = fmax(ceiling, field.top_level(position, time)),
-               ground = field.surface_pressure(position, time);
-  position[2] = top + (ground - top) * random.uniform();
+  position[2] = detail::anywhere_between(ceiling, field.top_level(position, time),
+                                         field.surface_pressure(position, time), random);
+}
+
+// The same for some lanes of a batch.
+inline void mix_below(LaneMask lanes, const Lanes<double>& heights, Vecs& positions,
+                      const Lanes<double>& times, const Field& field, Random* randoms) {
+  lanes &= detail::where(batch_size_max, [&](LaneMask i) { return heights[i] > 0; });
+  if (lanes == 0) return;
+  alignas(64) Lanes<double> ceilings, tops, grounds;
+  field.z_at_height(lanes, positions, times, heights, ceilings);
+  lanes &= detail::where(batch_size_max, [&](LaneMask i) { return positions[2][i] >= ceilings[i]; });
+  if (lanes == 0) return;
+  field.air(detail::OfAir::top_level, lanes, positions, times, tops);
+  field.surface_pressure(lanes, positions, times, grounds);
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int i = __builtin_ctzll(lanes);
+    positions[2][i] = detail::anywhere_between(ceilings[i], tops[i], grounds[i], randoms[i]);
+  }
 }
 
 // A random walk with constant diffusivities. The defaults are FLEXPART's, for the free troposphere and the
@@ -84,16 +152,35 @@ struct Diffusion {
       z = field.wandered(position, time, metres, random);
       return;
     }
-    // Air is spread evenly along pressure. There the diffusivity is K (rho g)^2, and its slope is the drift.
     const auto spread_at = [&](double level) {
-      const double per_metre =
-          9.80665 * field.air_density({position[0], position[1], level}, time) / field.pascals_per_unit();
-      return vertical * abs(dt) * per_metre * per_metre;
+      return detail::spread_in(dt, vertical, field.air_density({position[0], position[1], level}, time),
+                               field.pascals_per_unit());
     };
-    const double here = spread_at(z), above = spread_at(0.999 * z);
-    const double to = z + (z > 0 ? (here - above) / (0.001 * z) + sqrt(2 * here) * random.normal() : 0);
+    const double here = spread_at(z), above = spread_at(detail::just_above * z);
+    const double to = z + (z > 0 ? detail::jump_along(z, here, above, random.normal()) : 0);
     if (std::isnan(to)) return;  // a fill value, which ends the particle
     z = field.rebounded(position, time, to);
+  }
+
+  // For some lanes, each with settings of its own.
+  static void apply(LaneMask lanes, Vecs& positions, const Lanes<double>& times, const Field& field,
+                    const Lanes<double>& dt, const Lanes<double>& across, const Lanes<double>& upward,
+                    Random* randoms) {
+    lanes = field.try_diffuse(lanes, positions, times, dt, across, upward, randoms);
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const int i = __builtin_ctzll(lanes);
+      Vec position = {positions[0][i], positions[1][i], positions[2][i]};
+      Diffusion(across[i], upward[i]).apply(position, times[i], field, dt[i], randoms[i]);
+      for (int axis = 0; axis < 3; ++axis) positions[axis][i] = position[axis];
+    }
+  }
+
+  template <class State>
+  void apply(Batch<State>& batch, const Field& field, double dt) const {
+    alignas(64) Lanes<double> steps, across, upward;
+    steps.fill(dt), across.fill(horizontal), upward.fill(vertical);
+    apply(detail::all_of(batch), batch.position, detail::ends_of_step(batch, dt), field, steps, across,
+          upward, &batch.random(0));
   }
 };
 
@@ -110,6 +197,15 @@ struct BoundaryLayer {
   void apply(Vec& position, double time, const Field& field, double dt, Random& random) const {
     if (top.exists() && detail::happens(dt, mixing_time, random))
       mix_below(top.at(field, position, time), position, time, field, random);
+  }
+
+  template <class State>
+  void apply(Batch<State>& batch, const Field& field, double dt) const {
+    if (const LaneMask lanes = top.exists() ? detail::happens(dt, mixing_time, batch) : 0; lanes != 0) {
+      alignas(64) Lanes<double> times = detail::ends_of_step(batch, dt), heights;
+      top.at(field, lanes, batch.position, times, heights);
+      mix_below(lanes, heights, batch.position, times, field, &batch.random(0));
+    }
   }
 };
 
@@ -133,6 +229,18 @@ struct Convection {
     if (!cape.empty() && detail::happens(dt, mixing_time, random) &&
         field.scalar(cape, position, time) > cape_min)
       mix_below(top.at(field, position, time), position, time, field, random);
+  }
+
+  template <class State>
+  void apply(Batch<State>& batch, const Field& field, double dt) const {
+    LaneMask lanes = cape.empty() ? 0 : detail::happens(dt, mixing_time, batch);
+    if (lanes == 0) return;
+    alignas(64) Lanes<double> times = detail::ends_of_step(batch, dt), values;
+    field.scalar(lanes, cape, batch.position, times, values);
+    lanes &= detail::where(batch_size_max, [&](LaneMask i) { return values[i] > cape_min; });
+    if (lanes == 0) return;
+    top.at(field, lanes, batch.position, times, values);
+    mix_below(lanes, values, batch.position, times, field, &batch.random(0));
   }
 };
 
@@ -170,13 +278,22 @@ struct Atmosphere {
 
   void step(Batch<State>& batch, const Field& field, double dt) const {
     rk4(batch, field, dt);
+    mix(batch, field, dt);
     const double remaining = decay.remaining(dt);
-    for (int i = 0; i < batch.size; ++i) {
-      Vec position = batch.position_of(i);
-      mix(position, batch.time[i] + dt, field, dt, batch.random(i));
-      batch.set_position(i, position);
-      batch.state[i].mass *= remaining;
+    for (int i = 0; i < batch.size; ++i) batch.state[i].mass *= remaining;
+  }
+
+  // A lone particle, as `reference` has it, follows the definition.
+  template <class AnyState>
+  void mix(Batch<AnyState>& batch, const Field& field, double dt) const {
+    if (batch.size == 1) {
+      Vec position = batch.position_of(0);
+      mix(position, batch.time[0] + dt, field, dt, batch.random(0));
+      return batch.set_position(0, position);
     }
+    diffusion.apply(batch, field, dt);
+    boundary_layer.apply(batch, field, dt);
+    convection.apply(batch, field, dt);
   }
 
   void mix(Vec& position, double time, const Field& field, double dt, Random& random) const {

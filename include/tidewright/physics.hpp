@@ -157,6 +157,32 @@ class Field {
   virtual void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
   virtual void scalar(LaneMask lanes, std::string_view name, const Vecs& positions,
                       const Lanes<double>& times, Lanes<double>& values) const = 0;
+  void air_temperature(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                       Lanes<double>& kelvins) const {
+    air(detail::OfAir::temperature, lanes, at, times, kelvins);
+  }
+  void air_density(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                   Lanes<double>& densities) const {
+    air(detail::OfAir::density, lanes, at, times, densities);
+  }
+  void surface_pressure(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& zs) const {
+    air(detail::OfAir::surface_pressure, lanes, at, times, zs);
+  }
+  void height(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& heights) const {
+    air(detail::OfAir::height, lanes, at, times, heights);
+  }
+  void z_at_height(LaneMask lanes, const Vecs& at, const Lanes<double>& times, const Lanes<double>& heights,
+                   Lanes<double>& zs) const {
+    zs = heights;
+    air(detail::OfAir::z_at_height, lanes, at, times, zs);
+  }
+  // What those call. For z_at_height, `values` first holds the heights.
+  virtual void air(detail::OfAir, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                   Lanes<double>& values) const = 0;
+  // A short cut for tw::Diffusion, with its bits. It returns the lanes that it has left as they were.
+  virtual LaneMask try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times,
+                               const Lanes<double>& dt, const Lanes<double>& horizontal,
+                               const Lanes<double>& vertical, Random* randoms) const = 0;
   virtual LaneMask missing() const = 0;  // those for which a read of the batch has met one, in this step
 
   // What rk4() and its like call.

@@ -5,7 +5,8 @@
 #include <cmath>
 
 #include "export/footprint.hpp"
-#include "field/air.hpp"
+#include "field/layer.hpp"
+#include "field/maths.hpp"
 #include "job/grids.hpp"
 
 namespace tidewright::exports {
@@ -61,7 +62,8 @@ std::string divide_by_depth(const job::Grid& grid, Scaling& scaling) {
   scaling.by_layer = per_layer(grid, [&](double low, double high) {
     if (scaling.uses_air_sums) return (high - low) * pascals / field::gravity;
     if (pascals == 0) return (high - low) * (metres > 0 ? metres : 1);
-    return field::standard_altitude(std::max(low, 0.0) * pascals) - field::standard_altitude(high * pascals);
+    return field::standard::altitude(std::max(low, 0.0) * pascals) -
+           field::standard::altitude(high * pascals);
   });
   return pascals > 0 || metres > 0 ? "m" : grid.vertical_units;
 }

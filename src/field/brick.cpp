@@ -62,7 +62,8 @@ std::size_t Bricks::floats_max() const {
     points[a] = (rulers_[a].periodic ? cells : std::min(cells, rulers_[a].cells)) + 1;
   }
   if (field_->mesh && field_->mesh->source.closed_fold) ++points[1];  // for Part::is_other_copy
-  return points[0] * points[1] * field_->values_in_column(points[2]) + slack;
+  const std::size_t altitudes = field_->vertical.has_altitudes() ? points[2] : 0;
+  return points[0] * points[1] * (field_->values_in_column(points[2]) + altitudes) + slack;
 }
 
 }  // namespace tidewright::field

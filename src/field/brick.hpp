@@ -46,7 +46,8 @@ struct BrickShape {
 //
 // A brick's values are floats, with fill values as NaN. First comes the wind: for each point of
 // box(), x fastest, its 2 or 3 components together. Then each scalar in turn, x fastest; one that
-// is on the surface has a single level, in every brick of its column.
+// is on the surface has a single level, in every brick of its column. Last come the altitudes, if
+// the field has any.
 //
 // On hybrid levels a brick is whole columns, whatever the shape says. Which brick holds a position
 // then does not depend on the ground. So it is with a ground and a temperature, from which heights follow.

@@ -36,35 +36,15 @@ Sampler::Grounded Sampler::meet_ground(int count, LaneMask lanes, Vecs& position
   return grounded;
 }
 
-Sampler::Column::Column(Sampler& sampler, std::size_t variable, const Vec& position, double time)
-    : sampler_(sampler), variable_(variable), position_(position), time_(time) {
-  if (sampler.bricks_.counts()[2] == 1 && (sampler.field_.radius == 0 || sampler.is_plain(position[1])))
-    top_ = sampler.aim(variable, position, {}, time).corners;
-}
-
-double Sampler::Column::at(std::int32_t level) {
-  const Place place = level < sampler_.levels_.cells ? Place{level, 0} : Place{level - 1, 1};
-  if (top_) {
-    Corners corners = *top_;
-    corners.earlier += std::ptrdiff_t{place.cell} * corners.strides[2];
-    corners.later += std::ptrdiff_t{place.cell} * corners.strides[2];
-    corners.parts[2] = place.part;
-    if (const float value = sampler_.kernels_.blend(corners)[0]; !std::isnan(value)) return value;
-    top_.reset();  // what follows may let its bricks go
-  }
-  return sampler_.sample_level(variable_, position_, place, time_)[0];
-}
-
 // Some files have fill values where a pressure level is under the ground. Such a corner takes the
 // value of the lowest level in its column that has one.
 Vec Sampler::blend_above_ground(std::size_t variable, const Index& cell,
                                 std::array<std::uint32_t, 2> snapshots, Corners corners) {
-  constexpr double packing_slack = 1e-4;
   const auto lowest_value = [&](std::size_t of, Index point, std::uint32_t snapshot) {
     const double ground = raw(focus_.ground_variable, point, snapshot) * focus_.ground_to_z;
     for (;; --point[2]) {
       const float value = raw(of, point, snapshot);
-      const bool buried = field_.axes[2].points[point[2]] >= ground * (1 - packing_slack);
+      const bool buried = is_buried(field_.axes[2].points[point[2]], ground);
       if (!std::isnan(value) || !buried || point[2] == 0) return value;
     }
   };

@@ -29,6 +29,8 @@ Levels::Levels(const Bricks& bricks)
   b.assign(vertical.b.begin(), vertical.b.end());
   ap.resize(divide_up(ap.size(), padded_to) * padded_to, std::numeric_limits<float>::infinity());
   b.resize(ap.size());
+  for (std::int32_t k = 0; fixed_ && vertical.has_altitudes() && k < cells; ++k)
+    ascents_.push_back(detail::log(z_of(cells, 0) / z_of(k, 0)));
 
   constexpr float margin = 0.01;  // so that rounding cannot make two levels meet either
   for (std::int32_t k = 0; !fixed_ && k < cells; ++k) {
@@ -42,10 +44,6 @@ std::optional<Place> Levels::locate(double z, double ground) const {
   if (fixed_) return fixed_->locate(z);
   if (!can_stand_on(ground)) return std::nullopt;
   return locate_hybrid(z, static_cast<float>(ground), 0);
-}
-
-double Levels::z_of(std::int32_t level, double ground) const {
-  return fixed_ ? fixed_->point(level) : ap[level] + b[level] * ground;
 }
 
 }  // namespace tidewright::field

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <tidewright/detail/maths.hpp>
 
 #include "field/brick.hpp"
 
@@ -15,6 +16,9 @@ struct Walls {
 // Where a step that ends at z is put. With Boundary::leave it stays where it is.
 double confined(double z, Walls walls, Boundary boundary);
 
+// Whether a level is under the ground, as far as the packing of the files' values lets one tell.
+[[gnu::always_inline]] inline bool is_buried(double z, double ground) { return z >= ground * (1 - 1e-4); }
+
 // `ground` is the surface pressure in z's units. Hybrid levels are placed in floats, as values are
 // interpolated. The vector kernels repeat locate() from these members.
 struct Levels {
@@ -24,7 +28,19 @@ struct Levels {
   // Above the first level or below the last, the place is at that level. Only hybrid levels need the
   // ground, and give nothing unless they can_stand_on() it.
   std::optional<Place> locate(double z, double ground) const;
-  double z_of(std::int32_t level, double ground) const;
+  [[gnu::always_inline]] double z_of(std::int32_t level, double ground) const {
+    return fixed_ ? fixed_->point(level) : ap[level] + b[level] * ground;
+  }
+  // Where z is a pressure: the logarithm of the lowest level's over this level's.
+  [[gnu::always_inline]] double ascent(std::int32_t level, double ground) const {
+    return level == cells ? 0
+           : fixed_       ? ascents_[level]
+                          : detail::log(z_of(cells, ground) / z_of(level, ground));
+  }
+  // As locate(), on a ground that they can stand on.
+  [[gnu::always_inline]] std::int32_t cell_of(double z, double ground) const {
+    return fixed_ ? fixed_->locate(z).cell : locate_hybrid(z, static_cast<float>(ground), 0).cell;
+  }
   // False for a fill value, and for a pressure so odd that levels would cross.
   [[gnu::always_inline]] bool can_stand_on(double ground) const {
     return ground > ground_min && ground < ground_max;
@@ -65,7 +81,8 @@ struct Levels {
   float ground_min = 0, ground_max;
 
  private:
-  const Ruler* fixed_;  // null for hybrid levels
+  const Ruler* fixed_;           // null for hybrid levels
+  std::vector<double> ascents_;  // of fixed levels, if the field has altitudes
 };
 
 }  // namespace tidewright::field

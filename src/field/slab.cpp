@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "field/altitudes.hpp"
 #include "field/maths.hpp"
 
 namespace tidewright::field {
@@ -322,6 +323,7 @@ void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
     fill_empty_copies(bricks, brick, v, values);
     undo_logarithm(bricks, brick, v, values);
   }
+  add_altitudes(bricks, brick, values);
   const bool is_turned_round =  // across a fold, x and y point the other way
       row_across_fold(bricks.field(), box) >= 0 && bricks.field().mesh->winds == Mesh::Winds::along_the_grid;
   std::vector<float> apart(bricks.field().wind_components * points);

@@ -93,7 +93,7 @@ void paste(const Box& part, const std::byte* from, Destination target);
 // For one scalar, if the files hold its logarithm.
 void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
 // Once all parts are in place, brings each point's wind together, as Bricks says, fills empty copies, undoes
-// logarithms, and stills the land.
+// logarithms, adds the altitudes, and stills the land.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

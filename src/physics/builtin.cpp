@@ -27,9 +27,9 @@ constexpr detail::Entry entry = [] {
   return scheme;
 }();
 
-const detail::Entry* builtin_named(std::string_view name) {
+const detail::Entry* builtin_named(std::string_view name, field::InstructionSet set) {
   if (name == "rk4") return &entry<Rk4>;
-  if (name == "atmosphere") return &atmosphere_entry;
+  if (name == "atmosphere") return &atmosphere_entry(set);
   if (name == "midpoint") return &entry<Midpoint>;
   return name == "euler" ? &entry<Euler> : nullptr;
 }
@@ -39,7 +39,7 @@ const detail::Entry* builtin_named(std::string_view name) {
 Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set) {
   const job::Physics& physics = job.physics;
   if (!physics.program.empty()) return program::entry_for(job, set);
-  const detail::Entry* const found = builtin_named(physics.builtin);
+  const detail::Entry* const found = builtin_named(physics.builtin, set);
   if (!found) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
   return std::make_shared<const detail::Entry>(*found);
 }

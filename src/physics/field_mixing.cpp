@@ -4,9 +4,12 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "field/air.hpp"
+#include <tidewright/atmosphere.hpp>
+
+#include "field/kernels/in_vectors.hpp"
 #include "job/grids.hpp"
 #include "physics/field_view.hpp"
+#include "physics/float_mode.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -46,6 +49,33 @@ bool are_metres_above_ground(const std::string& units) {
   const auto says = [&](const char* word) { return boost::contains(*datum, word); };
   return datum && (says("ground") ||
                    std::ranges::none_of(std::array{"sea", "asl", "msl", "geoid", "ellipsoid"}, says));
+}
+
+// Where a jump to z ends that began between the walls.
+double rebound(double z, field::Walls walls, const field::Vertical& vertical) {
+  if (vertical.top_and_bottom != field::Boundary::leave)
+    return field::confined(z, walls, field::Boundary::reflect);
+  return vertical.surface_pressure && z > walls.high ? 2 * walls.high - z : z;
+}
+
+[[gnu::always_inline]] inline void take(LaneMask lanes, int count, const Lanes<double>& from,
+                                        Lanes<double>& to) {
+  for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
+    const double taken = from[i], kept = to[i];
+    to[i] = (lanes >> i & 1) != 0 ? taken : kept;
+  }
+}
+
+// The other lanes' Randoms are left as they were.
+[[gnu::always_inline]] inline void draw_normals(LaneMask lanes, int count, Random* randoms,
+                                                Lanes<double>& numbers) {
+  Lanes<Random> before;
+  const LaneMask idle = field::first_lanes(count) & ~lanes;
+  if (idle != 0) std::copy_n(randoms, count, before.begin());
+#pragma GCC ivdep
+  for (int i = 0; i < count; ++i) numbers[i] = randoms[i].normal();
+  for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
+    randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
 }
 
 }  // namespace
@@ -102,9 +132,99 @@ double FieldView::rebounded(const Vec& position, double time, double z) const {
   if (field_.axes[2].period > 0) return z;
   const field::Walls walls = walls_at(position, time);
   if (!(position[2] >= walls.low && position[2] <= walls.high) || !std::isfinite(z)) return z;
-  if (field_.vertical.top_and_bottom != field::Boundary::leave)
-    return field::confined(z, walls, field::Boundary::reflect);
-  return has_ground() && z > walls.high ? 2 * walls.high - z : z;
+  return rebound(z, walls, field_.vertical);
+}
+
+// It takes the lanes that are between the walls after their horizontal jump, and whose reads the kernels can
+// make. Axes are checked by the first particle that goes alone.
+LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times,
+                                const Lanes<double>& dt, const Lanes<double>& horizontal,
+                                const Lanes<double>& vertical, Random* randoms) const {
+  lanes = in_batch(lanes);
+  if (std::popcount(lanes) < 3 || field_.axes[2].period > 0 || !FloatMode::is_usual()) return lanes;
+  const field::Levels& levels = sampler_.levels();
+  const double pascals = pascals_per_unit();
+  const int count = (std::bit_width(lanes) + 7) & ~7;
+  const bool has_walls = levels.cells > 0;
+  return field::in_vectors(sampler_.set(), [&] {
+    using detail::where;
+    const LaneMask all = field::first_lanes(count);
+    const LaneMask jumping = lanes & where(count, [&](LaneMask i) { return horizontal[i] > 0; });
+    const LaneMask rising =
+        has_walls ? lanes & where(count, [&](LaneMask i) { return vertical[i] != 0; }) : 0;
+    LaneMask done = lanes;
+    if (radius() == 0 && !(axes_checked_[0] && axes_checked_[1])) done &= ~jumping;
+    if (pascals == 0 && !axes_checked_[2]) done &= ~rising;
+
+    alignas(64) Vecs to;
+    copy_lanes(positions, to);
+    alignas(64) Lanes<double> east, north, up, tops, grounds;
+    alignas(64) Lanes<Random> drawn;
+    std::copy_n(randoms, count, drawn.begin());
+    if (jumping != 0) {
+      draw_normals(jumping | (all & ~lanes), count, drawn.data(), east);
+      draw_normals(jumping | (all & ~lanes), count, drawn.data(), north);
+      for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
+        const bool jumps = (jumping >> i & 1) != 0;
+        const double variance = 2 * horizontal[i] * std::abs(dt[i]), metres = std::sqrt(jumps ? variance : 0);
+        const Vec there = moved({to[0][i], to[1][i], to[2][i]}, {metres * east[i], metres * north[i], 0});
+        east[i] = there[0], north[i] = there[1], up[i] = there[2];
+      }
+      take(jumping, count, east, to[0]), take(jumping, count, north, to[1]), take(jumping, count, up, to[2]);
+    }
+
+    if (has_walls && has_ground()) {
+      air_lanes_.grounds(all, to, times, grounds);
+      for (int i = 0; i < count; ++i) tops[i] = levels.walls(grounds[i]).low;
+    } else {
+      tops.fill(levels.z_of(0, 0)), grounds.fill(levels.z_of(levels.cells, 0));
+    }
+    if (has_walls)
+      done &=
+          where(count, [&](LaneMask i) -> bool { return (to[2][i] >= tops[i]) & (to[2][i] <= grounds[i]); });
+
+    if (rising != 0) {
+      draw_normals(rising | (all & ~lanes), count, drawn.data(), up);
+      const auto metres = [&](LaneMask i) { return std::sqrt(2 * vertical[i] * std::abs(dt[i])); };
+      if (pascals == 0) {
+        for (int i = 0; i < count; ++i) up[i] = to[2][i] + metres(i) * up[i];
+      } else {
+        done &= ~rising | where(count, [&](LaneMask i) -> bool {
+          return (metres(i) <= detail::short_jump_max) & (to[2][i] > 0);
+        });
+        alignas(64) Vecs above;
+        copy_lanes(to, above);
+        for (int i = 0; i < count; ++i) above[2][i] *= detail::just_above;
+        Lanes<double>&densities = east, &densities_above = north;
+        air_lanes_.densities(all, to, times, densities);
+        air_lanes_.densities(all, above, times, densities_above);
+        for (int i = 0; i < count; ++i) {
+          up[i] = to[2][i] + detail::jump_along(
+                                 to[2][i], detail::spread_in(dt[i], vertical[i], densities[i], pascals),
+                                 detail::spread_in(dt[i], vertical[i], densities_above[i], pascals), up[i]);
+        }
+      }
+      done &= ~rising |
+              where(count, [&](LaneMask i) { return std::abs(up[i]) <= std::numeric_limits<double>::max(); });
+      LaneMask bouncing = done & rising & where(count, [&](LaneMask i) -> bool {
+                            return (up[i] < tops[i]) | (up[i] > grounds[i]);
+                          });
+      for (; bouncing != 0; bouncing &= bouncing - 1) {
+        const int i = std::countr_zero(bouncing);
+        up[i] = rebound(up[i], {tops[i], grounds[i]}, field_.vertical);
+      }
+      take(rising, count, up, to[2]);
+    }
+
+    for (LaneMask rest = all & ~done; rest != 0; rest &= rest - 1) {
+      const int i = std::countr_zero(rest);
+      set_lane(to, i, lane_of(positions, i));
+      drawn[i] = randoms[i];
+    }
+    copy_lanes(to, positions);
+    std::copy_n(drawn.begin(), count, randoms);
+    return lanes & ~done;
+  });
 }
 
 // It hops along the logarithm of the pressure, in which the air's scale height varies least. Each hop is

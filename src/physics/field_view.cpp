@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "field/air.hpp"
 #include "physics/bunch.hpp"
 #include "physics/float_mode.hpp"
 #include "physics/same_name.hpp"
@@ -13,6 +12,9 @@
 namespace tidewright::physics {
 namespace {
 
+using detail::OfAir;
+
+constexpr double height_max = 1e6;
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
 constexpr int reads_of_nan_max = 100'000;
 
@@ -20,6 +22,8 @@ std::string bad_place(const Vec& position, double time) {
   return fmt::format("read the field at a NaN or infinite position or time: ({}) at {}",
                      fmt::join(position, ", "), time);
 }
+
+std::string bad_height(double height) { return fmt::format("asked for z at a height of {} m", height); }
 
 // So few are quicker one at a time.
 bool has_at_most(int count, LaneMask lanes) {
@@ -38,6 +42,7 @@ void FieldView::for_batch_steps(const detail::Bunch& bunch) {
 
 void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   use_ = Use::single_steps;
+  bunch_ = nullptr;
   reads_of_nan_ = 0;
   lookahead_.begin(bunch, dt);
   scalars_.begin(bunch, progress_.lane, dt);
@@ -45,17 +50,24 @@ void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
 
 void FieldView::for_seeds() {
   use_ = Use::records;  // a fill value is NaN, and ends nothing
+  bunch_ = nullptr;
   lookahead_.forget();
   scalars_.forget();
 }
 
 void FieldView::for_records(const detail::Bunch& bunch, LaneMask lanes) {
   use_ = Use::records;
+  bunch_ = nullptr;
   lookahead_.forget();
   if (3 * std::popcount(lanes) > bunch.size)
     scalars_.begin(bunch, progress_.lane, 0);
   else
     scalars_.forget();
+}
+
+void FieldView::for_records_of_a_batch(const detail::Bunch& bunch) {
+  for_records(bunch, 0);
+  bunch_ = &bunch;
 }
 
 // An adaptive scheme may try for ever to get rid of a NaN. Its step is to be undone, so it need not finish.
@@ -86,20 +98,21 @@ void FieldView::read_undone(LaneMask undone, const Vecs& positions, const Lanes<
     Vec values{nan, nan, nan};
     if (is_finite(position) && std::isfinite(times[lane])) {
       values = sample(position, times[lane]);
-    } else if ((progress_.missing >> lane & 1) == 0 && progress_.one_is_missing == 0) {
+    } else if (use_ != Use::records && (progress_.missing >> lane & 1) == 0 &&
+               progress_.one_is_missing == 0) {
       complaint_.misuse(bad_place(position, times[lane]));
     }
-    if (!is_finite(values)) {
+    if (!is_finite(values) && use_ != Use::records) {
       progress_.missing |= LaneMask{1} << lane;
       if (++reads_of_nan_ > reads_of_nan_max) note_fill_value();
-      values = {nan, nan, nan};
     }
+    if (!is_finite(values)) values = {nan, nan, nan};
     keep(lane, values);
   }
 }
 
 LaneMask FieldView::in_batch(LaneMask lanes) const {
-  if (use_ != Use::batch_steps) complaint_.misuse("read the field for a batch, but was given one particle");
+  if (!bunch_) complaint_.misuse("read the field for a batch, but was given one particle");
   return lanes & field::first_lanes(bunch_->size);
 }
 
@@ -146,7 +159,7 @@ void FieldView::advect(LaneMask lanes, detail::Question named, Vecs& positions, 
       lanes & sampler_.try_advect(scheme, std::bit_width(lanes), positions, times, dt), positions, times,
       [&](const Vec& position, double time) { return sampler_.advect(scheme, position, time, dt); },
       [&](int lane, const Vec& to) {
-        if (is_finite(to)) set_lane(positions, lane, to);
+        if (is_finite(to) || use_ == Use::records) set_lane(positions, lane, to);
       });
 }
 
@@ -187,37 +200,107 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
 }
 
-double FieldView::read_air(bool needs_ground, const Vec& position, double time, auto sample) const {
-  if (needs_ground && !has_ground())
+void FieldView::check_air(OfAir question) const {
+  if (question >= OfAir::surface_pressure && !has_ground())
     complaint_.misuse("asked about the ground, but the field has none; name it in field.surface_pressure");
   if (pascals_per_unit() == 0) complaint_.misuse("asked about the air, but z is not a pressure");
+}
+
+[[gnu::always_inline]] inline double FieldView::sample_air(OfAir question, const Vec& position, double time,
+                                                           double height) const {
+  switch (question) {
+    case OfAir::temperature: return air_.temperature(position, time);
+    case OfAir::density: return air_.density(position, time);
+    case OfAir::height: return air_.height(position, time);
+    case OfAir::z_at_height: return air_.z_at_height(position, time, height);
+    default: return sampler_.ground(position, time);
+  }
+}
+
+void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                        const Lanes<double>& heights, Lanes<double>& values) const {
+  switch (question) {
+    case OfAir::temperature: return air_lanes_.temperatures(lanes, positions, times, values);
+    case OfAir::density: return air_lanes_.densities(lanes, positions, times, values);
+    case OfAir::height: return air_lanes_.heights(lanes, positions, times, values);
+    case OfAir::z_at_height: return air_lanes_.z_at_heights(lanes, positions, times, heights, values);
+    default: return air_lanes_.grounds(lanes, positions, times, values);
+  }
+}
+
+[[gnu::always_inline]] inline double FieldView::read_air(OfAir question, const Vec& position, double time,
+                                                         double height) const {
   const auto work = [&] {
-    return read(position, time, [&] { return Vec{sample(field::Air(field_, sampler_))}; })[0];
+    return read(position, time, [&] { return Vec{sample_air(question, position, time, height)}; })[0];
   };
+  check_air(question);
   return FloatMode::is_usual() ? work() : in_usual_mode(work);
 }
 
+[[gnu::always_inline]] inline double FieldView::guess_or_read_air(OfAir question, const Vec& position,
+                                                                  double time) const {
+  const double* guessed = scalars_.find(question, position, time);
+  if (!guessed && scalars_.may_guess(time) && FloatMode::is_usual()) {
+    check_air(question);
+    guessed = scalars_.consider(
+        question, position, time, lookahead_.last_given(), [&](LaneMask lanes, detail::Answers& answers) {
+          try_air(question, lanes, answers.position, answers.time, {}, answers.values[0]);
+        });
+  }
+  return guessed && std::isfinite(*guessed) ? *guessed : read_air(question, position, time);
+}
+
 double FieldView::air_temperature(const Vec& position, double time) const {
-  return read_air(false, position, time, [&](field::Air air) { return air.temperature(position, time); });
+  return guess_or_read_air(OfAir::temperature, position, time);
 }
 
 double FieldView::air_density(const Vec& position, double time) const {
-  return read_air(false, position, time, [&](field::Air air) { return air.density(position, time); });
+  return guess_or_read_air(OfAir::density, position, time);
 }
 
 double FieldView::surface_pressure(const Vec& position, double time) const {
-  return read_air(true, position, time, [&](field::Air) { return sampler_.ground(position, time); });
+  return guess_or_read_air(OfAir::surface_pressure, position, time);
 }
 
 double FieldView::height(const Vec& position, double time) const {
-  return read_air(true, position, time, [&](field::Air air) { return air.height(position, time); });
+  return guess_or_read_air(OfAir::height, position, time);
 }
 
 double FieldView::z_at_height(const Vec& position, double time, double height) const {
-  if (!(std::abs(height) < 1e6) && use_ != Use::records && !progress_.met_fill_value())
-    complaint_.misuse(fmt::format("asked for z at a height of {} m", height));
-  return read_air(true, position, time,
-                  [&](field::Air air) { return air.z_at_height(position, time, height); });
+  if (!(std::abs(height) < height_max) && use_ != Use::records && !progress_.met_fill_value())
+    complaint_.misuse(bad_height(height));
+  return read_air(OfAir::z_at_height, position, time, height);
+}
+
+void FieldView::air(OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                    Lanes<double>& values) const {
+  if (!FloatMode::is_usual()) return in_usual_mode([&] { air(question, lanes, positions, times, values); });
+  lanes = in_batch(lanes);
+  if (lanes == 0) return;
+  check_air(question);
+  Lanes<double>& results = results_[0];  // `values` may be among the arguments
+  LaneMask undone = lanes;
+  if (!has_at_most(2, lanes)) {
+    try_air(question, lanes, positions, times, values, results);
+    undone &= field::beyond(results, std::numeric_limits<double>::max());
+  }
+  if (question == OfAir::z_at_height && use_ != Use::records && progress_.one_is_missing == 0) {
+    if (const LaneMask wrong =
+            lanes & ~progress_.missing & field::beyond(values, std::nextafter(height_max, 0)))
+      complaint_.misuse(bad_height(values[std::countr_zero(wrong)]));
+  }
+  for (; undone != 0; undone &= undone - 1) {
+    const double height = values[std::countr_zero(undone)];
+    read_undone(
+        undone & -undone, positions, times,
+        [&](const Vec& position, double time) { return Vec{sample_air(question, position, time, height)}; },
+        [&](int lane, const Vec& value) { results[lane] = value[0]; });
+  }
+  for (; question == OfAir::top_level && lanes != 0; lanes &= lanes - 1) {
+    double& z = results[std::countr_zero(lanes)];
+    z = sampler_.levels().cells == 0 ? 0 : sampler_.levels().walls(z).low;
+  }
+  values = results;
 }
 
 inline std::size_t FieldView::variable_named(std::string_view name) const {

@@ -3,6 +3,8 @@
 
 #include <tidewright/physics.hpp>
 
+#include "field/air.hpp"
+#include "field/air_lanes.hpp"
 #include "physics/complaint.hpp"
 #include "physics/lookahead.hpp"
 
@@ -19,13 +21,18 @@ class FieldView final : public Field {
         complaint_(complaint),
         progress_(progress),
         lookahead_(sampler, cue()),
-        scalars_(field, sampler) {}
+        scalars_(field, sampler),
+        air_(field, sampler),
+        air_lanes_(field, sampler) {}
 
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
   void for_seeds();
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
+  void for_records_of_a_batch(
+      const detail::Bunch& bunch);  // by the engine's own code, which may read for all
+  field::AirLanes& air_lanes() { return air_lanes_; }
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
 
@@ -34,6 +41,11 @@ class FieldView final : public Field {
               double dt) const override;
   void scalar(LaneMask lanes, std::string_view name, const Vecs& positions, const Lanes<double>& times,
               Lanes<double>& values) const override;
+  void air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+           Lanes<double>& values) const override;
+  LaneMask try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times, const Lanes<double>& dt,
+                       const Lanes<double>& horizontal, const Lanes<double>& vertical,
+                       Random* randoms) const override;
   LaneMask missing() const override { return progress_.missing; }
   double scalar(std::string_view name, const Vec& position, double time) const override;
   double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
@@ -65,7 +77,12 @@ class FieldView final : public Field {
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
                    auto keep) const;
-  double read_air(bool needs_ground, const Vec& position, double time, auto sample) const;
+  void check_air(detail::OfAir question) const;
+  double sample_air(detail::OfAir question, const Vec& position, double time, double height) const;
+  void try_air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+               const Lanes<double>& heights, Lanes<double>& values) const;
+  double read_air(detail::OfAir question, const Vec& position, double time, double height = 0) const;
+  double guess_or_read_air(detail::OfAir question, const Vec& position, double time) const;
   field::Walls walls_at(const Vec& position, double time) const;
   void check_axis(int axis) const;
   void note_fill_value() const;
@@ -81,12 +98,14 @@ class FieldView final : public Field {
   Progress& progress_;
   Use use_ = Use::records;
   bool forgives_indices_ = false;
-  const detail::Bunch* bunch_ = nullptr;
+  const detail::Bunch* bunch_ = nullptr;        // if the calls may read for a batch
   mutable int reads_of_nan_ = 0;                // in this call, for particles that had met a fill value
   mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
   mutable std::vector<std::string> variables_checked_;  // likewise
   mutable Lookahead lookahead_;
   mutable ScalarLookahead scalars_;
+  const field::Air air_;
+  mutable field::AirLanes air_lanes_;
   alignas(64) mutable Vecs results_{};
 };
 

@@ -9,6 +9,7 @@
 namespace tidewright::physics {
 namespace {
 
+using field::beyond;
 using AirSum = job::Grid::AirSum;
 
 // The lanes, of these, for which it holds.
@@ -16,15 +17,6 @@ LaneMask where(LaneMask lanes, auto holds) {
   LaneMask found = 0;
   for (; lanes != 0; lanes &= lanes - 1) found |= holds(std::countr_zero(lanes)) ? lanes & -lanes : 0;
   return found;
-}
-
-// The lanes whose values are larger than this, or NaN.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask beyond(const Lanes<double>& values,
-                                                                            double most) {
-  std::uint64_t lanes = 0;
-  for (std::uint64_t i = 0; i < field::lanes_max; ++i)
-    lanes |= std::uint64_t{!(std::abs(values[i]) <= most)} << i;
-  return lanes;
 }
 
 }  // namespace
@@ -56,10 +48,20 @@ Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
   if (needs_heights_ || needs_densities_) {
     TW_TRY(runner_.read([&](field::Sampler& sampler) {
       const field::Air air(job_.field, sampler);
-      for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
-        const int lane = std::countr_zero(rest);
-        if (needs_heights_) heights_[lane] = air.height(lane_of(bunch.position, lane), bunch.time[lane]);
-        if (needs_densities_) densities_[lane] = air.density(lane_of(bunch.position, lane), bunch.time[lane]);
+      const auto finish = [&](Lanes<double>& values, auto sample) {
+        for (LaneMask rest = lanes & beyond(values, std::numeric_limits<double>::max()); rest != 0;
+             rest &= rest - 1) {
+          const int lane = std::countr_zero(rest);
+          values[lane] = (air.*sample)(lane_of(bunch.position, lane), bunch.time[lane]);
+        }
+      };
+      if (needs_heights_) {
+        runner_.air_lanes().heights(lanes, bunch.position, bunch.time, heights_);
+        finish(heights_, &field::Air::height);
+      }
+      if (needs_densities_) {
+        runner_.air_lanes().densities(lanes, bunch.position, bunch.time, densities_);
+        finish(densities_, &field::Air::density);
       }
     }));
   }

@@ -74,27 +74,33 @@ void Lookahead::work_out(Question question) {
   next.known[static_cast<int>(question)] = field::first_lanes(count) & ~undone;
 }
 
-void ScalarLookahead::consider(std::size_t variable, const Vec& position, double time,
-                               const Answers* last_given) {
-  constexpr int lanes_min = 4;  // still to come; fewer are quicker by themselves
-  if (!bunch_ || answered_ == questions_max) return;
+// The next answers, with their arguments, if this particle asks where one of the guesses says.
+Answers* ScalarLookahead::guess(const Vec& position, double time, const Answers* last_given) {
+  if (!may_guess(time)) return nullptr;
   const int lane = *lane_;
   const double by = time == bunch_->time[lane] ? 0 : dt_;
-  if (bunch_->size - lane < lanes_min || time != bunch_->time[lane] + by) return;
   const Vecs* guess = &bunch_->position;
   field::LaneMask finite = field::first_lanes(bunch_->size);
   if (position != lane_of(*guess, lane)) {
-    if (!last_given || position != lane_of(last_given->values, lane)) return;
+    if (!last_given || position != lane_of(last_given->values, lane)) return nullptr;
     guess = &last_given->values;
     finite = 0;
     for (const LaneMask known : last_given->known) finite |= known;
   }
   Answers& next = answers_[answered_];
-  names_[answered_++] = field_.variables[variable].name;
   copy_lanes(*guess, next.position);
   for (int i = 0; i < batch_size_max; ++i) next.time[i] = bunch_->time[i] + by;
-  sampler_.try_scalar(variable, bunch_->size, next.position, next.time, next.values[0]);
   next.known[static_cast<int>(Question::wind)] = finite;
+  return &next;
+}
+
+void ScalarLookahead::consider(std::size_t variable, const Vec& position, double time,
+                               const Answers* last_given) {
+  Answers* const next = guess(position, time, last_given);
+  if (!next) return;
+  of_air_[answered_].reset();
+  names_[answered_++] = field_.variables[variable].name;
+  sampler_.try_scalar(variable, bunch_->size, next->position, next->time, next->values[0]);
 }
 
 }  // namespace tidewright::physics

@@ -43,7 +43,8 @@ class Lookahead {
   int origin_ = 0;  // the last whose arguments were not a stage, and from which stages look ahead
 };
 
-// The same for scalars. Most are read where the particle is, or where a scheme has just taken it.
+// The same for scalars, and for what is asked of the air. Most are read where the particle is, or where a
+// scheme has just taken it.
 class ScalarLookahead {
  public:
   ScalarLookahead(const field::Description& field, field::Sampler& sampler)
@@ -57,16 +58,42 @@ class ScalarLookahead {
   // Null, if it was not guessed. Not finite, if the kernels left it undone.
   const double* find(std::string_view name, const Vec& position, double time) const {
     for (int i = 0; i < answered_; ++i) {
-      if (same_name(names_[i], name) && answers_[i].has(*lane_, detail::Question::wind, position, time, 0))
+      if (!of_air_[i] && same_name(names_[i], name) &&
+          answers_[i].has(*lane_, detail::Question::wind, position, time, 0))
+        return &answers_[i].values[0][*lane_];
+    }
+    return nullptr;
+  }
+  const double* find(detail::OfAir question, const Vec& position, double time) const {
+    for (int i = 0; i < answered_; ++i) {
+      if (of_air_[i] == question && answers_[i].has(*lane_, detail::Question::wind, position, time, 0))
         return &answers_[i].values[0][*lane_];
     }
     return nullptr;
   }
   // For one that was not found. If the others may ask the like, works it out for them all.
   void consider(std::size_t variable, const Vec& position, double time, const detail::Answers* last_given);
+  // `work_out` is given the lanes that are still to come, and fills in the first of their values.
+  const double* consider(detail::OfAir question, const Vec& position, double time,
+                         const detail::Answers* last_given, auto work_out) {
+    detail::Answers* const next = guess(position, time, last_given);
+    if (!next) return nullptr;
+    LaneMask& known = next->known[static_cast<int>(detail::Question::wind)];
+    known &= ~field::first_lanes(*lane_);
+    work_out(known, *next);
+    of_air_[answered_++] = question;
+    return find(question, position, time);
+  }
+  bool may_guess(double time) const {
+    constexpr int lanes_min = 4;  // still to come; fewer are quicker by themselves
+    return bunch_ && answered_ < questions_max && bunch_->size - *lane_ >= lanes_min &&
+           (time == bunch_->time[*lane_] || time == bunch_->time[*lane_] + dt_);
+  }
 
  private:
-  static constexpr int questions_max = 6;
+  static constexpr int questions_max = 8;
+
+  detail::Answers* guess(const Vec& position, double time, const detail::Answers* last_given);
 
   const field::Description& field_;
   field::Sampler& sampler_;
@@ -75,6 +102,7 @@ class ScalarLookahead {
   double dt_ = 0;
   int answered_ = 0;
   std::array<std::string_view, questions_max> names_;
+  std::array<std::optional<detail::OfAir>, questions_max> of_air_;
   std::array<detail::Answers, questions_max> answers_{};  // each as the first component of a wind
 };
 

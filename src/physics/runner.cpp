@@ -67,6 +67,7 @@ Runner::~Runner() {
 }
 
 void Runner::use(const field::Bricks& bricks) {
+  field_.air_lanes().forget();
   sampler_.emplace(bricks, set_, [this](field::BrickKey key) {
     has_strayed_ |= key.brick != brick_;
     Result<field::BrickValues> values = provider_->get(key);
@@ -209,9 +210,10 @@ Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
 }
 
 Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position) {
-  field_.for_records(bunch, lanes);
+  const bool picks_batches = !with_position && entry_.pick;
+  picks_batches ? field_.for_records_of_a_batch(bunch) : field_.for_records(bunch, lanes);
   const auto pick_all = [&] {
-    if (!with_position && entry_.pick) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
+    if (picks_batches) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
     using enum detail::Picker::Position;
     detail::Picker out(picks, !with_position ? unwanted : job_.field.radius > 0 ? on_sphere : flat);
     for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {

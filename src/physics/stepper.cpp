@@ -82,7 +82,8 @@ Result<std::shared_ptr<const Program>> Program::load(job::SharedJob job, Manner 
   const auto unprepared = failure("the job's physics was not prepared");
   if (job->physics.columns.empty()) return unprepared;
   if (is_native(job->physics)) return worker::make_program(std::move(job), manner);
-  Result<std::shared_ptr<const detail::Entry>> entry = own_entry(*job, manner.set);
+  Result<std::shared_ptr<const detail::Entry>> entry =
+      own_entry(*job, manner.pace == Pace::plain ? field::InstructionSet::plain : manner.set);
   TW_TRY(entry);
   if (8 * divide_up((*entry)->state_size, 8) != job->physics.state_bytes) return unprepared;
   return std::make_shared<LocalProgram>(std::move(job), manner, std::move(*entry));

@@ -8,6 +8,9 @@ namespace tidewright::detail {
 // What may be asked at a position and a time: the wind, or where a scheme takes a particle from there.
 enum class Question : std::uint8_t { wind, euler, midpoint, rk4 };
 
+// What may be asked of the air, for a batch.
+enum class OfAir : std::uint8_t { temperature, density, surface_pressure, top_level, height, z_at_height };
+
 struct Answers;
 struct Bunch;
 struct Engine;

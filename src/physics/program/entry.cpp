@@ -12,6 +12,7 @@ struct Loaded {
   const job::Job& job;
   field::InstructionSet set;
   Program program;
+  std::optional<Program> for_grids;  // whose record works out only what they name
   detail::Entry entry;
 };
 
@@ -38,7 +39,8 @@ class Instance {
   static detail::Entry entry_of(const Loaded& loaded, std::size_t state_words) {
     const auto step = [](const void* self, detail::Bunch& bunch, detail::Cursor&, const Field& field,
                          double) {
-      at(self).run({.routine = Routine::step, .bunch = &bunch, .field = &field}, bunch.size);
+      at(self).run({.routine = Routine::step, .bunch = &bunch, .field = &field, .is_batch = true},
+                   bunch.size);
     };
     return {.state_size = static_cast<std::uint32_t>(state_words * sizeof(Word)),
             .compared = nullptr,
@@ -67,8 +69,9 @@ class Instance {
       : program_(loaded.program),
         seeding_(loaded.job.seeding),
         performer_(program_, loaded.job.timeline.dt, loaded.set),
-        picks_batches_(!loaded.job.physics.converses && !samples_in(program_, Routine::record)),
+        for_grids_(loaded.for_grids),
         starting_(program_.keywords.size()) {
+    if (for_grids_) picker_.emplace(*for_grids_, loaded.job.timeline.dt, loaded.set);
     for (const std::string& column : loaded.job.seeding.columns)
       keywords_by_column_.push_back(std::ranges::find(program_.keywords, column) - program_.keywords.begin());
   }
@@ -125,30 +128,40 @@ class Instance {
 
   void pick(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
             std::span<detail::Pick> picks) {
-    detail::Picker out(picks);
-    if (picks_batches_ && lanes == field::first_lanes(bunch.size)) {
+    const auto pick_from = [&](int first, int count) {
+      run(*picker_,
+          {.program = &*for_grids_,
+           .routine = Routine::record,
+           .bunch = const_cast<detail::Bunch*>(&bunch),
+           .first = first,
+           .field = &field,
+           .picks = picks,
+           .is_batch = count > 1},
+          count);
+    };
+    if (picker_ && lanes == field::first_lanes(bunch.size)) {
       try {
-        return run({.routine = Routine::record,
-                    .bunch = const_cast<detail::Bunch*>(&bunch),
-                    .field = &field,
-                    .recorder = &out,
-                    .picker = &out},
-                   bunch.size);
+        return pick_from(0, bunch.size);
       } catch (const Complaint::Misuse&) {  // a batch does not say for which particle, so each goes alone
       }
     }
+    detail::Picker out(picks);
     for (; lanes != 0; lanes &= lanes - 1) {
       const int lane = std::countr_zero(lanes);
       cursor.move_to(lane);
       out.move_to(lane);
-      record(bunch, lane, field, out);
+      picker_ ? pick_from(lane, 1) : record(bunch, lane, field, out);
     }
   }
 
   void run(Context context, int lanes) {
     context.program = &program_;
+    run(performer_, context, lanes);
+  }
+
+  void run(auto& performer, Context context, int lanes) {
     try {
-      performer_.run(context, lanes);
+      performer.run(context, lanes);
     } catch (Complaint::Misuse& misuse) {
       if (const std::string& where = program_.texts[context.where]; !where.empty())
         misuse.what = quotable(misuse.what, KiB) + "\n" + quotable(where, 3 * KiB - 1);
@@ -159,7 +172,8 @@ class Instance {
   const Program& program_;
   const job::Seeding& seeding_;
   Performer performer_;
-  const bool picks_batches_;
+  const std::optional<Program>& for_grids_;
+  std::optional<Machine> picker_;
   std::vector<std::size_t> keywords_by_column_;
   std::vector<std::optional<double>> starting_;
 };
@@ -171,6 +185,14 @@ Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, fiel
   TW_TRY(program);
   TW_TRY(check_variables(*program, job.field, job.physics.converses));
   const auto loaded = std::make_shared<Loaded>(Loaded{job, set, std::move(*program)});
+  if (!job.grids.empty() && !job.physics.converses) {
+    std::vector<std::string> named;
+    for (const job::Grid& grid : job.grids)
+      named.insert(named.end(), {grid.weight, grid.vertical, grid.class_column});
+    TW_TRY(check(job.physics.program, &named).map([&](Program pruned) {
+      loaded->for_grids = std::move(pruned);
+    }));
+  }
   loaded->entry = job.physics.converses
                       ? Instance<Conversation>::entry_of(*loaded, 1)
                       : Instance<Machine>::entry_of(*loaded, loaded->program.keywords.size());

@@ -150,18 +150,6 @@ constexpr Function of_ints(std::string_view name) {
   return each(name, for_particles, [](Lane, Word x, Word y) { return code(x, y); });
 }
 
-constexpr Function sampling(Function function) {
-  function.samples = true;
-  return function;
-}
-
-template <double (Field::*read)(const Vec&, double) const>
-constexpr Function of_a_place(std::string_view name) {
-  return sampling(each(name, for_particles, [](Lane l, double x, double y, double z, double time) {
-    return (l.field().*read)({x, y, z}, time);
-  }));
-}
-
 constexpr Function naming_a_variable(Function function) {
   function.names_a_variable = true;
   return function;
@@ -264,7 +252,7 @@ Word starting_whole(Lane lane, Word otherwise, double low, double high, std::str
   return static_cast<Word>(*given);
 }
 
-// A step's reads are made for all its lanes at once. Their arguments begin with x, y, z and time.
+// A batch's reads are made for all its lanes at once. Their arguments begin with x, y, z and time.
 
 Vec position_in(const Register* registers, const Call& call) {
   return {registers[call.from[0]].real[0], registers[call.from[1]].real[0], registers[call.from[2]].real[0]};
@@ -293,7 +281,7 @@ WIDE void scatter(const Vecs& __restrict results, const Call& call, Register* re
 
 void wind(Context& context, const Call& call, Register* registers, LaneMask lanes) {
   const Lanes<double>& times = registers[call.from[3]].real;
-  if (context.routine != Routine::step)
+  if (!context.is_batch)
     return give(context.field->wind(position_in(registers, call), times[0]), call, registers);
   alignas(64) Vecs positions, winds;
   gather(registers, call, positions);
@@ -305,13 +293,85 @@ void scalar(Context& context, const Call& call, Register* registers, LaneMask la
   const Lanes<double>& times = registers[call.from[3]].real;
   const std::string& name = context.program->texts[call.text];
   Lanes<double>& values = registers[call.to[0]].real;
-  if (context.routine != Routine::step) {
+  if (!context.is_batch) {
     values[0] = context.field->scalar(name, position_in(registers, call), times[0]);
     return;
   }
   alignas(64) Vecs positions;
   gather(registers, call, positions);
   context.field->scalar(lanes, name, positions, times, values);
+}
+
+template <detail::OfAir question, double (Field::*read)(const Vec&, double) const>
+void air(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  const Lanes<double>& times = registers[call.from[3]].real;
+  Lanes<double>& values = registers[call.to[0]].real;
+  if (!context.is_batch) {
+    values[0] = (context.field->*read)(position_in(registers, call), times[0]);
+    return;
+  }
+  alignas(64) Vecs positions;
+  gather(registers, call, positions);
+  context.field->air(question, lanes, positions, times, values);
+}
+
+void z_at_height(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  const Lanes<double>&times = registers[call.from[3]].real, &heights = registers[call.from[4]].real;
+  Lanes<double>& values = registers[call.to[0]].real;
+  if (!context.is_batch) {
+    values[0] = context.field->z_at_height(position_in(registers, call), times[0], heights[0]);
+    return;
+  }
+  alignas(64) Vecs positions;
+  gather(registers, call, positions);
+  context.field->z_at_height(lanes, positions, times, heights, values);
+}
+
+void diffuse(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  const auto argument = [&](int n) -> const Lanes<double>& { return registers[call.from[n]].real; };
+  if (!context.is_batch) {
+    Vec position = position_in(registers, call);
+    Diffusion(argument(5)[0], argument(6)[0])
+        .apply(position, argument(3)[0], *context.field, argument(4)[0], Lane{context, call, 0}.random());
+    return give(position, call, registers);
+  }
+  alignas(64) Vecs positions;
+  gather(registers, call, positions);
+  Diffusion::apply(lanes, positions, argument(3), *context.field, argument(4), argument(5), argument(6),
+                   context.bunch->randoms.data());
+  scatter(positions, call, registers);
+}
+
+void mix(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  const Lanes<double>&times = registers[call.from[3]].real, &heights = registers[call.from[4]].real;
+  if (!context.is_batch) {
+    Vec position = position_in(registers, call);
+    mix_below(heights[0], position, times[0], *context.field, Lane{context, call, 0}.random());
+    registers[call.to[0]].real[0] = position[2];
+    return;
+  }
+  alignas(64) Vecs positions;
+  gather(registers, call, positions);
+  field::in_vectors(context.set, [&] {
+    mix_below(lanes, heights, positions, times, *context.field, context.bunch->randoms.data());
+    registers[call.to[0]].real = positions[2];
+  });
+}
+
+void column(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  using enum job::Column::Type;
+  const job::Column& column = context.program->columns[call.literal];
+  const Register& given = registers[call.from[0]];
+  if (context.recorder) return record_column(*context.recorder, column, given.word[0]);
+  const auto pick = std::ranges::find(context.picks, column.name, &detail::Pick::name);
+  if (pick == context.picks.end()) return;
+  pick->found |= lanes << context.first;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int i = std::countr_zero(lanes);
+    pick->values[context.first + i] = column.type == f64   ? given.real[i]
+                                      : column.type == f32 ? static_cast<float>(given.real[i])
+                                                           : static_cast<double>(given.word[i]);
+  }
 }
 
 WIDE LaneMask lanes_equal(const Register& x, Word word) {
@@ -324,7 +384,7 @@ template <detail::Question scheme>
 void advect(Context& context, const Call& call, Register* registers, LaneMask lanes) {
   const Lanes<double>& times = registers[call.from[3]].real;
   const Register& dt = registers[call.from[4]];
-  if (context.routine != Routine::step) {
+  if (!context.is_batch) {
     Vec position = position_in(registers, call);
     context.field->advect(scheme, position, times[0], dt.real[0]);
     return give(position, call, registers);
@@ -380,12 +440,7 @@ constexpr Function functions[] = {
          [](Lane l, Word otherwise) { return starting_whole(l, otherwise, -0x1p53, 0x1p53, "an int"); }, Literal::keyword),
     each("starting_bool", only(Routine::seed),
          [](Lane l, Word otherwise) { return starting_whole(l, otherwise, 0, 1, "a bool"); }, Literal::keyword),
-    each("column", only(Routine::record),
-         [](Lane l, Word x) {
-           if (l.context.picker) l.context.picker->move_to(l.lane);
-           record_column(*l.context.recorder, l.context.program->columns[l.call.literal], x);
-         },
-         Literal::column),
+    {"column", {1, 0, only(Routine::record), Literal::column}, column},
     each("fail", for_particles, [](Lane l) -> void { fail(l.text()); }),
     each("stop", for_changing, [](Lane l) { l.context.bunch->stopped[l.place()] = true; }),
     {"uniform", {0, 1, for_changing}, draw_numbers<&Random::uniform>},
@@ -413,23 +468,16 @@ constexpr Function functions[] = {
     each("snapshot_time", for_particles, [](Lane l, Word snapshot) { return l.field().snapshot_time(snapshot); }),
     each("has_ground", for_particles, [](Lane l) { return Word{l.field().has_ground()}; }),
     each("pascals_per_unit", for_particles, [](Lane l) { return l.field().pascals_per_unit(); }),
-    of_a_place<&Field::surface_pressure>("surface_pressure"), of_a_place<&Field::height>("height"),
-    of_a_place<&Field::air_temperature>("air_temperature"), of_a_place<&Field::air_density>("air_density"),
-    sampling(each("z_at_height", for_particles, [](Lane l, double x, double y, double z, double time, double metres) {
-      return l.field().z_at_height({x, y, z}, time, metres);
-    })),
-    sampling(each("diffuse", for_changing, [](Lane l, double x, double y, double z, double time, double dt,
-                                              double horizontal, double vertical) {
-      Vec position = {x, y, z};
-      Diffusion(horizontal, vertical).apply(position, time, l.field(), dt, l.random());
-      return position;
-    })),
-    sampling(each("mix_below", for_changing, [](Lane l, double x, double y, double z, double time, double height) {
-      Vec position = {x, y, z};
-      mix_below(height, position, time, l.field(), l.random());
-      return position[2];
-    })),
-    naming_a_variable(each("check_metres", for_particles, [](Lane l) { l.field().check_metres(l.text()); })),
+    {"surface_pressure", {4, 1, for_particles}, air<detail::OfAir::surface_pressure, &Field::surface_pressure>, true},
+    {"height", {4, 1, for_particles}, air<detail::OfAir::height, &Field::height>, true},
+    {"air_temperature", {4, 1, for_particles}, air<detail::OfAir::temperature, &Field::air_temperature>, true},
+    {"air_density", {4, 1, for_particles}, air<detail::OfAir::density, &Field::air_density>, true},
+    {"z_at_height", {5, 1, for_particles}, z_at_height, true},
+    {"diffuse", {7, 3, for_changing}, diffuse, true},
+    {"mix_below", {5, 1, for_changing}, mix, true},
+    naming_a_variable({"check_metres", {0, 0, for_particles}, [](Context& context, const Call& call, Register*, LaneMask) {
+      context.field->check_metres(context.program->texts[call.text]);
+    }}),
     each("radius", for_particles, [](Lane l) { return l.field().radius(); }),
 };
 // clang-format on

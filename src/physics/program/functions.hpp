@@ -56,7 +56,8 @@ struct Context {
   int first = 0;  // the bunch's lane that is the registers' lane 0
   const Field* field = nullptr;
   Recorder* recorder = nullptr;
-  detail::Picker* picker = nullptr;  // the recorder, if it takes a whole batch
+  std::span<detail::Pick> picks;  // instead, if the record is for grids
+  bool is_batch = false;
   Random* seed_random = nullptr;
   std::span<const std::optional<double>> starting;  // what the seed file gives, by keyword
   bool goes_on = false;   // those come from an earlier job, and the seed routine may not change them

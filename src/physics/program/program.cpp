@@ -81,6 +81,7 @@ struct Line {
   std::vector<std::size_t> arguments, results;
   std::size_t text = 0;
   std::vector<std::size_t> dying;  // values that are not needed after it
+  bool is_needed = true;
 };
 
 // Reads the routines in order, and gives each value a register.
@@ -88,7 +89,7 @@ class Assembler {
  public:
   explicit Assembler(Program& program) : program_(program) {}
 
-  void add(Routine routine, const Json& code) {
+  void add(Routine routine, const Json& code, const std::vector<std::string>* wanted = nullptr) {
     routine_ = routine;
     lines_.clear();
     const std::size_t first_value = values_.size();
@@ -102,6 +103,7 @@ class Assembler {
       for (std::size_t v = first_value; v < values_.size(); ++v)
         lines_[values_[v].last_use].dying.push_back(v);
     }
+    if (wanted) keep_only(*wanted);
     program_.routines[static_cast<std::size_t>(routine)] = encode();
   }
 
@@ -206,6 +208,27 @@ class Assembler {
     }
   }
 
+  // What makes no value stays, unless it is another column or assigns to a variable that nothing needs.
+  void keep_only(const std::vector<std::string>& wanted) {
+    std::vector<std::vector<Line*>> makers(values_.size());
+    std::vector<Line*> found;
+    for (Line& line : lines_) {
+      const bool assigns = line.instruction.operation == Operation::assign;
+      const bool is_column = line.function && line.function->shape.literal == Literal::column;
+      for (const std::size_t value : line.results) makers[value].push_back(&line);
+      if (assigns) makers[line.arguments[0]].push_back(&line);
+      line.is_needed = is_column
+                           ? std::ranges::count(wanted, program_.columns[line.instruction.literal].name) > 0
+                           : line.results.empty() && !assigns;
+      if (line.is_needed) found.push_back(&line);
+    }
+    for (std::size_t next = 0; next < found.size(); ++next) {
+      for (const std::size_t value : found[next]->arguments)
+        for (Line* maker : std::exchange(makers[value], {}))
+          if (!std::exchange(maker->is_needed, true)) found.push_back(maker);
+    }
+  }
+
   // Results never share a register with the arguments.
   void give_registers(const Line& line) {
     for (const std::size_t result : line.results) {
@@ -266,6 +289,7 @@ class Assembler {
     };
     for (const Line& line : lines_) {
       give_registers(line);
+      if (!line.is_needed) continue;
       Instruction instruction = with_registers(line);
       const Operation operation = instruction.operation;
       cost += line.function ? function_cost : 1;
@@ -309,7 +333,7 @@ job::Column column_in(const Json& column) {
   return {column.at("name").get<std::string>(), *type, column.at("units").get<std::string>()};
 }
 
-Program program_in(const Json& json) {
+Program program_in(const Json& json, const std::vector<std::string>* wanted) {
   demand(word_in(json.at("version")) == version,
          "it is for another version; use the Python package that came with this one");
   Program program{.keywords = json.at("keywords").get<std::vector<std::string>>(),
@@ -326,15 +350,15 @@ Program program_in(const Json& json) {
   assembler.add(Routine::setup, json.at("setup"));
   assembler.add(Routine::seed, json.at("seed"));
   assembler.add(Routine::step, json.at("step"));
-  assembler.add(Routine::record, json.at("record"));
+  assembler.add(Routine::record, json.at("record"), wanted);
   return program;
 }
 
 }  // namespace
 
-Result<Program> check(std::string_view text) {
+Result<Program> check(std::string_view text, const std::vector<std::string>* wanted) {
   try {
-    return program_in(Json::parse(text));
+    return program_in(Json::parse(text), wanted);
   } catch (const Json::exception&) {
     return bad_input("the compiled physics is refused: it is not a program's JSON");
   } catch (const std::invalid_argument& error) {

@@ -73,8 +73,8 @@ struct Program {
   }
 };
 
-// Safe on any input.
-Result<Program> check(std::string_view text);
+// Safe on any input. With `wanted`, its record leaves out the other columns, and what only they need.
+Result<Program> check(std::string_view text, const std::vector<std::string>* wanted = nullptr);
 
 // The NAME of each field.NAME(p) that calls a method, where the physics might have meant a variable.
 std::vector<std::string> methods_in_doubt(const Program& program);

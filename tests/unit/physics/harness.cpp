@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dataset/formula/flows.hpp"
+#include "field/altitudes.hpp"
 #include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/prepare.hpp"
@@ -13,7 +14,8 @@ namespace {
 
 class Provider final : public field::BrickProvider {
  public:
-  Provider(const field::Bricks& bricks, Formula formula) : bricks_(bricks), formula_(std::move(formula)) {}
+  Provider(const field::Bricks& bricks, Formula formula, field::InstructionSet set)
+      : bricks_(bricks), formula_(std::move(formula)), set_(set) {}
 
   Result<field::BrickValues> get(field::BrickKey key) override {
     reads_of_others += key.brick != visited ? 1 : 0;
@@ -42,10 +44,12 @@ class Provider final : public field::BrickProvider {
         values[at] = static_cast<float>(given[v]);
       }
     }
+    field::add_altitudes(bricks_, key.brick, values, set_);
   }
 
   const field::Bricks& bricks_;
   Formula formula_;
+  const field::InstructionSet set_;
   std::map<field::BrickKey, std::shared_ptr<float[]>> made_;
 };
 
@@ -189,7 +193,7 @@ Result<Outcome> try_trace(Case test) {
   TW_TRY(program);
   const auto stepper = (*program)->stepper();
   const field::Bricks bricks(job->field, job->plan.bricks);
-  Provider provider(bricks, test.formula);
+  Provider provider(bricks, test.formula, test.set);
   Collector collector(*job, bricks);
 
   const std::size_t bytes = job->particle_bytes();

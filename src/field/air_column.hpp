@@ -1,0 +1,124 @@
+// The layers of air over one place at one time, from the temperatures and their means that a brick holds.
+#pragma once
+
+#include <cstring>
+
+#include "field/layer.hpp"
+#include "field/sampler.hpp"
+
+namespace tidewright::field {
+
+// A corner with no weight is not sampled, so a particle on a grid line may have a fill value beside it.
+Corners without_weightless(Corners corners);
+
+// Linear in time, y and then x, each in this way.
+template <class Values, class Weight>
+[[gnu::always_inline]] inline Values between(Values a, Values b, Weight weight) {
+  return a + weight * (b - a);
+}
+
+// It is for use at once, with no other read between. A layer has the number of the level at its top. The
+// highest has no top, and the lowest no base.
+class AirColumn {
+ public:
+  // In a brick, from the temperatures to their means.
+  static std::ptrdiff_t levels_to_means(const Description& field);
+
+  // The corners are those of the temperature at the first level.
+  AirColumn(const Corners& corners, std::ptrdiff_t levels_to_means, const Levels& levels, double ground)
+      : corners_(corners),
+        to_means_(levels_to_means * corners.strides[2]),
+        levels_(levels),
+        ground_(ground),
+        first_level_(levels.top_ap > 0 || levels.top_b > 0 ? 0 : 1) {}
+
+  // The one whose top is at or above z, and whose base is below it.
+  [[gnu::always_inline]] std::int32_t holding(double z) const {
+    if (z >= z_of(levels_.cells)) return levels_.cells;
+    std::int32_t number = levels_.cell_of(z, ground_);  // but for its rounding
+    while (number >= 0 && z < z_of(number)) --number;
+    while (z >= z_of(number + 1)) ++number;
+    return std::max(number, first_level_ - 1);
+  }
+  // The one whose top is at or above this altitude, which is `height` above the ground.
+  std::int32_t reaching(double altitude, double height) const;
+
+  struct Ends {
+    std::int32_t upper, lower;  // levels; the same, if it has only one
+    bool has_top, has_base;
+  };
+  [[gnu::always_inline]] Ends ends_of(std::int32_t number) const {
+    return {std::max(number, first_level_), std::min(number + 1, levels_.cells), number >= first_level_,
+            number < levels_.cells};
+  }
+
+  [[gnu::always_inline]] Layer layer(std::int32_t number) const {
+    const Ends ends = ends_of(number);
+    const std::ptrdiff_t dz = corners_.strides[2];
+    Floats values = blend(corners_, ends.upper * dz, (ends.lower - ends.upper) * dz, to_means_);
+    if (std::isnan((values[0] + values[1]) + (values[2] + values[3]))) [[unlikely]]
+      values = beside_fill_values(ends);
+    return Layer::of(levels_.ascent(ends.upper, ground_), levels_.ascent(ends.lower, ground_),
+                     {values[0], values[1], values[2], values[3]});
+  }
+  [[gnu::always_inline]] double altitude_at(double z) const {
+    return layer(holding(z)).altitude_at(detail::log(z_of(levels_.cells) / z));
+  }
+  double z_at(double altitude, double height) const {
+    return z_of(levels_.cells) * detail::exp(-layer(reaching(altitude, height)).ascent_at(altitude));
+  }
+
+  // Calls put(n, value) for a layer's 32 corners: x fastest, then y and level, then means before
+  // temperatures, and then time. One that has a mean but no temperature is under the ground, and takes
+  // the temperature above it, as its mean did.
+  [[gnu::always_inline]] void load(const Corners& from, Ends ends, auto put) const {
+    const std::ptrdiff_t dz = corners_.strides[2];
+#pragma GCC unroll 16
+    for (int corner = 0; corner < 16; ++corner) {
+      const float* const column = (corner < 8 ? from.earlier : from.later) + (corner & 1) * from.strides[0] +
+                                  (corner >> 1 & 1) * from.strides[1];
+      std::ptrdiff_t at = (corner & 4 ? ends.lower : ends.upper) * dz;
+      const float mean = column[to_means_ + at];
+      while (std::isnan(column[at]) && !std::isnan(mean) && at > 0) [[unlikely]] at -= dz;
+      put(corner + (corner & 8), mean);
+      put(corner + (corner & 8) + 8, column[at]);
+    }
+  }
+  const Corners& corners() const { return corners_; }
+
+ private:
+  using Floats = float __attribute__((vector_size(16)));
+
+  [[gnu::always_inline]] double z_of(std::int32_t level) const { return levels_.z_of(level, ground_); }
+
+  // The means of the upper and lower level, and then their temperatures.
+  [[gnu::always_inline]] static Floats blend(const Corners& corners, std::ptrdiff_t first, std::ptrdiff_t dz,
+                                             std::ptrdiff_t to_means) {
+    using Pairs = double __attribute__((vector_size(16)));
+    const auto rows = [&](const float* at) {  // along x, at both levels
+      double upper, lower;
+      std::memcpy(&upper, at, sizeof upper);
+      std::memcpy(&lower, at + dz, sizeof lower);
+      return Floats(Pairs{upper, lower});
+    };
+    const auto now = [&](std::ptrdiff_t at) {
+      return between(rows(corners.earlier + at), rows(corners.later + at), corners.later_weight);
+    };
+    const auto face = [&](std::ptrdiff_t at) {
+      return between(now(at), now(at + corners.strides[1]), corners.parts[1]);
+    };
+    const Floats means = face(first + to_means), temperatures = face(first);
+    const Floats west = __builtin_shufflevector(means, temperatures, 0, 2, 4, 6);
+    const Floats east = __builtin_shufflevector(means, temperatures, 1, 3, 5, 7);
+    return corners.strides[0] == 0 ? west : between(west, east, corners.parts[0]);
+  }
+  Floats beside_fill_values(Ends ends) const;
+
+  Corners corners_;
+  std::ptrdiff_t to_means_;
+  const Levels& levels_;
+  double ground_;
+  std::int32_t first_level_;  // that has a pressure
+};
+
+}  // namespace tidewright::field
