@@ -87,7 +87,7 @@ struct alignas(64) MeshCells {
 };
 
 // Loops over lanes go this far, so that they need no end of their own.
-[[gnu::always_inline]] inline int in_whole_vectors(int count) { return (count + 7) & 56; }
+[[gnu::always_inline]] inline int in_whole_vectors(int count) { return (count + 7) & (2 * lanes_max - 8); }
 [[gnu::always_inline]] inline LaneMask bit_if(bool condition, int lane) {
   alignas(64) static constexpr Lanes<LaneMask> bits = [] {
     Lanes<LaneMask> all{};
