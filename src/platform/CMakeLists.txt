@@ -1,6 +1,6 @@
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
-tidewright_library(platform tw_base libssl.a libcrypto.a Boost::headers ${CMAKE_DL_LIBS})
+tidewright_library(platform tw_base libssl.a libcrypto.a libIPSec_MB.a Boost::headers ${CMAKE_DL_LIBS})
 
 # libcurl is loaded when it is first needed. tools/bundle reads CURL_LIBRARY from the cache.
 find_library(CURL_LIBRARY curl REQUIRED)

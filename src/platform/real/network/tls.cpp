@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/result.hpp"
+#include "platform/real/network/fast_gcm.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -30,7 +31,8 @@ const Credentials& TlsContext::credentials_of(SSL* ssl) {
 }
 
 TlsContext::TlsContext(Credentials credentials)
-    : credentials_(std::move(credentials)), context_(SSL_CTX_new(TLS_method())) {
+    : credentials_(std::move(credentials)),
+      context_(SSL_CTX_new_ex(nullptr, prefer_fast_gcm(), TLS_method())) {
   SSL_CTX* context = context_.get();
   TW_CHECK(credentials_.key_bytes() && context);
   TW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
