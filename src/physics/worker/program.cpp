@@ -40,7 +40,7 @@ class WorkerStepper final : public Stepper {
         seed.rows.assign(&rows[first - range.first], rows.data() + (seed.range.end - range.first));
       std::uint64_t left = 0;
       const auto attempt_seeding = [&](Worker& worker, const Precautions&) -> Served<> {
-        std::ranges::copy(places, worker.desk().particles.data());
+        std::copy_n(places.data(), places.size(), worker.desk().particles.data());
         const Served<Done> done = worker.carry_out(seed, &bricks, member);
         TW_TRY(done);
         for (const Visited& each : done->visited) seeding_s_ += static_cast<double>(each.worker_ns) / 1e9;
@@ -49,7 +49,7 @@ class WorkerStepper final : public Stepper {
         left = count_unseeded(seeded, particle_bytes_);
         const bool had_no_limit = turn.count_max >= wanted && turn.ns_max == SeedingTurn().ns_max;
         if (left >= (had_no_limit ? 1 : wanted) || !inspection_.are_seeds(first, seeded)) return nonsense();
-        std::ranges::copy(seeded, places.data());
+        std::copy_n(seeded.data(), seeded.size(), places.data());
         return {};
       };
       TW_TRY(pool_.use(attempt_seeding));
@@ -190,7 +190,7 @@ class WorkerStepper final : public Stepper {
     Desk& desk = worker.desk();
     std::size_t bytes = 0;
     for (const Visit& visit : task.visits) {
-      std::ranges::copy(visit.particles, desk.particles.data() + bytes);
+      std::copy_n(visit.particles.data(), visit.particles.size(), desk.particles.data() + bytes);
       bytes += visit.particles.size();
     }
 

@@ -221,7 +221,7 @@ class Server {
     const std::size_t most = desk_.record_values.size() / sizeof(sums::Entry);
     std::span<const sums::Entry> rest = records_.sums;
     for (; rest.size() > most; rest = rest.subspan(most)) {
-      std::ranges::copy(std::as_bytes(rest.first(most)), desk_.record_values.data());
+      std::memcpy(desk_.record_values.data(), rest.data(), most * sizeof(sums::Entry));
       owner_.tell(TakeRecords{static_cast<std::uint32_t>(most), true});
       owner_.listen();
     }

@@ -286,7 +286,7 @@ bool DiskCache::load(const Place& range, std::uint64_t range_bytes, std::uint64_
     const ByteView block = blocks.subspan(at, std::min(block_bytes, blocks.size() - at));
     if (checksum(block, range.object, range.offset + start + at) != sums[at / block_bytes]) return false;
   }
-  if (!wider.empty()) std::ranges::copy(blocks.subspan(from - start, to.size()), to.begin());
+  if (!wider.empty()) std::copy_n(blocks.data() + (from - start), to.size(), to.data());
   set_time(file, rank);
   return true;
 }

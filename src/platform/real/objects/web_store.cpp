@@ -318,7 +318,8 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
       if (!*position) return false;
       const std::size_t skipped = std::min<std::uint64_t>(offset - **position, body.size());
       const std::size_t taken = std::min(body.size() - skipped, to.size());
-      std::ranges::copy(body.subspan(skipped, taken), to.begin());
+      std::copy_n(body.data() + skipped, taken,
+                  to.data());  // g++ 12 makes std::ranges::copy a loop over bytes
       **position += body.size();
       offset += taken;
       to = to.subspan(taken);
