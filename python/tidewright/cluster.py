@@ -138,7 +138,7 @@ class Job:
             def show() -> None:
                 with contextlib.suppress(TidewrightError):  # `wait` outlasts an outage, and so must this
                     status = self.status()
-                    bar.n = status["share_done"]
+                    bar.n = status["share_stepped"]
                     bar.set_postfix_str(": ".join(filter(None, (status["state"], status["reason"]))))
 
             run(*command, meanwhile=show)

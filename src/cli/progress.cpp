@@ -19,28 +19,29 @@ Progress::~Progress() {
 
 std::string Progress::describe(const control::JobStatus& status) {
   constexpr std::size_t bar_width = 24;
-  const auto filled = static_cast<std::size_t>(std::clamp(status.share_done, 0.0, 1.0) * bar_width);
+  // The last steps are taken before the last results are stored.
+  const double share = std::clamp(status.share_stepped_or_done(), 0.0, status.share_done < 1 ? 0.99 : 1.0);
+  const auto filled = static_cast<std::size_t>(share * bar_width);
   std::string line = fmt::format("[{:<{}}] {:3}%  {}", std::string(filled, '#'), bar_width,
-                                 static_cast<int>(100 * status.share_done), control::name_of(status.state));
+                                 static_cast<int>(100 * share), control::name_of(status.state));
   if (status.state == JobState::done) {
     return line + fmt::format(": {} steps in {}", count_text(static_cast<double>(status.steps)),
                               duration_text(status.elapsed_s));
   }
 
   // Rates are over the last few seconds. A new coordinator's counts may start lower.
-  const Sample latest{Clock::now(), status.share_done, status.counts.steps};
+  const Sample latest{Clock::now(), status.counts.steps};
   if (status.state != JobState::running || (!recent_.empty() && latest.steps < recent_.back().steps))
     recent_.clear();
   recent_.push_back(latest);
   while (recent_.size() > 2 && latest.at - recent_[1].at > 10s) recent_.pop_front();
   const Sample& earliest = recent_.front();
   const double seconds = platform::seconds(latest.at - earliest.at);
-  if (seconds < 0.3) return line;
-  line +=
-      fmt::format("  {} steps/s", count_text(static_cast<double>(latest.steps - earliest.steps) / seconds));
-  if (const double gained = latest.share_done - earliest.share_done; gained > 0) {
-    line += fmt::format("  {} left", duration_text((1 - latest.share_done) / gained * seconds));
-  }
+  if (seconds >= 0.3)
+    line +=
+        fmt::format("  {} steps/s", count_text(static_cast<double>(latest.steps - earliest.steps) / seconds));
+  if (status.share_stepped) line += fmt::format("  {}% stored", static_cast<int>(100 * status.share_done));
+  if (status.seconds_left) line += fmt::format("  {} left", duration_text(*status.seconds_left));
   return line;
 }
 

@@ -21,7 +21,6 @@ class Progress {
   using Clock = std::chrono::steady_clock;
   struct Sample {
     Clock::time_point at;
-    double share_done;
     std::uint64_t steps;
   };
   std::string describe(const control::JobStatus& status);

@@ -43,6 +43,8 @@ Json json_of(const JobStatus& job) {
             {"share_done", job.share_done},         {"stored_until", job.stored_until}};
   for (const auto& [key, count] : counts_of(job)) json[key] = count;
   for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
+  json["share_stepped"] = job.share_stepped_or_done();
+  json["seconds_left"] = job.seconds_left ? Json(*job.seconds_left) : Json();
   json["digest"] = job.digest ? Json(job.digest->hex()) : Json();
   return json;
 }
@@ -118,13 +120,19 @@ std::string table_of_nodes(const ClusterStatus& cluster) {
                            percent(evenness(cluster)));
 }
 
+std::string forecast_text(const JobStatus& job) {
+  if (!job.share_stepped) return "";
+  return percent(*job.share_stepped) +
+         (job.seconds_left ? ", about " + duration_text(*job.seconds_left) + " left" : "");
+}
+
 std::string table_of_jobs(const ClusterStatus& cluster) {
   if (cluster.jobs.empty()) return "No jobs.\n";
-  std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", ""}};
+  std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", "STEPPED", ""}};
   for (const JobStatus& job : cluster.jobs) {
     rows.push_back({control::job_id_text(job.id), job.name, std::string(control::name_of(job.state)),
                     percent(job.share_done), std::to_string(job.trajectories), duration_text(job.elapsed_s),
-                    job.reason});
+                    forecast_text(job), job.reason});
   }
   return table(rows);
 }
@@ -213,6 +221,7 @@ std::string as_text(const JobStatus& job) {
                               bytes_text(static_cast<double>(job.counts.wire_bytes)))},
       {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
+  if (job.share_stepped) rows.push_back({"stepped", forecast_text(job)});
   if (job.digest) rows.push_back({"digest", job.digest->hex()});
   return table(rows) + (job.printed.empty() ? "" : "\nThe physics printed:\n" + job.printed);
 }
@@ -246,6 +255,8 @@ std::string as_metrics(const ClusterStatus& cluster) {
     const std::string labels = fmt::format(R"(id="{}")", control::job_id_text(job.id));
     metrics.add("job_state", fmt::format(R"({},state="{}")", labels, control::name_of(job.state)), 1);
     metrics.add("job_share_done", labels, job.share_done);
+    metrics.add("job_share_stepped", labels, job.share_stepped_or_done());
+    if (job.seconds_left) metrics.add("job_seconds_left", labels, *job.seconds_left);
     metrics.add("job_elapsed_seconds", labels, job.elapsed_s);
     for (const auto& [key, count] : counts_of(job)) {
       metrics.add(std::string("job_") + key, labels, static_cast<double>(count));

@@ -51,6 +51,7 @@ Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
 void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
   if (control::has_ended(status.state) || (enquirer.is_crowded() && !status.reason.empty())) return;
+  status.seconds_left.reset();
   if (status.state != JobState::repairing && !enquirer.is_crowded()) status.state = JobState::paused;
   status.reason = why_orphaned(enquirer);
 }

@@ -48,7 +48,10 @@ struct JobStatus {
   std::uint64_t stored_bytes = 0;     // one copy
   std::string calendar;               // of `stored_until`; empty for a synthetic field
   std::string printed;                // by the physics on a few nodes; left out of a ClusterStatus
+  // The coordinator's estimates, until the job ends. They are never stored.
+  std::optional<double> share_stepped, seconds_left;
 
+  double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
   // In a message, roughly.
   std::size_t bytes() const { return 256 + name.size() + reason.size() + printed.size(); }
   void fields(auto& visit) {
@@ -71,6 +74,8 @@ struct JobStatus {
     visit(101, stored_bytes);
     visit(102, calendar);
     visit(103, printed);
+    visit(104, share_stepped);
+    visit(105, seconds_left);
   }
 };
 

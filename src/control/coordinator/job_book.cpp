@@ -341,6 +341,7 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
   }
   JobRecord record = *find(status.id);
   record.status = status;
+  record.status.share_stepped = record.status.seconds_left = std::nullopt;
   write_with_outcomes({record, outcomes}, std::move(done));
 }
 

@@ -302,15 +302,24 @@ void Supervisor::count_stored(JobStatus& status) const {
   status.share_done = static_cast<double>(totals.legs_traced) / outline_.shards() / outline_.legs();
 }
 
+// Beyond those that are stored.
+std::uint64_t Supervisor::steps_left_at_most() const {
+  const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
+  auto by_reached = catalog_.totals().by_reached;
+  for (std::uint32_t of_sums = outline_.particle_shards(); of_sums < outline_.shards(); ++of_sums)
+    --by_reached[catalog_.cover(of_sums).reached].shards;
+  std::uint64_t steps = 0;
+  for (const auto& [reached, reach] : by_reached) {
+    const std::uint64_t trajectories =
+        std::min(reach.shards * outline_.plan.shard_size, recorded_.trajectories);
+    steps += (trajectories - reach.finished) * (outline_.timeline.steps - step_at(reached));
+  }
+  return steps;
+}
+
 JobStatus Supervisor::progress() const {
   JobStatus status = recorded_;
   count_stored(status);
-  const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
-  std::uint64_t steps_left_at_most = 0;
-  for (const auto& [reached, reach] : catalog_.totals().by_reached) {
-    const std::uint64_t trajectories = std::min(reach.shards * outline_.plan.shard_size, status.trajectories);
-    steps_left_at_most += (trajectories - reach.finished) * (outline_.timeline.steps - step_at(reached));
-  }
   status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
 
   for (const auto& [id, text] : printed_) status.printed += fmt::format("--- node {} ---\n{}\n", id, text);
@@ -319,7 +328,7 @@ JobStatus Supervisor::progress() const {
   // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are
   // waste.
   status.steps_repeated =
-      status.counts.steps - std::min(status.counts.steps, status.steps + steps_left_at_most);
+      status.counts.steps - std::min(status.counts.steps, status.steps + steps_left_at_most());
   return status;
 }
 
@@ -340,6 +349,9 @@ JobStatus Supervisor::status() const {
     const JobStatus stored = std::exchange(status, recorded_);
     status.stored_until = stored.stored_until;
     status.share_done = stored.share_done;
+  } else {
+    status.share_stepped = forecast_.share_stepped();
+    status.seconds_left = forecast_.seconds_left();
   }
   status.state = state_;
   status.reason = reason_;

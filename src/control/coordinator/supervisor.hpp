@@ -4,6 +4,7 @@
 
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
+#include "control/coordinator/forecast.hpp"
 #include "control/coordinator/headway.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/recounts.hpp"
@@ -106,6 +107,7 @@ class Supervisor {
   std::string reason_for_standstill(const Census& census) const;
   std::optional<std::string> reason_to_fail() const;
   void count_stored(JobStatus& status) const;
+  std::uint64_t steps_left_at_most() const;
   JobStatus progress() const;
   double stored_until() const;
   job::Digest digest() const;
@@ -124,6 +126,7 @@ class Supervisor {
   Crashes crashes_;
   Unfit unfit_;
   Headway headway_;
+  Forecast forecast_;
   Duration set_aside_at_{};
   std::string set_aside_for_;
   placement::Balancer balancer_;

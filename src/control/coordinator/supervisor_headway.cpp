@@ -45,7 +45,11 @@ void Supervisor::note_headway(const Census& census, const Leave& leave) {
     signs.counts += node.counts;
     signs.is_stepping |= node.is_stepping && census.view.alive(id);
   }
-  headway_.note(signs, traced_ && reason_to_pause(census, leave).empty(), census.now);
+  const bool is_running = traced_ && reason_to_pause(census, leave).empty();
+  headway_.note(signs, is_running, census.now);
+  if (is_open() && leave.informed)
+    forecast_.note({signs.counts.steps, catalog_.totals().steps, steps_left_at_most()}, is_running,
+                   census.now);
 }
 
 // A net under all the particular reasons. It names what the job seems to be waiting for.
