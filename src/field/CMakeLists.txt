@@ -1,4 +1,6 @@
 tidewright_library(field tw_base)
+# The arrays of a batch would be copied by `rep movs`, which is slow to start.
+target_compile_options(tw_field PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
 
 fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_
                    acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp2 expm1 hypot lgamma_r

@@ -7,7 +7,9 @@
 #include <optional>
 #include <utility>
 
+#include "field/kernels/in_vectors.hpp"
 #include "field/stages.hpp"
+#include "field/step_on_axes.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -78,12 +80,16 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   focus_.components = static_cast<int>(field_.wind_components);
   focus_.to_grid_units = {1, 1, 1};
   for (int a = 0; a < focus_.components; ++a) focus_.to_grid_units[a] = field_.variables[a].to_grid_units;
-  const auto is_simple = [](const Ruler& ruler) { return ruler.even && ruler.turn == 0; };
-  focus_.is_simple = std::all_of(focus_.rulers, focus_.rulers + 3, is_simple) &&
-                     focus_.to_grid_units == Vec{1, 1, 1} && !focus_.hybrid;
+  if (field_.radius > 0) focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
+  double fastest = 0;
+  for (int a = 0; a < 3; ++a) {
+    focus_.units_per_wind[a] =
+        focus_.to_grid_units[a] * (a < 2 && field_.radius > 0 ? focus_.degrees_per_metre : 1);
+    focus_.cells_per_wind[a] = focus_.units_per_wind[a] * bricks.ruler(a).scale;
+    fastest = std::max({fastest, std::abs(focus_.units_per_wind[a]), std::abs(focus_.cells_per_wind[a])});
+  }
+  if (grid_.has_axes()) focus_.float_step_max = 1e30 / fastest;
   if (field_.radius == 0) return;
-  focus_.is_simple = false;
-  focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
   focus_.plain_latitudes = {-polar_latitude, polar_latitude};
   if (!grid_.has_axes()) return;
   latitudes_covered_ = latitudes_covered(field_);
@@ -106,7 +112,8 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.later = focused_[1].get();
   focus_.earlier_time = field_.times[snapshots_[0]];
   focus_.per_duration = per_duration(focus_.earlier_time, field_.times[snapshots_[1]]);
-  focus_.stencils.later_weights.fill(std::numeric_limits<float>::quiet_NaN());
+  focus_.kept.offsets.fill(Columns::nowhere);
+  focus_.warming = {};
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);
   focus_.scalar_strides = strides_of(box_, 1);
@@ -132,11 +139,9 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
 
 void Sampler::expect(std::size_t particles) {
   constexpr std::size_t floats_per_particle = 512;  // about what one reads of a snapshot, crossing a brick
-  Warming& warming = focus_.warming;
-  warming.is_cold = std::exchange(last_expected_, focus_.later) != focus_.later;
-  warming.floats = box_.points() * focus_.components;
-  warming.floats_done = 0;
-  warming.is_whole = particles * floats_per_particle >= warming.floats;
+  const bool is_cold = std::exchange(last_expected_, focus_.later) != focus_.later;
+  const std::size_t floats = box_.points() * focus_.components;
+  focus_.warming = {.floats = is_cold && particles * floats_per_particle >= floats ? floats : 0};
 }
 
 void Sampler::let_go() {
@@ -215,9 +220,14 @@ Sampler::Aim Sampler::aim(std::size_t variable, const std::array<Place, 3>& plac
   return {corners, cell, snapshots};
 }
 
-[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level,
+Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level, double time) {
+  return sample_grid(
+      variable, {bricks_.ruler(0).locate(position[0]), bricks_.ruler(1).locate(position[1]), level}, time);
+}
+
+[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const std::array<Place, 3>& places,
                                           double time) {
-  const auto [corners, cell, snapshots] = aim(variable, position, level, time);
+  const auto [corners, cell, snapshots] = aim(variable, places, time);
   const Vec values = blend(variable, corners);
   const bool may_be_buried =
       field_.vertical.surface_pressure && !focus_.hybrid && !field_.variables[variable].on_surface;
@@ -299,7 +309,27 @@ Vec Sampler::follow(const Scheme& scheme, const Vec& from, double time, double d
   return plane.to_sphere(*take_stages(scheme, plane.from_sphere(from), time, dt, slope_at));
 }
 
+std::optional<Vec> Sampler::advect_on_axes(const Scheme& scheme, const Vec& from, double time, double dt) {
+  const auto wind_at = [&](Probe probe, Slope & slope) __attribute__((noinline)) {
+    std::optional<Place> level = probe.places[2];
+    if (focus_.hybrid) {
+      const auto ground =
+          static_cast<float>(sample_grid(focus_.ground_variable, probe.places, probe.time)[0]);
+      level = levels_.locate(probe.z, ground * focus_.ground_to_z);
+    }
+    const Vec wind = level ? sample_grid(the_wind, {probe.places[0], probe.places[1], *level}, probe.time)
+                           : Vec{nan, nan, nan};
+    for (int a = 0; a < 3; ++a) slope[a] = static_cast<float>(wind[a]);
+    return true;
+  };
+  Vec to;
+  const bool could =
+      in_vectors(set_, [&] { return step_on_axes(focus_, scheme, from, time, dt, wind_at, to); });
+  return could ? std::optional(to) : std::nullopt;
+}
+
 Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
+  if (const std::optional<Vec> on_axes = advect_on_axes(scheme, from, time, dt)) return *on_axes;
   if (const std::optional<Vec> own = grid_.advect(*this, scheme, from, time, dt)) return *own;
   return follow(scheme, from, time, dt, [&](const Vec& at, double when) { return wind(at, when); });
 }

@@ -135,6 +135,8 @@ class Sampler {
   Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);
   Vec sample_grid(std::size_t variable, const Vec& position, Place level, double time);
+  Vec sample_grid(std::size_t variable, const std::array<Place, 3>& places, double time);
+  std::optional<Vec> advect_on_axes(const Scheme& scheme, const Vec& from, double time, double dt);
   Vec blend_above_ground(std::size_t variable, const Index& cell, std::array<std::uint32_t, 2> snapshots,
                          Corners corners);
   Vec follow(const Scheme& scheme, const Vec& from, double time, double dt, const auto& wind) const;

@@ -1,5 +1,7 @@
 tidewright_library(physics tw_sums ${CMAKE_DL_LIBS})
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
+# The arrays of a batch would be copied by `rep movs`, which is slow to start.
+target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
 set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 # The interpreter's loops over lanes must each become a few vector instructions, and never a call to memcpy.

@@ -23,7 +23,7 @@ class Cohort final : public Outlet {
         effort_(effort),
         tracks_(range.size()),
         visit_bytes_max_(job.particle_bytes() *
-                         std::clamp<std::size_t>(range.size() / effort.threads / 8 / 32 * 32, 64, 8192)) {
+                         std::clamp<std::size_t>(range.size() / effort.threads / 8 / 64 * 64, 64, 8192)) {
     for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }

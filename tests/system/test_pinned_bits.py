@@ -9,11 +9,11 @@ from harness import WORKLOADS, Reference, tidewright, write_job
 
 VERSION = "0.9.0"
 DIGESTS = {
-    "gyre": "80fbf82978b84ab052f33cf60f629023",
-    "jet": "38a3738abc45f192f806e9a9112251a5",
-    "plume": "48e88a745ee1b2b94006cf393bc8a346",
-    "vortices": "e7aed91f99e76eb3d0359cbd0feeb8f7",
-    "sphere": "caa317f6acb6131daf56378ebb6679b1",
+    "gyre": "f1baadae840dce588c36eb4b3f1e29ef",
+    "jet": "722f18c9f5e669681ff559fbab200f16",
+    "plume": "bff09f38f2eac5fa5771c43c12f5ea94",
+    "vortices": "61a81b92252102c530c775f59aeafded",
+    "sphere": "d4de4ea570840640923e7251a08d1353",
 }
 
 DECAY = """

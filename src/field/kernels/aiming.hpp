@@ -16,7 +16,24 @@ enum class Z { single, fixed, hybrid };
 struct Places {
   Words offset;
   Words astray;  // not 0 for a lane that is not where its offset says
+
+  // For a cell that is counted from the start of the box.
+  void add(Words cell, const Span& span) {
+    const Words inside = least(cell, read<Words>(span.last.data()));
+    astray |= cell ^ inside;
+    offset += inside * read<Words>(span.stride.data());
+  }
 };
+
+// Round a periodic axis, into the box. A cell before the box is a very large number.
+Words wrapped(Words cell, const Span& span) {
+  const Words period = read<Words>(span.period.data());
+  return least(cell, least(cell + period, cell - period));
+}
+
+Floats narrowed(const Lanes<double>& values, int lane) {
+  return narrowed(read<Doubles>(&values[lane]), read<Doubles>(&values[lane + doubles]));
+}
 
 // The cell, and the part of it, of `width` lanes along an axis that is not evenly spaced.
 void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane, unsigned live, Doubles (&x)[2],
@@ -44,17 +61,16 @@ void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane, unsigned
 }
 
 // Ruler::locate for `width` lanes along one axis. Adds to their places, and returns their parts.
-template <bool is_simple, int a>
-Floats locate(Focus& focus, const Vecs& at, int lane, unsigned live, Places& places) {
+template <int a>
+Floats locate_coordinates(Focus& focus, Doubles (&x)[2], int lane, unsigned live, Places& places) {
   const Ruler& ruler = focus.rulers[a];
   const Span& span = focus.spans[a];
-  Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
-  if (!is_simple && ruler.turn > 0) {
+  if (ruler.turn > 0) {
     for (Doubles& half : x) half = ruler.centred(half);
   }
   Words cell;
   Floats part;
-  if (is_simple || ruler.even) {
+  if (ruler.even) {
     for (Doubles& half : x) half = half * ruler.scale + ruler.offset;
     if (focus.at_wall[a]) {
       for (Doubles& half : x) half = clamped(half, all_of(ruler.fixed_min), all_of(ruler.fixed_max));
@@ -66,46 +82,71 @@ Floats locate(Focus& focus, const Vecs& at, int lane, unsigned live, Places& pla
     locate_unevenly(ruler, focus.recent[a], lane, live, x, cell, part);
   }
   cell -= read<Words>(span.origin.data());
-  if (!is_simple && ruler.turn > 0 && ruler.periodic) {  // a cell before the box is a very large number
-    const Words period = read<Words>(span.period.data());
-    cell = least(cell, least(cell + period, cell - period));
-  }
-  const Words inside = least(cell, read<Words>(span.last.data()));
-  places.astray |= cell ^ inside;
-  places.offset += inside * read<Words>(span.stride.data());
+  places.add(ruler.turn > 0 && ruler.periodic ? wrapped(cell, span) : cell, span);
   return part;
 }
 
-void keep_within(const std::array<double, 2>& latitudes, const Vecs& at, int lane, Places& places) {
-  const auto beyond = [&](int i) {
-    const Doubles latitude = read<Doubles>(&at[1][i]);
-    return less(latitude, all_of(latitudes[0])) | less(all_of(latitudes[1]), latitude);
+// The weights of the later snapshot, for `width` lanes.
+Floats weigh(const Focus& focus, const Lanes<double>& times, double ahead, int lane, Places& places) {
+  const auto weight_of = [&](int i) {
+    return (read<Doubles>(&times[i]) + ahead - focus.earlier_time) * focus.per_duration;
   };
-  if (const unsigned polar = beyond(lane) | beyond(lane + doubles) << doubles; polar != 0) [[unlikely]]
-    places.astray |= where(polar);
+  const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
+  places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
+  return weight;
 }
+
+// Probes say where `width` lanes are to be sampled. These are given their positions and times.
+struct AtPositions {
+  Focus& focus;
+  const Vecs& at;
+  const Lanes<double>& times;
+
+  // Returns the weights of the later snapshot.
+  Floats begin(int lane, Places& places) const {
+    const auto beyond = [&](int i) {
+      const Doubles latitude = read<Doubles>(&at[1][i]);
+      return less(latitude, all_of(focus.grid_latitudes[0])) |
+             less(all_of(focus.grid_latitudes[1]), latitude);
+    };
+    const unsigned polar = focus.degrees_per_metre > 0 ? beyond(lane) | beyond(lane + doubles) << doubles : 0;
+    if (polar != 0) [[unlikely]]
+      places.astray |= where(polar);
+    return weigh(focus, times, 0, lane, places);
+  }
+  template <int a>
+  Floats locate(int lane, unsigned live, Places& places) const {
+    Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
+    return locate_coordinates<a>(focus, x, lane, live, places);
+  }
+  Floats z(int lane) const { return narrowed(at[2], lane); }
+};
 
 // `width` lanes that have been located along x and y.
 struct Footing {
-  Places places{};
+  Places places;
   Floats later_weight, x, y;
+
+  Floats x_or_nan() const { return Floats(Words(x) | Words(places.astray != 0)); }
 };
 using Footings = std::array<Footing, lanes_max / width>;
 
+Footing footing_of(auto& probes, int lane, unsigned live) {
+  Places places{};
+  const Floats weight = probes.begin(lane, places);
+  const Floats x = probes.template locate<0>(lane, live, places);
+  const Floats y = probes.template locate<1>(lane, live, places);
+  return {places, weight, x, y};
+}
+
 // Locates `count` lanes along x and y, and loads the ground's corners for those that have changed column.
 // Which those are cannot be foreseen, so one loop takes the whole batch's.
-void find_columns(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
-                  auto weight_of, Footings& footings) {
+void find_columns(Focus& focus, int count, auto& probes, Footings& footings) {
   Columns& columns = focus.columns;
   LaneMask moved = 0;
   for (int lane = 0; lane < count; lane += width) {
     const unsigned live = first_lanes(count) >> lane & all_lanes;
-    Places places{};
-    const Floats weight = weight_of(lane, places);
-    if (focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
-    const Floats x = locate<false, 0>(focus, at, lane, live, places);
-    const Floats y = locate<false, 1>(focus, at, lane, live, places);
-    footings[lane / width] = {places, weight, x, y};
+    const Places places = (footings[lane / width] = footing_of(probes, lane, live)).places;
     moved |= LaneMask{differing(places.offset, read<Words>(&columns.offsets[lane])) & live} << lane;
     write(&columns.offsets[lane], live == all_lanes ? places.offset : places.offset | where(~live));
   }
@@ -148,12 +189,11 @@ std::int32_t cell_among(const Levels& levels, float z, float ground) {
 }
 
 // locate_all() on hybrid levels. Along z, it repeats Levels::locate.
-void locate_in_columns(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
-                       std::array<Lanes<float>, 3>& parts, auto weight_of, auto done) {
+void locate_in_columns(Focus& focus, int count, auto& probes, auto done) {
   const Levels& levels = *focus.hybrid;
   Columns& columns = focus.columns;
   Footings footings;
-  find_columns(focus, count, at, latitudes, weight_of, footings);
+  find_columns(focus, count, probes, footings);
 
   alignas(64) Lanes<float> zs, grounds;
   const auto side_of_cell = [&](int side, int lane, Floats ground) {
@@ -167,8 +207,7 @@ void locate_in_columns(Focus& focus, int count, const Vecs& at, const std::array
       return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
     };
     const Floats lowest = level(levels.cells);
-    const Floats z = clamped(narrowed(read<Doubles>(&at[2][lane]), read<Doubles>(&at[2][lane + doubles])),
-                             level(0), lowest);
+    const Floats z = clamped(probes.z(lane), level(0), lowest);
     const Ints sound = can_stand_on(levels, ground);
     footing.places.astray |= Words(~sound);
     write(&zs[lane], z);
@@ -188,74 +227,38 @@ void locate_in_columns(Focus& focus, int count, const Vecs& at, const std::array
     }
   }
   for (int lane = 0; lane < count; lane += width) {
-    auto [places, weight, x, y] = footings[lane / width];
+    Footing footing = footings[lane / width];
     const Floats ground = read<Floats>(&grounds[lane]), low = side_of_cell(0, lane, ground);
-    write(&parts[1][lane], y);
-    write(&parts[2][lane], (read<Floats>(&zs[lane]) - low) / (side_of_cell(1, lane, ground) - low));
-    places.offset += read<Words>(&columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
-    done(lane, first_lanes(count) >> lane & all_lanes, places, weight, x);
+    footing.places.offset += read<Words>(&columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
+    done(lane, first_lanes(count) >> lane & all_lanes, footing,
+         (read<Floats>(&zs[lane]) - low) / (side_of_cell(1, lane, ground) - low));
   }
 }
 
-// The weights of the later snapshot, for `width` lanes.
-Floats weigh(const Focus& focus, const Lanes<double>& times, double ahead, int lane, Places& places) {
-  const auto weight_of = [&](int i) {
-    return (read<Doubles>(&times[i]) + ahead - focus.earlier_time) * focus.per_duration;
-  };
-  const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
-  places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
-  return weight;
-}
-
-// Locates `count` lanes along every axis, and writes their parts along y and z. For each `width` of them it
-// calls weight_of(lane, places), and then done(lane, live, places, weight, parts along x).
-template <bool is_simple, Z kind>
-void locate_all(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
-                std::array<Lanes<float>, 3>& parts, auto weight_of, auto done) {
-  if constexpr (kind == Z::hybrid)
-    return locate_in_columns(focus, count, at, latitudes, parts, weight_of, done);
+// Locates `count` lanes along every axis. For each `width` of them it calls done(lane, live, footing, parts
+// along z). On a single level, z is not looked at.
+template <Z kind>
+void locate_all(Focus& focus, int count, auto& probes, auto done) {
+  if constexpr (kind == Z::hybrid) return locate_in_columns(focus, count, probes, done);
   const LaneMask all_live = first_lanes(count);
   for (int lane = 0; lane < count; lane += width) {
     const unsigned live = all_live >> lane & all_lanes;
-    Places places{};
-    const Floats weight = weight_of(lane, places);
-    if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
-    const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
-    const Floats y = locate<is_simple, 1>(focus, at, lane, live, places);
-    write(&parts[1][lane], y);
-    if constexpr (kind == Z::fixed) {
-      write(&parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
-    } else {
-      const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
-      places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
-    }
-    done(lane, live, places, weight, x);
+    Footing footing = footing_of(probes, lane, live);
+    Floats z{};
+    if constexpr (kind == Z::fixed) z = probes.template locate<2>(lane, live, footing.places);
+    done(lane, live, footing, z);
   }
 }
 
-// Aims the stencils at `at`, and at `times` + `ahead`; or at their last times, if `times` is null.
-// On a sphere, lanes beyond `latitudes` are left undone. Returns the lanes whose cells must be loaded.
-template <bool is_simple, Z kind>
-LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead,
-             const std::array<double, 2>& latitudes) {
-  Stencils& stencils = focus.stencils;
-  LaneMask moved = 0;
-  const auto weight_of = [&](int lane, Places& places) {
-    return times ? weigh(focus, *times, ahead, lane, places) : read<Floats>(&stencils.later_weights[lane]);
-  };
-  const auto done = [&](int lane, unsigned live, const Places& places, Floats weight, Floats x) {
-    Words change = places.offset ^ read<Words>(&stencils.offsets[lane]);
-    write(&stencils.offsets[lane], places.offset);
-    if (times) {
-      change |= Words(weight) ^ read<Words>(&stencils.later_weights[lane]);
-      write(&stencils.later_weights[lane], live == all_lanes ? Words(weight) : Words(weight) | where(~live));
-    }
-    write(&stencils.parts[0][lane], Words(x) | Words(places.astray != 0));
-    moved |= LaneMask{differing(change, Words{})} << lane;
-  };
-  locate_all<is_simple, kind>(focus, count, at, latitudes, stencils.parts, weight_of, done);
-  return moved & first_lanes(count);
-}
+// So that a lane whose z is not a number is left undone there too.
+struct AtPositionsOnALevel : AtPositions {
+  Floats begin(int lane, Places& places) const {
+    places.astray |= Words(~(z(lane) <= __builtin_inff()));
+    return AtPositions::begin(lane, places);
+  }
+};
+template <Z kind>
+using ProbesFor = std::conditional_t<kind == Z::single, AtPositionsOnALevel, AtPositions>;
 
 }  // namespace
 }  // namespace tidewright::field

@@ -9,7 +9,7 @@ namespace tidewright::field {
     const auto& code) {
   return code();
 }
-[[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] auto in_avx2(const auto& code) { return code(); }
+[[gnu::target("avx2,fma,bmi,bmi2"), gnu::flatten]] auto in_avx2(const auto& code) { return code(); }
 
 auto in_vectors(InstructionSet set, const auto& code) {
   return set == InstructionSet::avx512 ? in_avx512(code)

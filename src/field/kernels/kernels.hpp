@@ -46,15 +46,10 @@ struct ScalarSlot {
   bool on_surface;
 };
 
-// Each lane's last sample. RK4's second and third stages are at one time and nearly one place, and so
-// are its last and the next step's first. So half of all samples find their cell's corners here.
-struct alignas(64) Stencils {
-  Lanes<std::uint32_t> offsets{};       // of the cell's first corner in the brick
-  Lanes<float> later_weights{};         // NaN, if the lane holds no cell
-  std::array<Lanes<float>, 3> parts{};  // x is NaN, if the sample is not one for the kernels
-  // At that time: the cell's rows along x at its lower y, and what they gain by its upper y. A lane has
-  // two rows of 8 floats (its lower z and its upper), or on a single level one row of 4.
-  std::array<float, 16 * lanes_max> rows{}, rises{};
+// The cell in which each lane last sampled the wind, as cells.hpp lays it out.
+struct alignas(64) KeptCells {
+  Lanes<std::uint32_t> offsets{};  // of its first corner in the brick, or Columns::nowhere
+  std::array<float, 48 * std::size_t{lanes_max}> quads{};
 };
 
 // The brick's box along one axis, with each number in every lane of a register.
@@ -65,11 +60,9 @@ struct alignas(64) Span {
   Copies stride, period;
 };
 
-// How a brick is brought into the processor's cache: along each lane's path, and for a crowd also whole.
+// For a crowd, the whole brick is brought into the processor's cache.
 struct Warming {
-  bool is_cold = false, is_whole = false;
-  std::uint32_t floats = 0, floats_done = 0;  // of each snapshot's wind
-  Lanes<std::uint32_t> offsets_soon{};
+  std::size_t floats = 0, floats_done = 0;  // of each snapshot's wind
 };
 
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
@@ -81,8 +74,9 @@ struct MeshCells;
 struct Focus {
   const Ruler* rulers = nullptr;
   int components = 0;
-  bool is_simple = false;  // even Cartesian axes that need no centring, and no units to convert
   Vec to_grid_units{};
+  Vec units_per_wind{}, cells_per_wind{};   // along each axis in a second, on a sphere at the equator
+  double float_step_max = 0;                // a step as long as this is not for step_on_axes(); 0 if none is
   double degrees_per_metre = 0;             // 0 unless on a sphere
   std::array<double, 2> plain_latitudes{};  // beyond these, a step is taken on the polar plane
   std::array<double, 2> grid_latitudes{};   // beyond these, a sample reaches across the pole
@@ -101,7 +95,7 @@ struct Focus {
   Warming warming;
   std::array<Span, 3> spans;
   std::array<RecentCells, 3> recent;
-  Stencils stencils;
+  KeptCells kept;
   Columns columns;
   std::int32_t last_level = 0;      // a guess for a single particle's cell on hybrid levels
   std::shared_ptr<MeshCells> mesh;  // if the grid has one

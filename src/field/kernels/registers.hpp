@@ -21,14 +21,6 @@ template <class Element, class Vector>
   *reinterpret_cast<Unaligned*>(to) = Unaligned(vector);  // unlike memcpy, this aliases Elements alone
 }
 
-// The compiler would read it again for each use, and half of such reads straddle two cache lines.
-template <class Vector>
-[[gnu::always_inline]] inline Vector read_once(const void* from) {
-  auto vector = read<Vector>(from);
-  asm("" : "+v"(vector));
-  return vector;
-}
-
 inline __m128 lerp(__m128 a, __m128 b, __m128 weight) { return _mm_fmadd_ps(weight, b - a, a); }
 inline __m256 lerp(__m256 a, __m256 b, __m256 weight) { return _mm256_fmadd_ps(weight, b - a, a); }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "field/kernels/registers.hpp"
-#include "field/sphere.hpp"
+#include "field/step_on_axes.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -63,10 +63,26 @@ namespace {
   return true;
 }
 
-[[gnu::always_inline]] inline bool is_within(const Focus& focus, float later_weight, double y,
-                                             const std::array<double, 2>& latitudes) {
-  if (!(later_weight >= -time_weight_slack && later_weight <= 1 + time_weight_slack)) return false;
-  return !(focus.degrees_per_metre > 0) || (y >= latitudes[0] && y <= latitudes[1]);
+[[gnu::always_inline]] inline bool is_in_window(float later_weight) {
+  return later_weight >= -time_weight_slack && later_weight <= 1 + time_weight_slack;
+}
+
+// Adds to `point` the place's cell, counted in the box, if it is there.
+[[gnu::always_inline]] inline bool is_in_box(const Focus& focus, int a, Place place, std::size_t& point) {
+  const Ruler& ruler = focus.rulers[a];
+  const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
+  auto cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
+  if (cell >= cells && ruler.cells > 0) [[unlikely]] {
+    if (ruler.periodic) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
+    if (cell >= cells) return false;
+  }
+  point += std::size_t{cell} * focus.scalar_strides[a];
+  return true;
+}
+
+[[gnu::always_inline]] inline bool is_within(const Focus& focus, float later_weight, double y) {
+  if (!is_in_window(later_weight)) return false;
+  return !(focus.degrees_per_metre > 0) || (y >= focus.grid_latitudes[0] && y <= focus.grid_latitudes[1]);
 }
 
 // In the cell whose first corner is this point of the box.
@@ -96,9 +112,9 @@ namespace {
 
 // The wind in grid units, and a zero. It may hold a fill value.
 [[gnu::always_inline]] inline bool sample_one(Focus& focus, double x, double y, double z, double time,
-                                              const std::array<double, 2>& latitudes, __m256d& wind) {
+                                              __m256d& wind) {
   const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
-  if (!is_within(focus, weight, y, latitudes)) return false;
+  if (!is_within(focus, weight, y)) return false;
   std::size_t offset = 0;
   float x_part = 0, y_part = 0, z_part = 0;
   if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part)) return false;
@@ -116,8 +132,7 @@ namespace {
       blend_of(focus.earlier + offset, focus.later + offset, focus.strides, x_part, y_part, z_part, weight);
   wind =
       _mm256_cvtps_pd(_mm_and_ps(values, __m128(_mm_setr_epi32(-1, -1, focus.components == 3 ? -1 : 0, 0))));
-  if (!focus.is_simple)
-    wind *= _mm256_setr_pd(focus.to_grid_units[0], focus.to_grid_units[1], focus.to_grid_units[2], 0);
+  wind *= _mm256_setr_pd(focus.to_grid_units[0], focus.to_grid_units[1], focus.to_grid_units[2], 0);
   return true;
 }
 
@@ -131,30 +146,30 @@ namespace {
 
 [[gnu::flatten]] bool wind_of_one(Focus& focus, const Vec& at, double time, Vec& wind) {
   __m256d values;
-  return sample_one(focus, at[0], at[1], at[2], time, focus.grid_latitudes, values) &&
-         put_if_finite(values, wind);
+  return sample_one(focus, at[0], at[1], at[2], time, values) && put_if_finite(values, wind);
 }
 
 [[gnu::flatten]] bool advect_one(Focus& focus, const Scheme& scheme, Vec& position, double time, double dt) {
-  double x = position[0], y = position[1], z = position[2];
-  const __m256d from = _mm256_setr_pd(x, y, z, 0);
-  __m256d sum{};
-  for (int stage = 0;; ++stage) {
-    __m256d slope;
-    if (!sample_one(focus, x, y, z, time + dt * scheme.when[stage], focus.plain_latitudes, slope))
+  const auto wind_at = [&](Probe probe, Slope& slope) {
+    const auto weight = static_cast<float>((probe.time - focus.earlier_time) * focus.per_duration);
+    auto& [x, y, z] = probe.places;
+    std::size_t point = 0;
+    if (!is_in_window(weight) || !is_in_box(focus, 0, x, point) || !is_in_box(focus, 1, y, point))
       return false;
-    if (focus.degrees_per_metre > 0) {
-      double east = 1, north = 1;
-      to_degrees(east, north, y, focus.degrees_per_metre);
-      slope *= _mm256_setr_pd(east, north, 1, 0);
+    if (focus.hybrid) {
+      if (!locate_in_column(focus, point, x.part, y.part, probe.z, weight, focus.last_level, z)) return false;
+      focus.last_level = z.cell;
     }
-    sum = stage == 0 ? scheme.weight[0] * slope : sum + scheme.weight[stage] * slope;
-    if (stage + 1 == scheme.stages) return put_if_finite(from + dt / scheme.divisor * sum, position);
-    const __m256d probe = from + dt * scheme.when[stage + 1] * slope;
-    x = probe[0];
-    y = probe[1];
-    z = probe[2];
-  }
+    if (!is_in_box(focus, 2, z, point)) return false;
+    const std::size_t at = point * focus.components;
+    const __m128 wind =
+        blend_of(focus.earlier + at, focus.later + at, focus.strides, x.part, y.part, z.part, weight);
+    slope = {wind[0], wind[1], focus.components == 3 ? wind[2] : 0};
+    return true;
+  };
+  Vec to;
+  return step_on_axes(focus, scheme, position, time, dt, wind_at, to) &&
+         put_if_finite(_mm256_setr_pd(to[0], to[1], to[2], 0), position);
 }
 
 // In the cell whose first corner is this point of the box. NaN, if the Sampler must see to a fill value.
@@ -173,8 +188,7 @@ namespace {
 [[gnu::flatten]] float scalar_of_one(const Focus& focus, std::size_t variable, const Vec& at, double time) {
   constexpr float undone = __builtin_nanf("");
   const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
-  if (!is_within(focus, weight, at[1], focus.grid_latitudes) || !__builtin_isfinite(at[0] + at[1] + at[2]))
-    return undone;
+  if (!is_within(focus, weight, at[1]) || !__builtin_isfinite(at[0] + at[1] + at[2])) return undone;
   std::size_t point = 0;
   float parts[3] = {};
 #pragma GCC unroll 3
@@ -186,13 +200,7 @@ namespace {
       place = ruler.locate(at[a]);
     else if (!locate_in_column(focus, point, parts[0], parts[1], at[2], weight, focus.last_level, place))
       return undone;
-    const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
-    auto cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
-    if (cell >= cells && ruler.cells > 0) [[unlikely]] {
-      if (ruler.periodic) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
-      if (cell >= cells) return undone;
-    }
-    point += std::size_t{cell} * focus.scalar_strides[a];
+    if (!is_in_box(focus, a, place, point)) return undone;
     parts[a] = place.part;
   }
   return scalar_at(focus, variable, point, parts[0], parts[1], parts[2], weight);

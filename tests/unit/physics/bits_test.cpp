@@ -169,7 +169,7 @@ TEST(Bits, OfARandomThatIsKeptForLaterSteps) {
   expect_same_bits_however_traced(test);
 }
 
-TEST(Bits, OfAHandWrittenRk4AreThoseOfTheBuiltIn) {
+TEST(Bits, OfAHandWrittenRk4AreTheBuiltInsButForRounding) {
   Case test = synthetic("vortices");
   const Outcome built_in = trace(test);
   test.use_physics(R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
@@ -179,7 +179,10 @@ TEST(Bits, OfAHandWrittenRk4AreThoseOfTheBuiltIn) {
     const tw::Vec k1 = field.wind(p.position, p.time), k2 = ahead(k1, dt / 2), k3 = ahead(k2, dt / 2), k4 = ahead(k3, dt);
     for (int a = 0; a < 3; ++a) p.position[a] += dt / 6 * (k1[a] + 2 * k2[a] + 2 * k3[a] + k4[a]);
   })");
-  EXPECT_TRUE(trace(test) == built_in);
+  expect_same_bits_however_traced(test);
+  const Outcome by_hand = trace(test);
+  for (std::size_t n = 0; n < by_hand.tracks.size(); ++n)
+    for (int a = 0; a < 3; ++a) EXPECT_NEAR(by_hand.row(n, 1)[a], built_in.row(n, 1)[a], 1e-7);
 }
 
 TEST(Bits, OfAStepThatNoBatchCouldForesee) {

@@ -1,0 +1,138 @@
+// Each lane's cell of wind, from the brick to the lane and from there to a sample. A part of
+// vector_kernels.hpp.
+//
+// A lane keeps its cell for both snapshots, and loads another only when it leaves it. The cell lies in quads
+// of four floats, so that replacing it takes 12 stores and not 48. A register holds one quad of every fourth
+// lane, and no shuffle crosses a quad. With "next" meaning along x, the quads at one y and time are:
+//
+//   three components:  (u, v, w, next u) at the lower z; the same at the upper; (next v, next w) at both
+//   two:               (u, v, next u, next v) at each z
+#pragma once
+
+#include "field/kernels/registers.hpp"
+
+namespace tidewright::field {
+namespace {
+
+template <int components, bool has_levels>
+class CellsOfLanes {
+ public:
+  explicit CellsOfLanes(Focus& focus)
+      : kept_(focus.kept),
+        earlier_(focus.earlier),
+        later_(focus.later),
+        dy_(focus.strides[1]),
+        dz_(focus.strides[2]) {}
+
+  // The cell that the lane's offset names.
+  void load(std::size_t lane) const {
+    const float *earlier = earlier_ + kept_.offsets[lane], *later = later_ + kept_.offsets[lane];
+    float* const to = &kept_.quads[starts[lane]];
+#pragma GCC unroll 2
+    for (int y = 0; y < 2; ++y) {
+#pragma GCC unroll 3
+      for (int q = 0; q < quads; ++q) {
+        __m128 before = quad_at(earlier + y * dy_, q);
+        asm("" : "+x"(before));  // or the compiler would read it twice
+        write(to + place_of(y, 0, q), before);
+        write(to + place_of(y, 1, q), quad_at(later + y * dy_, q) - before);
+      }
+    }
+  }
+
+  // For `width` lanes: along time, y, z and x, as Kernels::blend does.
+  void blend(int lane, Floats x, Floats y, Floats z, Floats later_weight, Floats (&wind)[3]) const {
+    Floats four[4], rest[4];
+    const auto take = [&]<int j> {
+      const float* const from = &kept_.quads[(lane * 4 + j * width) * 4 * quads];
+      const auto spread = [](Floats values) { return mixed<0x55 * j>(values, values); };
+      const auto now = [&](int row, int q) {
+        return fused(spread(later_weight), read<Floats>(from + place_of(row, 1, q)),
+                     read<Floats>(from + place_of(row, 0, q)));
+      };
+      const auto line = [&](int q) { return lerp(now(0, q), now(1, q), spread(y)); };
+      four[j] = has_levels ? lerp(line(0), line(1), spread(z)) : line(0);
+      if constexpr (components == 3) rest[j] = line(2);
+    };
+    take.template operator()<0>(), take.template operator()<1>();
+    take.template operator()<2>(), take.template operator()<3>();
+    const Floats front[2] = {mixed<0x44>(four[0], four[1]), mixed<0x44>(four[2], four[3])};
+    const Floats back[2] = {mixed<0xee>(four[0], four[1]), mixed<0xee>(four[2], four[3])};
+    const auto even = [](const Floats(&pairs)[2]) { return mixed<0x88>(pairs[0], pairs[1]); };
+    const auto odd = [](const Floats(&pairs)[2]) { return mixed<0xdd>(pairs[0], pairs[1]); };
+    if constexpr (components == 3) {
+      const Floats next[2] = {
+          lerp(mixed<0x44>(rest[0], rest[1]), mixed<0xee>(rest[0], rest[1]), mixed<0x50>(z, z)),
+          lerp(mixed<0x44>(rest[2], rest[3]), mixed<0xee>(rest[2], rest[3]), mixed<0xfa>(z, z))};
+      wind[0] = lerp(even(front), odd(back), x);
+      wind[1] = lerp(odd(front), even(next), x);
+      wind[2] = lerp(even(back), odd(next), x);
+    } else {
+      wind[0] = lerp(even(front), even(back), x);
+      wind[1] = lerp(odd(front), odd(back), x);
+      wind[2] = Floats{};
+    }
+  }
+
+ private:
+  static constexpr int quads = has_levels ? components : 1;
+  // Registers lie by [lane / width][lane % 4][y][earlier, or rise to the later][quad].
+  static constexpr std::ptrdiff_t place_of(int y, int side, int quad) {
+    return std::ptrdiff_t{(2 * y + side) * quads + quad} * width;
+  }
+  static constexpr Lanes<std::uint16_t> starts = [] {
+    Lanes<std::uint16_t> all{};
+    for (int lane = 0; lane < lanes_max; ++lane)
+      all[lane] = (lane / width * 4 + lane % 4) * 4 * quads * width + lane % width / 4 * 4;
+    return all;
+  }();
+
+  __m128 quad_at(const float* corner, int quad) const {
+    if (quad < 2) return _mm_loadu_ps(corner + quad * dz_);
+    return _mm_loadh_pi(__m128(_mm_loadu_si64(corner + 4)), reinterpret_cast<const __m64*>(corner + dz_ + 4));
+  }
+
+  KeptCells& kept_;
+  const float *earlier_, *later_;
+  std::size_t dy_, dz_;
+};
+
+// A few lines at a time, so that they arrive while the arithmetic goes on.
+void warm_a_little(Focus& focus) {
+  constexpr std::size_t line_floats = 16, lines = 8;
+  Warming& warming = focus.warming;
+  if (warming.floats_done >= warming.floats) return;
+  for (std::size_t line = 0; line < lines; ++line) {
+    _mm_prefetch(focus.earlier + warming.floats_done + line * line_floats, _MM_HINT_T1);
+    _mm_prefetch(focus.later + warming.floats_done + line * line_floats, _MM_HINT_T1);
+  }
+  warming.floats_done += lines * line_floats;
+}
+
+// Samples the wind, as the brick holds it, where `probes` say. Calls take(lane, wind) for each `width` lanes.
+// Each of its three loops takes the whole batch, so that the loads of many lanes are in flight at once.
+template <int components, Z kind>
+void sample(Focus& focus, int count, auto& probes, auto take) {
+  struct {
+    Floats x, y, z, later_weight;
+  } parts[lanes_max / width];
+  LaneMask moved = 0;
+  locate_all<kind>(focus, count, probes, [&](int lane, unsigned live, const Footing& at, Floats z) {
+    std::uint32_t* const offsets = &focus.kept.offsets[lane];
+    moved |= LaneMask{differing(at.places.offset, read<Words>(offsets)) & live} << lane;
+    write(offsets, live == all_lanes ? at.places.offset : at.places.offset | where(~live));
+    parts[lane / width] = {at.x_or_nan(), at.y, z, at.later_weight};
+  });
+  warm_a_little(focus);
+  const CellsOfLanes<components, kind != Z::single> cells(focus);
+  for (; moved != 0; moved &= moved - 1) cells.load(__builtin_ctzll(moved));
+  for (int lane = 0; lane < count; lane += width) {
+    const auto& [x, y, z, later_weight] = parts[lane / width];
+    Floats wind[3];
+    cells.blend(lane, x, y, z, later_weight, wind);
+    take(lane, wind);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::field
