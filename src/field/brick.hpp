@@ -77,13 +77,28 @@ class Bricks {
   // Room for the values of any brick, and for a wide load of the last of them.
   std::size_t floats_max() const;
 
+  // Seeding needs the ground everywhere, and little else. So files with a ground are also cut into sheets:
+  // bricks that hold the surface pressure alone, of as many columns as fit in the room of one of these. In a
+  // BrickKey they are numbered on from count(). Null if there are none.
+  const Bricks* sheets() const { return sheets_.get(); }
+  BrickIndex end() const { return count() + (sheets_ ? sheets_->count() : 0); }
+  // These bricks or their sheets, and the index among those.
+  std::pair<const Bricks&, BrickIndex> find(BrickIndex brick) const {
+    return {brick < count() ? *this : *sheets_, brick < count() ? brick : brick - count()};
+  }
+  bool holds(std::size_t variable) const { return !are_sheets_ || variable == field_->vertical.surface_pressure; }
+
  private:
+  Bricks(const Description& field, BrickShape shape, bool are_sheets);
+
   const Description* field_;
   std::shared_ptr<const Grid> grid_;
   BrickShape shape_;
   std::array<Ruler, 3> rulers_;
   Index counts_{};
   std::array<std::vector<BrickIndex>, 3> shares_;  // what each cell of an axis adds to its brick's index
+  bool are_sheets_;
+  std::shared_ptr<const Bricks> sheets_;
 };
 
 // A brick's values. They stay in memory as long as this is held.

@@ -251,9 +251,11 @@ void Slab::cut(const Box& part, Destination target) const {
 
 std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
   const Description& field = bricks.field();
-  const Box box = bricks.box(key.brick);
+  const auto [cut, brick] = bricks.find(key.brick);
+  const Box box = cut.box(brick);
   std::vector<Part> parts;
   for (std::uint32_t variable = 0; variable < field.variables.size(); ++variable) {
+    if (!cut.holds(variable)) continue;
     const Slabs slabs(field, {key.member, key.snapshot, variable});
     std::array<std::vector<Span>, 3> spans;
     std::int32_t room = part_bytes_max / sizeof(float);
@@ -286,6 +288,7 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
 }
 
 Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values) {
+  if (brick >= bricks.count()) return destination_of(*bricks.sheets(), brick - bricks.count(), part, values);
   const Box whole = bricks.box(brick);
   const std::size_t level = std::size_t{1} * whole.size[0] * whole.size[1];
   const std::size_t components = bricks.field().wind_components, variable = part.slab.variable;
@@ -317,6 +320,8 @@ void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable
 }
 
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
+  if (brick >= bricks.count())
+    return undo_logarithm(*bricks.sheets(), brick - bricks.count(), *bricks.field().vertical.surface_pressure, values);
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
   for (std::uint32_t v = 0; v < bricks.field().variables.size(); ++v) {

@@ -15,6 +15,9 @@ class Placer {
   job::Seed place(std::uint64_t id, const job::Seed* row) const;
   // Whether that is not its final place.
   bool needs_ground(std::uint64_t id) const;
+  bool needs_temperature(std::uint64_t id) const {
+    return job_.field.vertical.temperature && needs_ground(id) && release_of(id).height;
+  }
   // Moves it into the air. With a gap in the ground or the temperature, its height cannot be found.
   enum class Fit { in_the_air, no_air, gap };
   Fit fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const;
@@ -29,6 +32,7 @@ class Placer {
   std::unique_ptr<const field::Grid> mesh_;  // null if the grid has axes
   job::Release whole_;                       // for a job that has no releases
   std::vector<std::uint64_t> firsts_;        // each release's first id
+  std::vector<job::Span> sines_;             // of its latitudes
   std::vector<std::size_t> sources_;         // and its number, if an earlier job has given some out
 };
 

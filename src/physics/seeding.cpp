@@ -2,21 +2,46 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "job/buried.hpp"
 #include "job/places.hpp"
 #include "physics/stint.hpp"
 
 namespace tidewright::physics {
 
-Seeder::Place Seeder::place_of(Trajectory trajectory, const Vec& position, Step step) const {
-  return {trajectory / job_.seeding.count, windows_.containing(step), bricks_.containing(position)};
+Seeder::Place Seeder::place_of(Trajectory trajectory, const Vec& position, Step step, bool needs_bricks) const {
+  return {trajectory / job_.seeding.count, windows_.containing(step),
+          needs_bricks || !of_sheets_ ? bricks_.containing(position) : bricks_.count() + bricks_.sheets()->containing(position)};
 }
 
-Result<> Seeder::read_at(Place place, const std::function<void(field::Sampler&)>& code) {
-  if (const auto [member, window, brick] = place; std::exchange(focus_, std::nullopt) != place)
-    TW_TRY(runner_.focus_on(provider_, member, brick, windows_.snapshots(window)));
-  focus_ = place;
-  return runner_.read(code);
+Result<> Seeder::use_sheets() {
+  if (!bricks_.sheets()) return {};
+  const auto fetch = [this](field::BrickKey key) {
+    Result<field::BrickValues> values = provider_.get({key.member, key.snapshot, bricks_.count() + key.brick});
+    if (!values) throw Complaint::NoBrick{values.error()};
+    return std::move(*values);
+  };
+  return runner_.read([&](field::Sampler& own) { of_sheets_.emplace(*bricks_.sheets(), own.set(), fetch); });
+}
+
+void Seeder::let_go() {
+  runner_.let_go();
+  if (of_sheets_) of_sheets_->let_go();
+  focus_.reset();
+}
+
+Result<> Seeder::read_at(Place place, const auto& code) {
+  const std::uint32_t member = std::get<0>(place), window = std::get<1>(place), brick = std::get<2>(place);
+  const bool is_new = focus_ != place, is_sheet = brick >= bricks_.count();
+  if (is_new) let_go();
+  if (is_new && !is_sheet) TW_TRY(runner_.focus_on(provider_, member, brick, windows_.snapshots(window)));
+  const auto read = [&](field::Sampler& own) {
+    if (is_new && is_sheet) of_sheets_->focus_on(member, brick - bricks_.count(), windows_.snapshots(window));
+    focus_ = place;
+    code(is_sheet ? *of_sheets_ : own);
+  };
+  return runner_.read(std::ref(read));
 }
 
 Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch) {
@@ -26,7 +51,7 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   if (has_ended) seed.release = 0;
   Placer::Fit fit = Placer::Fit::in_the_air;
   if (const bool fits = placer_.needs_ground(id); fits || runner_.seeds_with_field()) {
-    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release), [&](field::Sampler& sampler) {
+    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release, needs_bricks(id)), [&](field::Sampler& sampler) {
       if (fits) fit = placer_.fit(id, seed, sampler);
     }));
     if (fit == Placer::Fit::no_air) {
@@ -89,7 +114,7 @@ Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& b
   double& z = particle.position[2];
   bool is_too_high = false;
   TW_TRY(
-      read_at(place_of(particle.trajectory, particle.position, particle.step), [&](field::Sampler& sampler) {
+      read_at(place_of(particle.trajectory, particle.position, particle.step, needs_bricks(bunch.id[0])), [&](field::Sampler& sampler) {
         ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
         asked_ground = sampler.ground(particle.position, bunch.time[0]);
         is_too_high = job::is_above_top(z, ground, sampler.levels()) &&
@@ -115,21 +140,27 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
   TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
   const auto row_of = [&](std::uint64_t i) { return rows.empty() ? nullptr : &rows[i]; };
   const auto particle_at = [&](std::uint64_t i) { return particles + i * job_.particle_bytes(); };
+  TW_TRY(use_sheets());
   // Brick by brick, if it may read any.
-  std::vector<std::pair<Place, std::uint64_t>> order;
+  boost::unordered_flat_map<Place, std::vector<std::uint64_t>, boost::hash<Place>> by_place;
   for (std::uint64_t i = 0;
        i < range.size() && (job_.field.vertical.surface_pressure || runner_.seeds_with_field()); ++i) {
     if (is_seeded(particle_at(i))) continue;
-    const job::Seed seed = placer_.place((range.first + i) % job_.seeding.count, row_of(i));
-    order.emplace_back(place_of(range.first + i, seed.position, seed.release), i);
+    const std::uint64_t id = (range.first + i) % job_.seeding.count;
+    const job::Seed seed = placer_.place(id, row_of(i));
+    by_place[place_of(range.first + i, seed.position, seed.release, needs_bricks(id))].push_back(i);
   }
-  std::ranges::sort(order);
+  std::vector<Place> places;
+  for (const auto& [place, some] : by_place) places.push_back(place);
+  std::ranges::sort(places);
+  std::vector<std::uint64_t> order;
+  for (const Place& place : places) std::ranges::copy(by_place.at(place), std::back_inserter(order));
 
   Bunch one(runner_.state_size(), 1);
   Result<job::ParticleHeader> header;
   Stint stint{std::chrono::nanoseconds(turn.ns_max)};
   for (std::uint64_t nth = 0; nth < (order.empty() ? range.size() : order.size()); ++nth) {
-    const std::uint64_t i = order.empty() ? nth : order[nth].second;
+    const std::uint64_t i = order.empty() ? nth : order[nth];
     std::byte* const place = particle_at(i);
     if (is_seeded(place)) continue;
     header =
@@ -139,8 +170,7 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
     copy_small({one.state(0), one.state_size()}, place + sizeof *header);
     if (--turn.count_max == 0 || stint.is_over()) break;
   }
-  runner_.let_go();
-  focus_.reset();
+  let_go();
   TW_TRY(header);
   return {};
 }

@@ -3,7 +3,7 @@
 namespace tidewright::sums {
 namespace {
 
-constexpr int slot_bits = 12, top_bits = 7;
+constexpr int slot_bits = 15, top_bits = 7;
 constexpr std::size_t slot_count = 1 << slot_bits, used_max = slot_count / 4;
 static_assert(2 * Sum::place_of_one <= 1 << top_bits);
 

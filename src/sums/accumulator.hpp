@@ -1,5 +1,5 @@
 // Adds up a visit's terms, in two stages. A particle stays in a cell for several steps, so each lane has a
-// sum of its own. When the lane changes cell, that goes into a table that fits the processor's cache.
+// sum of its own. When the lane changes cell, that goes into a table with room for the cells of a brick.
 #pragma once
 
 #include "field/kernels/kernels.hpp"

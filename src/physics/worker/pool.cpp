@@ -94,7 +94,7 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
     if (const auto* borrow = std::get_if<Borrow>(&*answer)) {
       const field::BrickKey key = borrow->key;
       if (!bricks || borrow->loan >= loans_max_ || key.member != member ||
-          key.brick >= stage_.bricks.count() || key.snapshot >= stage_.job->field.times.size())
+          key.brick >= stage_.bricks.end() || key.snapshot >= stage_.job->field.times.size())
         return nonsense();
       const Served<Location> location = lend(*bricks, key, borrow->loan);
       TW_TRY(location);

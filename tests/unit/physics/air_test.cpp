@@ -122,6 +122,24 @@ TEST(Heights, AreUnknownAboveAGapButNotBelowIt) {
   }
 }
 
+// A node seeds particles that lie anywhere, and cannot fetch the whole wind for that.
+TEST(Seeding, OverAGroundReadsOnlySheets) {
+  Case test = globe(Kind::hybrid, weather);
+  test.job().plan.bricks = {{3, 2, 8}, {0, 0, 0}};
+  const field::Bricks bricks(test.job().field, test.job().plan.bricks);
+  ASSERT_GT(bricks.sheets()->count(), 1);
+  for (field::BrickIndex sheet = 0; sheet < bricks.sheets()->count(); ++sheet)
+    EXPECT_LT(bricks.sheets()->start_of(4, bricks.sheets()->box(sheet)), bricks.floats_max());
+  const Outcome outcome = trace(test);
+  EXPECT_EQ(outcome.bricks_read_to_seed, 0);
+  for (std::size_t i = 0; i < outcome.tracks.size(); ++i) {
+    const std::vector<double> start = outcome.row(i, 0);
+    EXPECT_LT(start[2], hills({start[0], start[1]}, 0) + 2000);  // as interpolated
+  }
+  test.job().seeding.height = job::Span{0, 500};
+  EXPECT_GT(trace(test).bricks_read_to_seed, 0);
+}
+
 // With fill values under the ground, and a gap aloft.
 double patchy(const Vec& p, double time, double ground) {
   const bool gap = p[0] > 100 && p[0] < 130 && p[1] > 0 && p[1] < 30 && p[2] < 40'000 && time > 0;

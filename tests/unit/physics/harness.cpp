@@ -19,6 +19,7 @@ class Provider final : public field::BrickProvider {
 
   Result<field::BrickValues> get(field::BrickKey key) override {
     reads_of_others += key.brick != visited ? 1 : 0;
+    bricks_read += key.brick < bricks_.count() ? 1 : 0;
     auto& values = made_[key];
     if (!values) {
       values = std::make_shared<float[]>(bricks_.floats_max());
@@ -28,23 +29,25 @@ class Provider final : public field::BrickProvider {
   }
 
   field::BrickIndex visited = 0;
-  std::uint64_t reads_of_others = 0;
+  std::uint64_t reads_of_others = 0, bricks_read = 0;  // sheets are no bricks
 
  private:
   void fill(field::BrickKey key, float* values) const {
     const field::Description& field = bricks_.field();
-    const field::Box box = bricks_.box(key.brick);
+    const auto [cut, brick] = bricks_.find(key.brick);
+    const field::Box box = cut.box(brick);
     for (std::size_t point = 0; point < box.points(); ++point) {
       const Vec position = field::test::position_of(field, box, point);
       const auto given = formula_(position, field.times[key.snapshot]);
       for (std::size_t v = 0; v < field.variables.size(); ++v) {
-        const std::size_t start = bricks_.start_of(v, box), size = bricks_.start_of(v + 1, box) - start;
+        if (!cut.holds(v)) continue;
+        const std::size_t start = cut.start_of(v, box), size = cut.start_of(v + 1, box) - start;
         const std::size_t at =
             v < field.wind_components ? point * field.wind_components + v : start + point % size;
         values[at] = static_cast<float>(given[v]);
       }
     }
-    field::add_altitudes(bricks_, key.brick, values, set_);
+    if (key.brick < bricks_.count()) field::add_altitudes(bricks_, key.brick, values, set_);
   }
 
   const field::Bricks& bricks_;
@@ -199,6 +202,7 @@ Result<Outcome> try_trace(Case test) {
   const std::size_t bytes = job->particle_bytes();
   Bytes seeded;
   TW_TRY(stepper->seed({0, job->trajectories()}, test.submission.seeds, provider, seeded));
+  collector.outcome.bricks_read_to_seed = provider.bricks_read;
   for (std::size_t at = 0; at < seeded.size(); at += bytes)
     collector.release(ByteView(seeded).subspan(at, bytes));
   while (!collector.waiting.empty()) {

@@ -42,7 +42,7 @@ struct Outcome {
   std::vector<Bytes> last_forms;  // each particle as it arrived at its end
   std::uint64_t steps = 0;
   // These depend on the plan, and are not compared.
-  std::uint64_t hops_within_windows = 0, reads_of_other_bricks = 0;
+  std::uint64_t hops_within_windows = 0, reads_of_other_bricks = 0, bricks_read_to_seed = 0;
 
   // A record of doubles.
   std::vector<double> row(std::size_t trajectory, std::size_t record) const;
