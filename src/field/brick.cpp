@@ -13,7 +13,8 @@ constexpr std::size_t slack = 32;  // floats
 Bricks::Bricks(const Description& field, BrickShape shape) : Bricks(field, shape, false) {
   if (!field.vertical.surface_pressure || field.flow != Flow::files) return;
   const auto room = static_cast<double>(floats_max() - slack);
-  const std::int32_t length = std::clamp(static_cast<std::int32_t>(std::sqrt(room)) - 1, 1, std::max(rulers_[0].cells, 1));
+  const std::int32_t length =
+      std::clamp(static_cast<std::int32_t>(std::sqrt(room)) - 1, 1, std::max(rulers_[0].cells, 1));
   const auto rows = static_cast<std::int32_t>(std::clamp<double>(room / (length + 1) - 1, 1, cells_max));
   sheets_.reset(new Bricks(field, {.cells = {length, rows, rulers_[2].cells}}, true));
 }
@@ -24,7 +25,7 @@ Bricks::Bricks(const Description& field, BrickShape shape, bool are_sheets)
       shape_(shape),
       rulers_{Ruler(field.axes[0], field.radius > 0 && grid_->has_axes()), Ruler(field.axes[1], false),
               Ruler(field.axes[2], false)},
- are_sheets_(are_sheets) {
+      are_sheets_(are_sheets) {
   if (field.vertical.needs_whole_columns()) shape.cells[2] = rulers_[2].cells;
   for (int a = 0; a < 3; ++a) {
     const std::int32_t cells = rulers_[a].cells;
@@ -65,7 +66,8 @@ Box Bricks::box(BrickIndex brick) const {
 
 std::size_t Bricks::start_of(std::size_t variable, const Box& box) const {
   std::size_t levels = 0;
-  for (std::size_t v = 0; v < variable; ++v) levels += !holds(v) ? 0 : field_->variables[v].on_surface ? 1 : box.size[2];
+  for (std::size_t v = 0; v < variable; ++v)
+    levels += !holds(v) ? 0 : field_->variables[v].on_surface ? 1 : box.size[2];
   return levels * box.size[0] * box.size[1];
 }
 

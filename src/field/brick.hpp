@@ -86,7 +86,9 @@ class Bricks {
   std::pair<const Bricks&, BrickIndex> find(BrickIndex brick) const {
     return {brick < count() ? *this : *sheets_, brick < count() ? brick : brick - count()};
   }
-  bool holds(std::size_t variable) const { return !are_sheets_ || variable == field_->vertical.surface_pressure; }
+  bool holds(std::size_t variable) const {
+    return !are_sheets_ || variable == field_->vertical.surface_pressure;
+  }
 
  private:
   Bricks(const Description& field, BrickShape shape, bool are_sheets);

@@ -321,7 +321,8 @@ void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable
 
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   if (brick >= bricks.count())
-    return undo_logarithm(*bricks.sheets(), brick - bricks.count(), *bricks.field().vertical.surface_pressure, values);
+    return undo_logarithm(*bricks.sheets(), brick - bricks.count(), *bricks.field().vertical.surface_pressure,
+                          values);
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
   for (std::uint32_t v = 0; v < bricks.field().variables.size(); ++v) {

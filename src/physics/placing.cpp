@@ -32,8 +32,10 @@ Placer::Placer(const job::Job& job)
              .uniform = job.seeding.uniform} {
   for (std::uint64_t first = job.seeding.continued; const job::Release& release : job.seeding.releases)
     firsts_.push_back(std::exchange(first, first + release.count));
-  for (const job::Release& release : firsts_.empty() ? std::span(&std::as_const(whole_), 1) : std::span(job.seeding.releases))
-    sines_.push_back({maths::sin(release.region[1][0] * maths::degree), maths::sin(release.region[1][1] * maths::degree)});
+  for (const job::Release& release :
+       firsts_.empty() ? std::span(&std::as_const(whole_), 1) : std::span(job.seeding.releases))
+    sines_.push_back(
+        {maths::sin(release.region[1][0] * maths::degree), maths::sin(release.region[1][1] * maths::degree)});
   if (job.seeding.earlier_sources.empty()) return;
   std::map<std::string, std::size_t> numbers;
   for (std::size_t number = 0; const std::string& name : job.seeding.sources()) numbers[name] = number++;
@@ -56,7 +58,8 @@ field::Vec Placer::draw(const job::Release& release, std::uint64_t id, std::uint
   for (int a = 0; a < 3; ++a) position[a] = between(release.region[a], fraction(id, a, attempt));
   const auto [south, north] = release.region[1];
   if (release.uniform == Uniform::coordinates || job_.field.radius == 0 || south == north) return position;
-  const double sine = between(sines_[firsts_.empty() ? 0 : &release - job_.seeding.releases.data()], fraction(id, 1, attempt));
+  const double sine = between(sines_[firsts_.empty() ? 0 : &release - job_.seeding.releases.data()],
+                              fraction(id, 1, attempt));
   position[1] =
       std::clamp(maths::atan2(sine, std::sqrt((1 - sine) * (1 + sine))) / maths::degree, south, north);
   return position;

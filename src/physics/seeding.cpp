@@ -10,15 +10,18 @@
 
 namespace tidewright::physics {
 
-Seeder::Place Seeder::place_of(Trajectory trajectory, const Vec& position, Step step, bool needs_bricks) const {
+Seeder::Place Seeder::place_of(Trajectory trajectory, const Vec& position, Step step,
+                               bool needs_bricks) const {
   return {trajectory / job_.seeding.count, windows_.containing(step),
-          needs_bricks || !of_sheets_ ? bricks_.containing(position) : bricks_.count() + bricks_.sheets()->containing(position)};
+          needs_bricks || !of_sheets_ ? bricks_.containing(position)
+                                      : bricks_.count() + bricks_.sheets()->containing(position)};
 }
 
 Result<> Seeder::use_sheets() {
   if (!bricks_.sheets()) return {};
   const auto fetch = [this](field::BrickKey key) {
-    Result<field::BrickValues> values = provider_.get({key.member, key.snapshot, bricks_.count() + key.brick});
+    Result<field::BrickValues> values =
+        provider_.get({key.member, key.snapshot, bricks_.count() + key.brick});
     if (!values) throw Complaint::NoBrick{values.error()};
     return std::move(*values);
   };
@@ -51,9 +54,10 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   if (has_ended) seed.release = 0;
   Placer::Fit fit = Placer::Fit::in_the_air;
   if (const bool fits = placer_.needs_ground(id); fits || runner_.seeds_with_field()) {
-    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release, needs_bricks(id)), [&](field::Sampler& sampler) {
-      if (fits) fit = placer_.fit(id, seed, sampler);
-    }));
+    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release, needs_bricks(id)),
+                   [&](field::Sampler& sampler) {
+                     if (fits) fit = placer_.fit(id, seed, sampler);
+                   }));
     if (fit == Placer::Fit::no_air) {
       return failure(fmt::format(
           "particle {} cannot start: its place, region or height is under the ground, or above the top "
@@ -113,13 +117,13 @@ Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& b
   double ground = 0, asked_ground = 0;
   double& z = particle.position[2];
   bool is_too_high = false;
-  TW_TRY(
-      read_at(place_of(particle.trajectory, particle.position, particle.step, needs_bricks(bunch.id[0])), [&](field::Sampler& sampler) {
-        ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
-        asked_ground = sampler.ground(particle.position, bunch.time[0]);
-        is_too_high = job::is_above_top(z, ground, sampler.levels()) &&
-                      job::is_above_top(z, asked_ground, sampler.levels());
-      }));
+  TW_TRY(read_at(place_of(particle.trajectory, particle.position, particle.step, needs_bricks(bunch.id[0])),
+                 [&](field::Sampler& sampler) {
+                   ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
+                   asked_ground = sampler.ground(particle.position, bunch.time[0]);
+                   is_too_high = job::is_above_top(z, ground, sampler.levels()) &&
+                                 job::is_above_top(z, asked_ground, sampler.levels());
+                 }));
   if (was_moved && is_too_high) {
     return tl::unexpected(runner_.blame(
         bunch, 0, Function::seed, fmt::format("put it at z = {}, above the top level; start it lower", z)));

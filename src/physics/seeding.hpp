@@ -16,15 +16,17 @@ class Seeder {
 
   // Leaves its State in lane 0 of the bunch. `row` is the particle's, if the job has any.
   Result<job::ParticleHeader> seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch);
-  // As Stepper::seed_some(). Where the ground is all that it needs, it reads sheets. It holds none afterwards.
-  // Once `stop` is requested, it ends before the next particle, as `unavailable`.
+  // As Stepper::seed_some(). Where the ground is all that it needs, it reads sheets. It holds none
+  // afterwards. Once `stop` is requested, it ends before the next particle, as `unavailable`.
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles,
                 SeedingTurn turn, const std::stop_token& stop = {});
 
  private:
   using Place = std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>;  // with its member and window
 
-  bool needs_bricks(std::uint64_t id) const { return runner_.seeds_with_field() || placer_.needs_temperature(id); }
+  bool needs_bricks(std::uint64_t id) const {
+    return runner_.seeds_with_field() || placer_.needs_temperature(id);
+  }
   Place place_of(Trajectory trajectory, const Vec& position, Step step, bool needs_bricks) const;
   Result<> read_at(Place place, const auto& code);
   Result<> use_sheets();

@@ -149,8 +149,6 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (Bytes& copies = recounter_.released(); !copies.empty())
     dispatcher_.take_released(sort_released(*kit_, std::exchange(copies, {})));
   dispatcher_.place();
-  while (!sum_outbox_.is_empty() && !around_.exchange.crowded() && sum_outbox_.send_next(oldest_legs())) {
-  }
   scheduler_.survey();
   if (!supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now())) dispatcher_.steal();
 }
@@ -170,7 +168,9 @@ std::unique_ptr<Work> Traversal::next_work() {
   // part.
   const double visit_ns_max = std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, 2e6, 9e6);
   if (std::unique_ptr<Work> work = next_ledger_work(false)) return work;
-  auto errand = sum_homes_.next_sealing();
+  auto errand = sum_homes_.next_errand();
+  if (!errand && !sum_outbox_.is_empty() && !around_.exchange.crowded())
+    errand = sum_outbox_.next_errand(oldest_legs());
   const bool may_step = !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
   const bool seeds_recount = may_step && !seeding;
@@ -258,8 +258,8 @@ void Traversal::finish(Work& work, platform::Duration took) {
   }
   // The coordinator takes a count that falls for a node's restart.
   steps_ += steps - std::min(steps, work.audit_steps);
-  for (const Counted& counted : work.counted)
-    sum_outbox_.add(from.member, kit_->leg_of_window(from.window), counted);
+  for (Counted& counted : work.counted)
+    sum_outbox_.add(from.member, kit_->leg_of_window(from.window), std::move(counted));
   dispatcher_.take_departures(bench.departures, from, work.cut);
   for (Bins::Bin& bin : bench.results) {
     const auto [home, kind, step] = Bundle::of(bin.key);

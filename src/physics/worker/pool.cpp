@@ -93,8 +93,8 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
     Reply reply;
     if (const auto* borrow = std::get_if<Borrow>(&*answer)) {
       const field::BrickKey key = borrow->key;
-      if (!bricks || borrow->loan >= loans_max_ || key.member != member ||
-          key.brick >= stage_.bricks.end() || key.snapshot >= stage_.job->field.times.size())
+      if (!bricks || borrow->loan >= loans_max_ || key.member != member || key.brick >= stage_.bricks.end() ||
+          key.snapshot >= stage_.job->field.times.size())
         return nonsense();
       const Served<Location> location = lend(*bricks, key, borrow->loan);
       TW_TRY(location);
