@@ -18,8 +18,7 @@ An amount that started at 0 passed for a switch, and was 5 or 6 times too large 
 
 A factor's export no longer reads the trajectories. An amount's first records are still checked, since they can contradict the declaration.
 
-A stored job must export as it did. So a new job with a weight always stores the field, if only as "unstated", and one without the field keeps the old rule, in one function.
-Such a job's amount that starts at 0 is still off, unless it is exported with `--weight-is amount`.
+At first a job that 0.8.0 had stored kept the old rule, so its amount that starts at 0 was still off. Now its weight is unstated like any other: the job opens, its sums export, and a footprint needs `--weight-is`.
 
 ## Values that go on
 

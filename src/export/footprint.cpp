@@ -16,14 +16,6 @@ bool is_released_mass(const job::Job& job, const job::Grid& grid) {
   return job::kind_of_weight(job, grid) == amount && !job.seeding.releases.empty();
 }
 
-// A job that 0.8.0 or earlier stored could not say what its weight is. These are the first values that then
-// passed for a factor's, besides 1.
-bool passed_as_factor(const job::Job& job, const job::Grid& grid, double first) {
-  if (job.seeding.continued > 0) return !(first < 0 || first > 1);
-  return grid.weight != "mass" && std::ranges::count(job.seeding.columns, grid.weight) == 0 &&
-         !(std::abs(first) > 0);
-}
-
 }  // namespace
 
 Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
@@ -32,17 +24,16 @@ Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
   const std::string units = job::weight_units(job, grid);
   if (job.timeline.dt > 0)
     return bad_input("--as footprint needs a job that is traced backward; put time.end before time.start");
-  if (seeding.continued > 0 && (kind == amount || (grid.weight == "mass" && !grid.weight_is) ||
+  if (seeding.continued > 0 && (kind == amount || (grid.weight == "mass" && kind == unstated) ||
                                 !grid.class_column.empty() || !seeding.releases.empty()))
     return bad_input(
         "--as footprint cannot know what an earlier job released; trace it in one job, or export the sums");
-  if (!grid.weight_is) return {};
   if (kind == unstated) {
     return bad_input(fmt::format(
         "--as footprint must know what the weight \"{}\" is; add one of these to its [[grid]]:\n"
         "  weight_is = \"factor\"  # a pure number, such as a switch, or the part that has not decayed\n"
         "  weight_is = \"amount\"  # {}\n"
-        "For a job that is traced already, give that word to --weight-is",
+        "For a job that is traced already, add --weight-is factor or --weight-is amount",
         grid.weight,
         seeding.releases.empty() ? "each particle starts with 1 of it"
                                  : "a particle's share of its release's mass in kg, times any such number"));
@@ -99,8 +90,7 @@ Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::sp
       share = seeding.releases[nth].mass / static_cast<double>(seeding.releases[nth].count);
     }
     const double first = column->number_at(&track.values[offset]);
-    if (std::abs(first - share) <= 1e-6 * share || (!grid.weight_is && passed_as_factor(job, grid, first)))
-      continue;
+    if (std::abs(first - share) <= 1e-6 * share) continue;
     if (is_shared_out && first == 0 && greatest(track) <= (1 + 1e-6) * share) continue;  // switched on later
     return bad_input(
         fmt::format("--as footprint takes each particle's \"{}\" to start at {}, but trajectory {} starts at "

@@ -246,7 +246,7 @@ class GridWriter {
 // The job has a grid of that name.
 job::Grid as_requested(const job::Job& job, const GridRequest& request) {
   job::Grid grid = job.grids[*job::grid_named(job, request.grid)];
-  if (request.weight_is) grid.weight_is = request.weight_is;
+  if (request.weight_is) grid.weight_is = *request.weight_is;
   return grid;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,7 +22,7 @@ struct Grid {
   // may also be "height" with no such column, and is then the height above the ground.
   std::string weight, vertical, class_column;
   std::uint32_t classes = 1;
-  std::optional<WeightKind> weight_is;  // none without a weight, or if 0.8.0 or earlier stored the job
+  WeightKind weight_is = WeightKind::unstated;
   // These two are set once the physics' columns are known.
   std::string vertical_units;
   AirSum air_sum = AirSum::none;

@@ -58,10 +58,7 @@ void read_edges(const Section& section, const field::Description& field, Grid& g
 
 void read_weight(const Section& section, Grid& grid) {
   using enum Grid::WeightKind;
-  if (section.has("weight")) {
-    grid.weight = section.text("weight", "\"mass\"");
-    grid.weight_is = unstated;
-  }
+  if (section.has("weight")) grid.weight = section.text("weight", "\"mass\"");
   if (!section.has("weight_is")) return;
   if (!section.has("weight")) section.refuse("weight_is", "has no use without a weight; remove it");
   const std::string kind = section.text("weight_is", "\"factor\"");
@@ -74,7 +71,7 @@ std::pair<Grid::WeightKind, const char*> meaning_of_weight(const Grid& grid, con
                                                            bool has_releases) {
   using enum Grid::WeightKind;
   if (grid.weight.empty()) return {factor, "default"};
-  if (grid.weight_is.value_or(unstated) != unstated) return {*grid.weight_is, "[[grid]] weight_is"};
+  if (grid.weight_is != unstated) return {grid.weight_is, "[[grid]] weight_is"};
   if (grid.weight == "mass" && has_releases) return {amount, "the [[release]] tables, which give it"};
   if (grid.weight == "mass" && physics.builtin == "atmosphere")
     return {amount, R"(the physics "atmosphere")"};

@@ -28,14 +28,19 @@ bool gives_footprint(const job::Job& job, double first) {
          (!needs_first_weights(job, grid) || check_first_weights(job, grid, {&track, 1}));
 }
 
-TEST(Footprint, AJobOfAnEarlierReleaseNeedsNoDeclaration) {
+TEST(Footprint, AJobOfAnEarlierReleaseMustBeToldWhatItsWeightIs) {
   job::Job job = stored_job("left");
+  for (const double first : {1.0, 0.0, double{NAN}, 5.0, 0.5})
+    EXPECT_FALSE(gives_footprint(job, first)) << first;
+  EXPECT_NE(check_footprint(job, job.grids[0]).error().message.find("--weight-is amount"), std::string::npos);
+  job.seeding.releases = {{.count = 4, .mass = 5.3}};
+  EXPECT_FALSE(gives_footprint(job, 0));
+  job.grids[0].weight_is = job::Grid::WeightKind::factor;
+  EXPECT_TRUE(gives_footprint(job, 0));
   EXPECT_EQ(released(job, job.grids[0], 0), 4);
-  for (const double first : {1.0, 0.0, double{NAN}}) EXPECT_TRUE(gives_footprint(job, first)) << first;
-  for (const double first : {5.0, 0.5}) EXPECT_FALSE(gives_footprint(job, first)) << first;
-  job.seeding.continued = 4;
-  EXPECT_TRUE(gives_footprint(job, 0.5));
-  EXPECT_FALSE(gives_footprint(job, 5));
+  job.grids[0].weight_is = job::Grid::WeightKind::amount;
+  EXPECT_TRUE(gives_footprint(job, 0));
+  EXPECT_EQ(released(job, job.grids[0], 0), 5.3);
 }
 
 TEST(Footprint, ItsReleasesMassIsAnAmountAsBefore) {
@@ -44,13 +49,6 @@ TEST(Footprint, ItsReleasesMassIsAnAmountAsBefore) {
   job.seeding.releases = {{.count = 4, .mass = 20}};
   EXPECT_EQ(released(job, job.grids[0], 0), 20);
   EXPECT_TRUE(gives_footprint(job, 5));
-  EXPECT_FALSE(gives_footprint(job, 1));
-}
-
-TEST(Footprint, ANewJobNeedsOneThoughItsWeightStartsAt1) {
-  job::Job job = stored_job("left");
-  job.grids[0].weight_is = job::Grid::WeightKind::unstated;
-  job = *schema::decode<job::Job>(schema::encode(job));
   EXPECT_FALSE(gives_footprint(job, 1));
 }
 
