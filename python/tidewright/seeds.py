@@ -70,12 +70,15 @@ def unused_columns(seeds: Any, columns: Columns) -> dict[str, list[str]]:
             continue
         if np.prod(getattr(each, "shape", ())) <= count:  # a Dataset's other variables may be of any size
             values = pd.Series(each).to_numpy() if isinstance(each, list) else np.asarray(each).ravel()
-            texts[name] = [" ".join(str(x).split())[:200] for x in values[~pd.isna(values)][: min(count, _VALUES_JUDGED)]]
+            first = values[~pd.isna(values)][: min(count, _VALUES_JUDGED)]
+            shown = pd.to_timedelta(first) if first.dtype.kind == "m" else first  # as a file would have them
+            texts[name] = [" ".join(str(x).split())[:200] for x in shown]
     return texts
 
 
 def with_pythons_remedies(message: str, argument: str) -> str:
     """A job file's keys for the seeds' times become arguments. `argument` is the one that takes a column of times."""
+    message = re.sub(r"(?<=at the start,) add under \[particles\]\n  release ?= ?", " give\n  release=", message)
     return re.sub(
         r"(?:line \d+: |seed \d+: |(?<=seeds: )seeds: )?(the column .*)add under \[particles\]\n  columns\.time = (.*)(\n.*\n  )release ?= ?(.*)",
         lambda m: f"{m[1]}give it (an index, after reset_index()) as\n  {argument}=seeds[{m[2]}]{m[3]}release={m[4]}",

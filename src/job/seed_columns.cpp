@@ -38,13 +38,16 @@ std::string line_naming(int role, const std::string& name) {
                      nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
+std::string line_releasing_all(const Job& job) {
+  const char* quote = job.field.flow == field::Flow::files ? "\"" : "";
+  return fmt::format("\n  release = {0}{1}{0}", quote, moment_text(job.timeline.start, job.field));
+}
+
 std::string ways_to_give_times(const std::string& name, const Job& job) {
   return fmt::format(
       "nothing says when the seeds leave. If that column does, add under [particles]{}\nor, for all to leave "
-      "at the start,\n  release = {}",
-      line_naming(time_role, name),
-      fmt::format(fmt::runtime(job.field.flow == field::Flow::files ? "\"{}\"" : "{}"),
-                  moment_text(job.timeline.start, job.field)));
+      "at the start,{}",
+      line_naming(time_role, name), line_releasing_all(job));
 }
 
 // "lon" is not x in metres, and "depth" is not a height.
@@ -158,7 +161,14 @@ void UnusedTimes::check_row() {
   for (auto& [column, left] : watched_) {
     const std::string_view text = table_.cell(column);
     left -= !text.empty();
-    if (text.empty() || !looks_like_a_time(text, job_)) continue;
+    if (text.empty()) continue;
+    if (column + 2 < table_.names().size() && !table_.is_used(column + 1) && !table_.is_used(column + 2) &&
+        make_a_date({text, table_.cell(column + 1), table_.cell(column + 2)}, job_))
+      table_.refuse(fmt::format(
+          "the columns `{}` make a date; join them in a column `time`, or for all to leave at the start, add "
+          "under [particles]{}",
+          fmt::join(std::span(table_.names()).subspan(column, 3), "`, `"), line_releasing_all(job_)));
+    if (!looks_like_a_time(text, job_)) continue;
     const std::string& name = table_.names()[column];
     table_.refuse(fmt::format("the column `{}` holds the time '{}', but {}", name, text,
                               ways_to_give_times(name, job_)));

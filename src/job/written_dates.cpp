@@ -41,15 +41,19 @@ int value_of(const std::string& part) {
   return std::isdigit(part[0]) != 0 ? std::stoi(part) : month_named(part);
 }
 
-// As 20200131, 2020013106 and the seconds since 1970 are, if the run or the data have that day.
-bool is_a_date_of(const Job& job, std::string_view text, double number) {
-  if (job.field.flow != field::Flow::files || !(number >= 1e7)) return false;
+// Whether the run or the data have that day.
+bool is_within(const Job& job, double time) {
   std::vector<double> ends = {job.timeline.start, job.timeline.start + job.timeline.dt * job.timeline.steps};
   if (job.field.times.size() > 1) ends.insert(ends.end(), {job.field.times.front(), job.field.times.back()});
   const auto [first, last] = std::ranges::minmax(ends);
-  const auto is_within = [&](double time) { return time > first - day_seconds && time <= last; };
-  return (number >= 1e8 && is_within(number)) ||
-         is_within(moment_of(text.substr(0, 8), job.field).value_or(NAN));
+  return job.field.flow == field::Flow::files && time > first - day_seconds && time <= last;
+}
+
+// As 20200131, 2020013106 and the seconds since 1970 are.
+bool is_a_date_of(const Job& job, std::string_view text, double number) {
+  if (job.field.flow != field::Flow::files || !(number >= 1e7)) return false;
+  return (number >= 1e8 && is_within(job, number)) ||
+         is_within(job, moment_of(text.substr(0, 8), job.field).value_or(NAN));
 }
 
 }  // namespace
@@ -78,8 +82,23 @@ std::vector<std::string> readings_of(std::string_view date) {
   return readings;
 }
 
+bool make_a_date(const std::array<std::string_view, 3>& cells, const Job& job) {
+  std::vector<std::string> parts;
+  for (const std::string_view cell : cells) {
+    const std::optional<double> number = number_in(cell);
+    parts.push_back(number ? fmt::format("{}", *number) : std::string(cell));  // 2020.0 is a year too
+  }
+  return job.field.flow == field::Flow::files &&
+         std::ranges::any_of(readings_of(boost::join(parts, "/")), [&](const std::string& date) {
+           return is_within(job, moment_of(date, job.field).value_or(NAN));
+         });
+}
+
 bool looks_like_a_time(std::string_view text, const Job& job) {
-  static const std::regex clock(R"(\s*\d\d?:\d\d(:\d\d(\.\d*)?)? ?([ap]m|Z|UTC)?\s*)", std::regex::icase);
+  // A time of day, a duration as pandas writes it, or a month.
+  static const std::regex clock(
+      R"(\s*((-?\d+ days?,? \+?)?\d\d?:\d\d(:\d\d(\.\d*)?)? ?([ap]m|Z|UTC)?|-?\d+ days?|[12]\d{3}-(0\d|1[012]))\s*)",
+      std::regex::icase);
   if (text.size() > date_letters_max) return false;
   if (const std::optional<double> number = number_in(text)) return is_a_date_of(job, text, *number);
   if (field::parse_date(text) || std::regex_match(text.begin(), text.end(), clock)) return true;

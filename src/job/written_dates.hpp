@@ -1,6 +1,7 @@
 // Dates as they stand in the cells of a table.
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,7 +14,11 @@ namespace tidewright::job {
 // order. 1/2/2020 has two readings. Other text has none, and nor has a date whose year has two digits.
 std::vector<std::string> readings_of(std::string_view date);
 
-// Whether it is a date in any usual form, or a time of day. A number counts only as a date that the job has.
+// Whether three cells are the year, month and day, in any usual order, of a date that the job has.
+bool make_a_date(const std::array<std::string_view, 3>& cells, const Job& job);
+
+// Whether it is a date in any usual form, a time of day or a duration. A number counts only as a date that
+// the job has.
 bool looks_like_a_time(std::string_view text, const Job& job);
 
 }  // namespace tidewright::job

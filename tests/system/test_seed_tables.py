@@ -190,7 +190,7 @@ def test_an_index_of_times_is_not_ignored_either(run, tmp_path):
 @pytest.mark.parametrize("physics", [tw.rk4, "atmosphere"])
 def test_python_ignores_other_columns_whatever_they_hold(physics):
     places = pd.concat([PLACES] * 80, ignore_index=True)
-    seeds = places.assign(source="Etna", note='a "b",\nc', none=None, listed=[[1, 2]] * 160, age=np.timedelta64(1, "D"))
+    seeds = places.assign(source="Etna", note='a "b",\nc', none=None, listed=[[1, 2]] * 160, age=1.5)
     assert tw.trace(physics, globe(), seeds, **DAY).lon.equals(tw.trace(physics, globe(), places, **DAY).lon)
 
 
@@ -198,3 +198,35 @@ def test_times_are_not_handed_to_a_physics_in_cpp_as_starting_values(tmp_path):
     (tmp_path / "mine.cpp").write_text("")
     with pytest.raises(tw.BadInput, match="named like the time"):
         tw.trace(tmp_path / "mine.cpp", globe(), PLACES.assign(**{"time [s]": 3600}), **DAY)
+
+
+@pytest.mark.parametrize(
+    ("headings", "cells"), [("year,month,day", "2020,1,2"), ("d,m,y_", "2,Jan,2020"), ("Y,M,D,H", "2020.0,1.0,2.0,6.0")]
+)
+def test_a_date_in_three_columns_is_not_ignored(run, headings, cells):
+    table = f"x,y,z,{headings}\n20,0,500,{cells}\n"
+    (line,) = lines_to_add(run(table, expect=2))
+    assert run(table, line) == run("x,y,z\n20,0,500\n") == run(table.replace("2020", "1987"))
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [{"after": pd.to_timedelta(["12h"])}, {"month": ["2020-01"]}, {"year": [2020], "month": [1], "day": [2]}],
+    ids=list,
+)
+def test_nor_is_it_in_python_or_a_duration_or_a_month(columns):
+    seeds, run = pd.DataFrame({"x": 5e5, "y": 5e5, "z": 50} | columns), {"runtime": "1d", "step": "1d"} | QUIET
+    with pytest.raises(tw.BadInput, match=next(iter(columns))) as refusal:
+        tw.trace(tw.rk4, box(), seeds, **run)
+    keyword = eval(f"dict({lines_to_add(str(refusal.value))[-1]})")
+    assert tw.trace(tw.rk4, box(), seeds, **run, **keyword).x[0, -1] == 5e5 - 86400
+
+
+def test_on_trust_plain_numbers_may_be_anything_and_a_row_of_totals_is_a_seed(run):
+    places = pd.DataFrame({"name": ["a", "b"], "x": [20, 21], "y": [1, 2], "z": [300, 310]})
+    released_after, living_for = places.assign(hours=[0, 6]), places.assign(hours=np.arange(2) * 6)
+    assert released_after.to_csv(index=False) == living_for.to_csv(index=False)
+    totals, third = places.copy(), places.copy()
+    totals.loc[2], third.loc[2] = ["all", *places[["x", "y", "z"]].sum()], ["all", 41, 3, 610]
+    assert totals.to_csv(index=False) == third.to_csv(index=False)
+    assert run(living_for.to_csv(index=False)) == run(places.to_csv(index=False)) != run(third.to_csv(index=False))
