@@ -13,7 +13,7 @@ from .command import BadInput
 from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time
 from .fills import note_fills
 from .joins import check_join
-from .limits import blank_plain_marks, check_plain_marks, settle_limits
+from .limits import check_plain_marks, settle_limits
 from .netcdf import add_headers, write
 from .origins import origins_of
 
@@ -91,9 +91,7 @@ def write_field(
         note_fills(variable, origins)
         settle_limits(name, variable, origins, is_sampled, key in wind)
         if is_sampled and is_from_zarr and not origins and "dtype" not in variable.encoding:
-            if key in wind:
-                blank_plain_marks(variable)
-            check_plain_marks(name, variable)
+            check_plain_marks(name, variable, key in wind)
         if is_sampled:
             recall_units_of_time(name, variable, origins, has_lost_file)
         encoding = encoding_of_times(name, variable, is_sampled, options)

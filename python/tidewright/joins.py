@@ -10,6 +10,7 @@ import xarray as xr
 from .command import BadInput
 from .fills import unmasked
 from .headers import LIMITS
+from .limits import exceeds_limits
 from .netcdf import open_raw
 from .origins import Origin, decoded, is_packed, scale_and_offset, unreadable_ignored, ways_of
 
@@ -50,7 +51,8 @@ def _is_within(array: xr.DataArray, origin: Origin) -> bool:
     with unreadable_ignored(), open_raw(origin.source) as raw:
         stored = raw[origin.name]
         is_computed = "dtype" not in array.encoding  # a join keeps it
-        covers = {name: _cover_of(labels, raw, is_computed) for name, labels in array.coords.items()}
+        may_be_mean = not exceeds_limits(array.variable, origin.stored)  # no mean or interpolation does
+        covers = {name: _cover_of(labels, raw, is_computed, may_be_mean) for name, labels in array.coords.items()}
         matched = {axis: cover.dims for axis in array.dims if (cover := covers.get(axis)) is not None}
         ours = {axis: length for axis, length in array.sizes.items() if axis not in matched and length > 1}
         theirs = {axis: n for axis, n in stored.sizes.items() if not any(axis in dims for dims in matched.values())}
@@ -72,7 +74,7 @@ def _are_dates(labels: xr.DataArray) -> bool:
     return labels.dtype.kind == "M" or labels.size > 0 and hasattr(labels.values.flat[0], "calendar")
 
 
-def _cover_of(labels: xr.DataArray, raw: xr.Dataset, is_computed: bool) -> xr.Variable | None:
+def _cover_of(labels: xr.DataArray, raw: xr.Dataset, is_computed: bool, may_be_mean: bool) -> xr.Variable | None:
     """The file's coordinate that has them all, or has them between its ends. Dates may have been renamed."""
     if labels.ndim > 1 and not _are_dates(labels):
         return None
@@ -89,7 +91,7 @@ def _cover_of(labels: xr.DataArray, raw: xr.Dataset, is_computed: bool) -> xr.Va
                 if np.isin(ours, theirs).all() and len(np.unique(ours)) == ours.size:
                     return own
                 # Means and interpolations lie between the file's own. A join has some of those, and others.
-                may_lie_between = is_computed or not np.isin(ours, theirs).any()
+                may_lie_between = may_be_mean and (is_computed or not np.isin(ours, theirs).any())
                 if may_lie_between and theirs.min() <= ours.min() and ours.max() <= theirs.max():
                     return own
     return None

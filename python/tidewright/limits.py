@@ -50,8 +50,9 @@ def settle_limits(name: str, variable: xr.Variable, origins: Sequence[Origin], i
         return _blank(variable, file.invalid)
     if file and "dtype" not in encoding and is_packed(file.encoding):
         encoding, outside = file.encoding, file.outside
-    _blank(variable, marks := _marks_among(outside))
-    outside, (low, high) = np.setdiff1d(outside, marks), _bounds(given, encoding)
+    if marks := _marks_among(outside):
+        raise _beyond_limits(name, marks[0], given, encoding)
+    low, high = _bounds(given, encoding)
     if not len(outside) or not ((variable >= low) & (variable <= high)).any():
         return
     if is_packed(encoding):
@@ -64,28 +65,26 @@ def settle_limits(name: str, variable: xr.Variable, origins: Sequence[Origin], i
         # They only record that file's extremes, as HYCOM's do. Values far beyond are still in doubt.
         if 2 * low - high <= outside[0] and outside[-1] <= 2 * high - low:
             return
-    key = "valid_max" if "valid_max" in given and outside[0] > high else next(iter(given))
-    raise BadInput(
-        f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change, "
+    raise _beyond_limits(name, outside[0], given, encoding)
+
+
+def _beyond_limits(name: str, value: float, given: Mapping[str, Any], encoding: Mapping[Any, Any]) -> BadInput:
+    key = "valid_max" if "valid_max" in given and value > _bounds(given, encoding)[1] else next(iter(given))
+    return BadInput(
+        f"field: `{name}` has values such as {value:g} beyond its {key}, which may date from before a change, "
         "or be only that of the first file that it was joined from. Give the files' paths. "
         f"Or if they are good, write del ds[{name!r}].attrs[{key!r}]; if they are missing, make them NaN with .where()"
     )
 
 
-def blank_plain_marks(wind: xr.Variable) -> None:
-    """For a wind that has forgotten its store's fill value. No wind blows at -9999 or 1e20, far from all else."""
-    if wind.dtype.kind in "iuf":
-        _blank(wind, _marks_among(_beyond(wind, -998, 998)))
-
-
-def check_plain_marks(name: str, variable: xr.Variable) -> None:
+def check_plain_marks(name: str, variable: xr.Variable, is_wind: bool) -> None:
     """For one that may have forgotten its store's fill value. A scalar could hold any number.
 
     The remedies touch no other variable, which would forget its own fill value.
     """
     if variable.dtype.kind not in "iuf":
         return
-    outside, marks = _beyond(variable, -90, 9e14), []
+    outside, marks = _beyond(variable, -90, 9e14), _marks_among(_beyond(variable, -998, 998)) if is_wind else []
     for end in (outside[outside < 0], outside[outside > 0]):  # good values at one must not hide a mark at the other
         marks += _marks_among(end, lambda x: re.fullmatch(_USUAL_FILL, f"{x:g}"))
     if marks := [mark for mark in marks if mark != default_fillvals["f4"]]:  # the program knows that one
@@ -94,6 +93,12 @@ def check_plain_marks(name: str, variable: xr.Variable) -> None:
             f"path. Or if those values are missing, make them NaN with ds[{name!r}].where(); if they are good, write "
             f"ds[{name!r}].encoding['dtype'] = ds[{name!r}].dtype"
         )
+
+
+def exceeds_limits(variable: xr.Variable, stored: Mapping[Any, Any]) -> bool:
+    """Whether it has values beyond those that a file gives."""
+    given = {key: stored[key] for key in LIMITS if key in stored}
+    return bool(given) and len(_beyond(variable, *_bounds(given, stored))) > 0
 
 
 def _can_be_stored(values: Any, encoding: dict[Any, Any]) -> bool:

@@ -207,11 +207,22 @@ def test_on_trust_files_that_were_unpacked_after_their_join_equal_a_sound_join_o
     assert sound.u[-1].min() == -8.5 and statuses(sound) == [REACHED_END, REACHED_END]
 
 
-def test_on_trust_a_changed_join_within_its_first_files_dates_equals_that_file_with_a_gap_filled(tmp_path):
-    first, noon = limited(tmp_path / "a.nc", -1), [pd.Timestamp("2020-01-01T12")]
-    other = limited(tmp_path / "b.nc", 2, slice(1)).assign_coords(time=noon)
-    joined = xr.concat([first, other], "time").sortby("time")
-    filled = first.reindex(time=joined.time).fillna(other.isel(time=0, drop=True))
+def interleaved(first, other):
+    joined = xr.concat([first, other.isel(time=[0]).assign_coords(time=[pd.Timestamp("2020-01-01T12")])], "time")
+    return joined.sortby("time").isel(time=slice(3))
+
+
+def test_a_changed_join_within_its_first_files_dates_does_not_pass_invalid_values_as_wind(tmp_path):
+    joined = interleaved(limited(tmp_path / "a.nc", -1), limited(tmp_path / "b.nc", 7))
+    with pytest.raises(tw.BadInput, match=JOINED):
+        statuses(joined.where(joined.x >= 0))
+
+
+def test_on_trust_such_a_join_equals_an_interpolation_if_only_a_later_files_limits_are_exceeded(tmp_path):
+    first, other = limited(tmp_path / "a.nc", 2), limited(tmp_path / "b.nc", 2)
+    other.u.attrs["valid_range"] = np.int16([0, 17 * 1024])  # up to 1 m/s
+    joined = interleaved(first, other)
+    filled = first.reindex(time=joined.time, method="ffill")
     assert_twins(*(each.assign_coords(joined.coords).where(joined.x >= 0) for each in (joined, filled)))
 
 
@@ -348,7 +359,12 @@ def test_a_formats_own_fill_value_is_missing_as_in_its_file(tmp_path, name, kind
             for dimension, axis in zip(u.dims, data.u.dims):
                 dimension.attach_scale(file[axis])
     opened = xr.load_dataset(path, **({"engine": "zarr", "consolidated": False} if name == "a.zarr" else {}))
-    for form in (path, opened, opened.where(opened.x >= 0), opened.assign(u=opened.u.assign_attrs(missing_value=77))):
+    changed = opened.where(opened.x >= 0)
+    if name == "a.zarr" and is_mark and fill in (-9999, 1e20, 999):  # it has forgotten its store
+        with pytest.raises(tw.BadInput, match="may be the fill value"):
+            statuses(changed)
+        changed["u"] = changed.u.where(abs(changed.u) < 10)
+    for form in (path, opened, changed, opened.assign(u=opened.u.assign_attrs(missing_value=77))):
         assert statuses(form) == [MISSING_DATA if is_mark else REACHED_END, REACHED_END]
 
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import importlib
+import re
 import sys
 
 import netCDF4
@@ -115,10 +116,13 @@ def test_an_edit_of_a_dataset_that_was_never_read_is_a_change(tmp_path):
 
 
 @pytest.mark.parametrize("limits", [np.array([-5.0, 5]), np.array([0, 32767], "i2")])
-def test_marks_are_missing_whether_or_not_the_limits_still_hold(limits):
+def test_marks_are_refused_whether_or_not_the_limits_still_hold(limits):
     field = box()
     field.u.attrs["valid_range"] = limits
     field.u[:, :, :, :4] = [-888, -9999, 1e20, -999]
+    with pytest.raises(tw.BadInput, match="beyond its valid_range.*make them NaN"):
+        tw.trace(tw.rk4, field, **DAY)
+    field["u"] = field.u.where(abs(field.u) < 100)
     assert tw.trace(tw.rk4, field, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
 
 
@@ -128,18 +132,22 @@ def test_the_limits_of_a_surface_pressure_hold_whatever_its_name():
     field["ground"] = (field.u.isel(level=0, drop=True) * 0 + 1e5).assign_attrs(units="Pa", valid_max=1.1e5)
     field.ground[:, :, 3:5] = 999999
     run = HOUR | {"lon": [20, 38], "z": 5e4, "runtime": "1d"}
+    with pytest.raises(tw.BadInput, match="`ground` has values such as 999999 beyond its valid_max"):
+        tw.trace(tw.rk4, field, **run)
+    field["ground"] = field.ground.where(field.ground < 2e5)
     assert tw.trace(tw.rk4, field, **run).status.values.tolist() == [REACHED_END, MISSING_DATA]
 
 
-def test_values_beyond_limits_are_marks_or_else_refused():
+@pytest.mark.parametrize("value", [1e20, 999, 7])
+def test_values_beyond_limits_are_refused_though_they_look_like_marks(value):
     field = box()
     field.u.attrs["valid_max"] = 5.0
-    field.u[:, :, :, :4] = 1e20
-    assert tw.trace(tw.rk4, field, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
-    assert field.u.max() == 1e20 and field.u.valid_max == 5
-    field.u[:, :, :, :4] = 7
-    with pytest.raises(tw.BadInput, match="`u` has values such as 7 beyond its valid_max"):
+    field.u[:, :, :, :4] = value
+    with pytest.raises(tw.BadInput, match=re.escape(f"`u` has values such as {value:g} beyond its valid_max")):
         tw.trace(tw.rk4, field, **DAY)
+    assert field.u.max() == value and field.u.valid_max == 5
+    masked = field.assign(u=field.u.where(field.u < 5))
+    assert tw.trace(tw.rk4, masked, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
 
 
 def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
