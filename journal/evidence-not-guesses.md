@@ -19,7 +19,7 @@ A list that is too short now costs its user one line, and no longer a wrong answ
 - **A producer is known by its own marks:** an attribute that it writes, a dimension that only it uses, or GRIB's centre. A name in a title is no mark: "compared with ROMS" is not ROMS.
 - **Dimensions count,** because tools drop a file's attributes far more often than they rename its dimensions. Our own cuts of NEMO and ROMS have no attribute that names their model.
 - **A convention holds only for the names that the producer writes,** and for `w`. A user's `w_mine` in POP's file is not POP's.
-- **A variable's own CF attributes overrule a convention.** Someone who negates `WVEL` and sets `positive` has told the truth, as 0.8.0 asked them to. The exception is a fault that the table lists.
+- **A variable's own CF attributes may not contradict a convention.** At first they overruled it, but [the review](review-of-the-rule.md) found that xarray hands on the depths' `positive`.
 - **A file may have several producers.** After CDO, a model's horizontal winds may have left its grid, so that convention lapses. Regridding does not turn w over, so that one stands.
   POP and WRF never write axes of longitude and latitude, so their own winds on such axes were regridded, perhaps unturned, and need the key.
 - The rows for NEMO, MOM, POP, ROMS, MITgcm, WRF, ECMWF, NCEP and CDO had real files beside them. Those for HYCOM, CAM, ICON and the other centres come mostly from knowledge of their output, and were tried on files that we made.

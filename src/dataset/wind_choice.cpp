@@ -44,10 +44,22 @@ constexpr std::size_t text_bytes_max = 300;  // std::regex recurses
 
 bool contains(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
 
-// Empty unless it has the form of one. cfgrib writes "unknown".
+// It is lenient about their spelling, since a speed that passed for none would be left out.
+bool are_units_of_speed(std::string units) {
+  static const std::regex brackets("[{}()]"), longer(R"(\b(years?|yr|a|months?)\b)");
+  units =
+      std::regex_replace(std::regex_replace(units.substr(0, text_bytes_max), brackets, ""), longer, "day");
+  boost::replace_all(units, "⁻¹", "-1");
+  boost::replace_all(units, "_", " ");
+  return cf::conversion_to_rate(units, "m") || cf::conversion_to_rate(units, "Pa");
+}
+
+// Empty unless it has the form of one. cfgrib writes "unknown", and people the variable's own name, but CF
+// calls no other speed than omega by a single word.
 std::string standard_name(const Variable& variable) {
   static const std::regex form(R"([a-z]\w*)");
   const std::string name = variable.text("standard_name").substr(0, text_bytes_max);
+  if (name.find('_') == name.npos && name != "omega" && are_units_of_speed(variable.units)) return "";
   return name != "unknown" && std::regex_match(name, form) ? name : "";
 }
 
@@ -77,16 +89,6 @@ Medium medium_of(const std::string& name) {
                                                    : Medium::unknown;
 }
 
-// It is lenient about their spelling, since a speed that passed for none would be left out.
-bool are_units_of_speed(std::string units) {
-  static const std::regex brackets("[{}()]"), longer(R"(\b(years?|yr|a|months?)\b)");
-  units =
-      std::regex_replace(std::regex_replace(units.substr(0, text_bytes_max), brackets, ""), longer, "day");
-  boost::replace_all(units, "⁻¹", "-1");
-  boost::replace_all(units, "_", " ");
-  return cf::conversion_to_rate(units, "m") || cf::conversion_to_rate(units, "Pa");
-}
-
 bool may_be_speed(const Variable& variable) {
   return variable.units.empty() || are_units_of_speed(variable.units);
 }
@@ -102,6 +104,18 @@ bool suits_a_vertical_name(const Variable& variable) {
   if (!meaning.empty()) return !is_part(meaning) && speaks_of_the_vertical(meaning);
   return may_be_speed(variable) && (said.empty() || said == variable.name || speaks_of_the_vertical(said) ||
                                     cf::conversion_to_rate(variable.units, "Pa"));
+}
+
+// It is named as a vertical wind, and neither its units nor its standard name prove that it is none.
+bool may_be_a_mislabelled_vertical(const Variable& variable) {
+  const auto has_it = [&](const Custom& custom) { return contains(custom.vertical, variable.name); };
+  const auto writes_it = [&](const cf::Producer& producer) {
+    return contains(producer.upward, variable.name) || contains(producer.omega, variable.name);
+  };
+  if (std::ranges::none_of(customs(), has_it) && std::ranges::none_of(cf::known_producers(), writes_it))
+    return false;
+  if (may_be_speed(variable)) return !standard_name(variable).ends_with("_speed");
+  return standard_name(variable).empty() && (variable.units == "1" || !cf::is_known_unit(variable.units));
 }
 
 std::string line_for(const Names& names) {
@@ -272,10 +286,15 @@ class Chooser {
     Names found;
     for (const auto& [name, variable] : listing_.variables) {
       if (explained.contains(name) || (only_on_levels && !variable.has_levels)) continue;
+      if (!variable.units.empty() && !contains(scalars_, name) && may_be_a_mislabelled_vertical(variable)) {
+        found.push_back(name);
+        continue;
+      }
       const std::string meaning = standard_name(variable);
       if (!meaning.empty() && (is_part(meaning) || !speaks_of_the_vertical(meaning))) continue;
-      const bool is_speed =
-          variable.units.empty() ? may_lack_its_units(variable, flow) : are_units_of_speed(variable.units);
+      const bool is_speed = variable.units.empty()
+                                ? may_lack_its_units(variable, flow)
+                                : variable.units == flow.u->units || are_units_of_speed(variable.units);
       if (is_speed || cf::is_any_of(name, {"etadot", "eta_dot"})) found.push_back(name);
     }
     std::ranges::stable_partition(found, [&](const std::string& name) {

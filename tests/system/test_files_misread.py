@@ -643,6 +643,16 @@ def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path
     assert 'time of snapshots: "t", by the key time_coordinate' in tidewright("describe", job).stdout
 
 
+def test_a_step_under_any_name_puts_an_unmarked_time_in_doubt(tmp_path):
+    data = as_dataset(winds := exact_winds()).assign_coords(fhr=((), 12, {"units": "hours"}))
+    data.drop_vars("fhr").to_netcdf(tmp_path / "a.nc")
+    truth = Reference(write_job(tmp_path, winds)).digest
+    for line, earlier_s in enumerate([12 * 3600, 0]):
+        data.assign_coords(time=data.time.copy(data=data.time - earlier_s)).to_netcdf(tmp_path / "a.nc")
+        keys = printed_keys(write_job(tmp_path, winds))[line]
+        assert Reference(write_job(tmp_path, winds, **keys)).digest == truth
+
+
 def test_the_time_that_the_job_names_must_be_there(tmp_path):
     write(tmp_path / "a.nc", winds := flat_winds())
     refused(write_job(tmp_path, winds, time_coordinate="valid_tmie"), '"valid_tmie"', "time_coordinate")

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+import tidewright as tw
 import xarray as xr
 from ocean_files import RADIUS, current, saved, traced, write_job
+from python_fields import QUIET, box
 from test_ocean import axis, refused
 from test_ocean_files import c_grid_on_axes
 
@@ -137,6 +139,37 @@ def test_moms_axes_are_in_doubt_in_the_arctic_alone(tmp_path):
         tmp_path, field := mom(np.arange(0, 86, 5)), "may be nominal", '[field] projection = "ignore"', seeds=[[5, 0]]
     )
     assert end_of(tmp_path, field | {"projection": "ignore"}, [5, 0])[1] == RUN
+
+
+@pytest.mark.parametrize(("name", "said"), [("xh", {}), ("lon", {"long_name": "h point nominal longitude"})])
+def test_mom6s_axes_are_in_doubt_anywhere_since_a_region_may_be_curved(tmp_path, name, said):
+    data = globe(lat=np.arange(0, 61, 5))
+    data.lon.attrs.update(said)
+    field = saved(tmp_path, data.rename(lon=name))
+    refused(tmp_path, field, "may be nominal", '[field] projection = "ignore"', seeds=[[5, 0]])
+    assert end_of(tmp_path, field | {"projection": "ignore"}, [5, 0])[1] == RUN
+
+
+def unmarked(data, x, y):
+    return data.drop_attrs(deep=False).rename(x=x, y=y).isel(time=0, z=0, drop=True)[["u", "v"]]
+
+
+def test_east_and_north_may_come_in_either_order():
+    field = box()
+    field["u"] = (field.u * field.y / 5e5).assign_attrs(units="m/s")
+    field = unmarked(field, "east", "north").transpose("east", "north")
+    assert tw.trace(tw.rk4, field.assign(v=0 * field.v), x=5e5, y=1e5, runtime="1d", step="1d", **QUIET).x[0, -1] == (
+        pytest.approx(5e5 - 86400 / 5)
+    )
+
+
+def test_on_trust_unmarked_dimensions_in_the_other_order_equal_another_wind():
+    field = box()
+    field["u"] = (field.u * field.y / 5e5).assign_attrs(units="m/s")
+    other = box()
+    other["u"] = (other.u * other.x / 5e5).assign_attrs(units="m/s")
+    turned, sound = unmarked(field, "a", "b").transpose("a", "b"), unmarked(other, "b", "a")
+    assert bytes(turned[["a", "b", "u", "v"]].to_netcdf()) == bytes(sound[["a", "b", "u", "v"]].to_netcdf())
 
 
 def test_the_job_may_say_that_the_axes_of_moms_c_grid_are_true(tmp_path):

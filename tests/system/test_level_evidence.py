@@ -183,7 +183,7 @@ def rising(name, meaning=None, sign=1, **attributes):
         (rising("lev", standard_name="depth"), 500, 284),
         (rising("lev", long_name="Depth of the layer"), 500, 284),
         (rising("altitude"), 500, 716),
-        (rising("z"), 500, 716),
+        (rising("z", "upward_air_velocity"), 500, 716),
         (rising("lev", "upward_air_velocity"), 500, 716),
         (rising("lev", "upward_sea_water_velocity", -1), -500, -284),
         (rising("depth", sign=-1, standard_name="depth", positive="up"), -500, -284),
@@ -198,7 +198,12 @@ def test_the_direction_of_z_is_taken_on_evidence(tmp_path, data, start, end):
 @pytest.mark.parametrize(("way", "end"), [("up", 716), ("down", 284)])
 @pytest.mark.parametrize(
     "data",
-    [rising("lev"), rising("z", "upward_sea_water_velocity"), rising("lev", standard_name="depth", positive="up")],
+    [
+        rising("lev"),
+        rising("z"),
+        rising("z", "upward_sea_water_velocity"),
+        rising("lev", standard_name="depth", positive="up"),
+    ],
 )
 def test_a_third_wind_needs_the_direction_of_z(tmp_path, data, way, end):
     line = advised(job_of(tmp_path, data), "z_positive", way)

@@ -109,7 +109,7 @@ def test_winds_of_a_map_that_have_lost_gribs_flag(tmp_path):
     sea = a_grid(patch, 80, 70, True)
     for name, way in (("u", "eastward"), ("v", "northward")):
         sea[name].attrs.update(standard_name=f"{way}_wind", GRIB_gridType="lambert")
-    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_gridType", "wind_along", "only on the GRIB's own points")
+    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_gridType", "wind_along", "only on their own points")
     assert error_km(tmp_path, field | {"wind_along": "grid"}, IN_PATCH) < A_GRID_KM
 
 

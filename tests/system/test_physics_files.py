@@ -68,6 +68,7 @@ AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
         "def whole(q, f, h): ageing.steps()[0](q, f, h)",
         "def whole(q, f, h): ageing(q, f, h)\n@ageing.seed\ndef spin_up(p, field): whole(p, field, 1.0)",
         "import functools\n@functools.wraps(ageing)\ndef whole(*given): ageing(*given)",
+        "a, b = [], [tw.rk4]\ndef add():\n    global a\n    a = a + b\nadd()",
         # These only trace it, but they too take three arguments.
         "def go(seeds, field, dt): tw.trace(ageing, field, seeds, step=dt)",
         "def go(seeds, field, dt, kernel=ageing): tw.trace(kernel, field, seeds, step=dt)",

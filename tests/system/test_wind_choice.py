@@ -242,6 +242,38 @@ def test_any_other_possible_speed_on_the_levels_is(attributes):
     assert last(tw.trace(tw.rk4, field.assign(a=field.a.isel(level=0, drop=True)), **HOUR), "z") == 500
 
 
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [
+        ("wo", {"standard_name": "wo"}),
+        ("rise", {"standard_name": "rise"}),
+        ("wt", {"standard_name": "dia_surface_velocity"}),
+        ("w", {"standard_name": "air_velocity"}),
+        ("w", {"standard_name": "upward_sea_water_velocity_due_to_tides"}),
+        *(("w", {"units": units}) for units in ("m/sec.", "m per sec.", "unknown", "1")),
+    ],
+)
+def test_a_vertical_wind_with_a_label_of_its_authors_own_is_not_left_out(name, attributes):
+    field = box().rename(w=name)
+    field[name].attrs.update(attributes)
+    try:
+        result = tw.trace(tw.rk4, field, **DAY)
+    except tw.BadInput as error:
+        assert f'wind=["u", "v", "{name}"]' in str(error)
+        result = tw.trace(tw.rk4, field, wind=["u", "v", name], units={name: "m/s"}, w_positive="up", **DAY)
+    assert last(result, "z") == pytest.approx(136.4)
+
+
+def test_nor_is_an_omega_that_is_called_a_tendency_of_pressure():
+    with pytest.raises(tw.BadInput, match="`omega` may be the vertical"):
+        tw.trace(tw.rk4, with_vertical("omega", standard_name="tendency_of_air_pressure"), **HOUR)
+
+
+def test_nor_one_in_the_winds_own_strange_units():
+    with pytest.raises(tw.BadInput, match="`rise` may be the vertical"):
+        tw.trace(tw.rk4, box(u=(1.0, "1"), v=(1.0, "1"), rise=(1.0, "1")).drop_vars("w"), **DAY)
+
+
 def test_a_scalar_without_units_that_the_job_reads_is_no_wind():
     assert last(tw.trace(tw.rk4, globe(salt=(35.0, "")), scalars=["salt"], **HOUR), "z") == 500
 
@@ -279,3 +311,16 @@ def test_large_variables_that_the_job_does_not_read_are_never_fetched():
 
     lazy = xr.Variable(box().u.dims, xr.core.indexing.LazilyIndexedArray(Untouchable()), {"units": "K"})
     assert last(tw.trace(tw.rk4, box().assign(temperature=lazy), **DAY), "z") == pytest.approx(136.4)
+
+
+def test_on_trust_a_lost_file_of_the_vertical_wind_leaves_a_sound_field_of_two(tmp_path):
+    def files(folder, names):
+        (tmp_path / folder).mkdir()
+        for name in names:
+            box()[[name]].to_netcdf(tmp_path / folder / f"{name}.nc")
+        (tmp_path / folder / "w.nc").unlink(missing_ok=True)
+        return {path.name: path.read_bytes() for path in (tmp_path / folder).iterdir()}
+
+    assert files("lost", "uvw") == files("sound", "uv")
+    with pytest.raises(tw.BadInput, match="w.nc is missing"):
+        tw.trace(tw.rk4, f"{tmp_path}/lost/{{u,v,w}}.nc", **DAY)

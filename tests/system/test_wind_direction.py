@@ -67,7 +67,14 @@ def test_a_file_says_that_w_is_upward(tmp_path, said, evidence):
     [
         ("MOM", lambda: sea("wt", "st_ocean", long_name="dia-surface velocity T-points")),
         ("POP", lambda: sea("WVEL", "z_t", long_name="Vertical Velocity")),
-        ("ROMS", lambda: sea(long_name="vertical momentum component").assign_attrs(type="ROMS/TOMS history file")),
+        (
+            "ROMS",
+            lambda: (
+                sea(long_name="vertical momentum component")
+                .rename(u="u_eastward", v="v_northward")
+                .assign_attrs(type="ROMS/TOMS history file")
+            ),
+        ),
         ("NEMO", lambda: sea("vovecrtz", "deptht", long_name="Vertical Velocity")),
         ("MITgcm", lambda: sea("WVEL").assign_attrs(MITgcm_version="checkpoint68")),
         ("HYCOM", lambda: sea("w_velocity").assign_attrs(source="HYCOM archive file")),
@@ -80,10 +87,14 @@ def test_a_known_producers_w_needs_no_key(tmp_path, producer, data):
     assert f"upward, by the convention of {producer}" in shown
 
 
-def test_a_file_overrules_its_producers_convention(tmp_path):
-    assert last_z(
-        tmp_path, field_of(tmp_path, sea("WVEL", "z_t", sign=-1).pipe(positive_down, "WVEL"))
-    ) == pytest.approx(50 - RISE)
+def test_a_producers_convention_does_not_speak_for_a_variable_of_ones_own(tmp_path):
+    data = positive_down(sea("sinking", "z_t", sign=-1), "sinking")
+    assert last_z(tmp_path, field_of(tmp_path, data)) == pytest.approx(50 - RISE)
+
+
+def masked_by_depth(data):
+    """xarray hands on the depths' `positive`."""
+    return data.assign(WVEL=(data.WVEL * (data.z_t < 500)).assign_attrs(units="m/s"))
 
 
 def positive_down(data, name="w"):
@@ -104,6 +115,7 @@ IN_DOUBT = {
     "its name": lambda sign: sea("w_down", axis_way="up", sign=sign),
     "a phrase taken back": lambda sign: sea(sign=sign, long_name="upward velocity", comment="sign reversed"),
     "CF against a phrase": lambda sign: sea(sign=sign, standard_name="upward_air_velocity", comment="positive down"),
+    "CF against its producer": lambda sign: masked_by_depth(sea("WVEL", "z_t", sign=sign)),
     "CF against CF": lambda sign: positive_down(sea(sign=sign, standard_name="upward_air_velocity")),
 }
 
@@ -122,6 +134,32 @@ def test_the_line_that_is_offered_settles_a_w_in_doubt(tmp_path, case):
 @pytest.mark.parametrize("said", [{}, {"long_name": "z-wind component"}])
 def test_an_undescribed_w_on_heights_is_upward(tmp_path, said):
     assert last_z(tmp_path, field_of(tmp_path, sea(axis_way="up", **said))) == pytest.approx(50 + RISE)
+
+
+@pytest.mark.parametrize(
+    ("name", "levels", "said"),
+    [("WVEL", "z_t", {}), ("wo", "z_l", {}), ("wo", "z", {}), ("w", "z", {"positive": "up"})],
+)
+def test_depths_that_are_only_called_z_are_not_taken_for_heights(tmp_path, name, levels, said):
+    data = sea(name, levels, **said)
+    del data[levels].attrs["positive"]
+    assert lines_offered(tmp_path, field := field_of(tmp_path, data)) == [{"z_positive": "up"}, {"z_positive": "down"}]
+    assert last_z(tmp_path, field | {"z_positive": "up"}) == pytest.approx(50 + RISE)
+    field["z_positive"] = "down"
+    if (name, levels) == ("wo", "z"):  # no producer vouches for it
+        field |= lines_offered(tmp_path, field)[0]
+    assert last_z(tmp_path, field) == pytest.approx(50 - RISE)
+
+
+def test_on_trust_a_bare_w_runs_along_a_bare_z(tmp_path):
+    """Depths with an upward w, if neither says so, are heights with an upward w."""
+    files = []
+    for way in ("down", "up"):
+        data = sea(levels="z", axis_way=way)
+        del data.z.attrs["positive"]
+        files.append(bytes(data.to_netcdf()))
+    assert files[0] == files[1]
+    assert last_z(tmp_path, field_of(tmp_path, data)) == pytest.approx(50 + RISE)
 
 
 def test_negative_depths_are_told_the_key_that_makes_them_heights(tmp_path):
@@ -185,6 +223,43 @@ def test_such_winds_on_longitudes_and_latitudes_may_not_have_been_turned(tmp_pat
     for name, way in zip(names, ("eastward", "northward"), strict=True):
         data[name].attrs["standard_name"] = f"{way}_wind"
     assert last_z(tmp_path, field_of(tmp_path, data)) == 50
+
+
+def test_a_standard_name_may_not_silently_turn_a_producers_winds(tmp_path):
+    for is_along_grid, line in ((False, 0), (True, 1)):
+        data = a_grid(patch, 80, 70, is_along_grid).rename(u="U10", v="V10")
+        for name, way in (("U10", "eastward"), ("V10", "northward")):
+            data[name].attrs = {"units": "m/s", "MemoryOrder": "XY ", "standard_name": f"{way}_wind"}
+        lines = lines_offered(tmp_path, field := saved(tmp_path, data) | {"wind": ["U10", "V10"]}, IN_PATCH)
+        assert error_km(tmp_path, field | lines[line], IN_PATCH) < A_GRID_KM
+
+
+def labelled(data, form):
+    for name, way in zip("uv", "xy", strict=True):
+        data[name].attrs["standard_name"] = form.format(way)
+    return data
+
+
+REMAPPED = {"history": "cdo remapbil,r360x180 a.nc b.nc"}
+REGRIDDED = {
+    "ROMS": lambda data: data.assign_attrs(type="ROMS/TOMS history file"),
+    "NEMO": lambda data: data.rename(level="deptht", u="uo", v="vo"),
+    "MOM": lambda data: data.rename(level="st_ocean").assign_attrs(REMAPPED),
+    "CMIP's by CDO": lambda data: labelled(data, "sea_water_{}_velocity").assign_attrs(REMAPPED),
+    "by xESMF": lambda data: labelled(data, "{}_wind").assign_attrs(regrid_method="bilinear"),
+}
+
+
+@pytest.mark.parametrize("case", REGRIDDED)
+def test_winds_that_keep_a_sign_of_the_grid_that_they_left_may_not_have_been_turned(tmp_path, case):
+    field = field_of(tmp_path, REGRIDDED[case](sea().drop_vars("w")))
+    assert lines_offered(tmp_path, field) == [{"wind_along": "east and north"}]
+    assert last_z(tmp_path, field | {"wind_along": "east and north"}) == 50
+
+
+def test_regridding_alone_is_no_such_sign_and_nor_is_an_x_wind(tmp_path):
+    for data in (sea().assign_attrs(REMAPPED, institution="European Centre for Medium"), labelled(sea(), "{}_wind")):
+        assert last_z(tmp_path, field_of(tmp_path, data.drop_vars("w"))) == 50
 
 
 def as_cdo_names_them(data, **more):

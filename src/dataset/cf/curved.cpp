@@ -105,10 +105,12 @@ Result<> refuse_nominal_axes(const Variable& variable) {
         why, along_x->name));
   };
   const bool is_named = is_named_longitude(*along_x), is_called = is_called_longitude(*along_x);
-  const auto is_its_habit = [&](const Producer& producer) {
-    return std::ranges::count(producer.nominal_axes, along_x->name) > 0;
+  const auto is_among = [&](Producer::Names Producer::*axes) {
+    return std::ranges::any_of(known_producers(), [&](const Producer& producer) {
+      return std::ranges::count(producer.*axes, along_x->name) > 0;
+    });
   };
-  const bool is_nominal_in_cap = std::ranges::any_of(known_producers(), is_its_habit);
+  const bool is_nominal_in_cap = is_among(&Producer::nominal_axes_in_cap);
   std::vector<std::string> names;
   boost::split(names, variable.array().text("coordinates"), boost::is_any_of(" \t\n,"));
   for (const std::string& name : names) {
@@ -133,8 +135,10 @@ Result<> refuse_nominal_axes(const Variable& variable) {
   }
   if (is_confirmed) return {};
   if (rival) return refuse(fmt::format(R"(the file has other longitudes in "{}")", rival->name));
-  if ((is_nominal_in_cap || has_any_of(along_x->text("long_name"), {"nominal"})) && reaches_cap())
-    return refuse("it reaches the Arctic, where a tripolar grid bends");
+  if (is_nominal_in_cap && reaches_cap()) return refuse("it reaches the Arctic, where a tripolar grid bends");
+  if (!is_nominal_in_cap &&
+      (is_among(&Producer::nominal_axes) || has_any_of(along_x->text("long_name"), {"nominal"})))
+    return refuse("its axes are labelled as MOM6 labels those of any grid, curved or not");
   return {};
 }
 

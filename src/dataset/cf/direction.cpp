@@ -96,12 +96,24 @@ struct Statements {
   }
 };
 
+bool writes_upward(const Producer& producer, const std::string& name) {
+  return !producer.upward.empty() && (name == "w" || std::ranges::count(producer.upward, name) > 0);
+}
+
+// With a doubt, `toward` is only what the variable claims.
 Direction of_vertical_speed(const Variable& variable, const Coordinate& level, const Producers& producers) {
   const Array& array = variable.array();
   const Statements stated(array);
+  const auto model =
+      std::ranges::find_if(producers, [&](auto& one) { return writes_upward(*one.producer, array.name); });
   if (!stated.up.empty() && !stated.down.empty())
     return {.doubt = fmt::format("its {} says that it is upward, but its {} that it is downward", stated.up,
                                  stated.down)};
+  // xarray's arithmetic hands the `positive` of the depths on to whatever is computed with them.
+  if (!stated.down.empty() && model != producers.end())
+    return {.toward = "down",
+            .doubt = fmt::format("its {} says that it is downward, but {} writes it upward", stated.down,
+                                 (*model)->name)};
   if (!stated.up.empty() || !stated.down.empty()) {
     const std::string attribute = stated.up + stated.down;
     // CF's attributes stand by themselves. A phrase may be taken back by the rest of the description.
@@ -111,12 +123,14 @@ Direction of_vertical_speed(const Variable& variable, const Coordinate& level, c
   if (!stated.unknown.empty())
     return {.doubt = fmt::format("it has no `positive`, and its {} is not a phrase that is known",
                                  stated.unknown)};
-  for (const Recognised& producer : producers)
-    if (!producer->upward.empty() &&
-        (array.name == "w" || std::ranges::count(producer->upward, array.name) > 0))
-      return {"up", fmt::format("the convention of {}", producer->name)};
+  if (model != producers.end()) return {"up", fmt::format("the convention of {}", (*model)->name)};
   if (variable.request().staggering == Staggering::nemo) return {"up", "the convention of NEMO"};
-  if (level.positive == "up") return {"up", fmt::format("\"{}\", which is positive up", level.name)};
+  const auto means_upward = [&](const Producer& any) { return writes_upward(any, array.name); };
+  if (level.positive == "up")
+    return {
+        .toward = "up",
+        .evidence = fmt::format("\"{}\", which is positive up", level.name),
+        .is_along_z = is_any_of(array.name, {"w"}) || std::ranges::none_of(known_producers(), means_upward)};
   return {.doubt = fmt::format("it may be upward or downward, though \"{}\" is positive down", level.name)};
 }
 
@@ -140,7 +154,7 @@ Direction of_vertical(const Variable& variable, const Survey& found, const Produ
   if (is_speed && level.points.size() > 1) own = of_vertical_speed(variable, level, producers);
   if (conversion_to_rate(found.units, "Pa")) own = of_rate_of_pressure(variable.array());
   const std::optional<bool> is_up = variable.request().w_is_upward;
-  if (!is_up) return own;
+  if (!is_up) return own.doubt.empty() ? own : Direction{.doubt = own.doubt};
   return {.toward = *is_up ? "up" : "down",
           .evidence = "[field] w_positive",
           .is_overruled = own.toward == (*is_up ? "down" : "up")};
@@ -202,20 +216,36 @@ bool may_be_of_a_map(const Variable& variable, const Survey& found) {
          !is_any_of(found.curved->mapping, {"", "latitude_longitude"});
 }
 
+// Why a wind on longitudes and latitudes may still lie along the grid that it came from, if it may.
+std::string sign_of_another_grid(const Array& array, const std::string& toward, const Producers& producers) {
+  if (!is_any_of(toward, {"", "x", "y"})) return {};
+  const auto tool = std::ranges::find_if(producers, [](auto& one) { return one->regrids_without_turning; });
+  for (const Recognised& model : producers)
+    for (const auto& [u, v, along] : model->winds)
+      if ((array.name == u || array.name == v) &&
+          (model->is_always_curved ? along != Producer::Along::east_and_north
+                                   : along == Producer::Along::grid && tool != producers.end()))
+        return fmt::format("{} writes it along its own grid", model->name);
+  if (toward.empty() || tool == producers.end()) return {};
+  return fmt::format("its standard_name says that it lay along a grid, which {} shows it to have left",
+                     tool->mark);
+}
+
 Direction of_horizontal(const Variable& variable, const Survey& found, const Producers& producers) {
   const Array& array = variable.array();
   Direction direction{toward_by(array.text("standard_name")), "its standard_name"};
   const auto tool = std::ranges::find_if(producers, [](auto& one) { return one->calls_any_wind_eastward; });
   // A model's convention holds on its own grid, which a tool may have left.
-  if (direction.toward.empty() && found.curved && tool == producers.end())
-    direction = by_convention(array, producers);
-  if (!found.curved && has_any_of(found.axes[x].units, {"deg"}) &&
-      is_any_of(direction.toward, {"", "x", "y"}))
-    for (const Recognised& model : producers)
-      if (model->is_always_curved && is_any_of(by_convention(array, {model}).toward, {"x", "y"}))
-        return {.toward = direction.toward,
-                .doubt = fmt::format("{} writes it along its own grid", model->name),
-                .is_regridded = true};
+  const Direction usual =
+      found.curved && tool == producers.end() ? by_convention(array, producers) : Direction{};
+  if (direction.toward.empty()) direction = usual;
+  if (!usual.toward.empty() && is_any_of(usual.toward, {"x", "y"}) != is_any_of(direction.toward, {"x", "y"}))
+    return {.toward = direction.toward,
+            .doubt = fmt::format("its standard_name goes against {} on whether it lies along the grid",
+                                 usual.evidence)};
+  if (!found.curved && has_any_of(found.axes[x].units, {"deg"}))
+    if (const std::string sign = sign_of_another_grid(array, direction.toward, producers); !sign.empty())
+      return {.toward = direction.toward, .doubt = sign, .is_regridded = true};
   if (found.curved && is_any_of(direction.toward, {"x", "y"})) {
     if (array.has("GRIB_PARAM"))
       direction.doubt =
@@ -303,8 +333,8 @@ Result<> check_turned(const Survey& wind, const Request& request) {
         doubt));
   if (doubt.empty() || request.along_grid) return {};
   return wind.refuse(fmt::format(
-      R"({}; if the GRIB's uvRelativeToGrid was 0, or the winds have been turned since, set [field] wind_along = )"
-      R"("east and north"; if not, set [field] wind_along = "grid", but only on the GRIB's own points: on any )"
+      R"({}; if the winds have been turned, or are from GRIB whose uvRelativeToGrid was 0, set [field] wind_along = )"
+      R"("east and north"; if not, set [field] wind_along = "grid", but only on their own points: on any )"
       R"(others, turn the winds before they are regridded)",
       doubt));
 }
@@ -313,7 +343,7 @@ Result<> check_same_direction(const Survey& first, const Survey& other) {
   if (first.direction.is_overruled == other.direction.is_overruled) return {};
   return other.refuse(fmt::format(
       "[field] w_positive contradicts only one of this file and {}; remove the key, and give the variable "
-      "its own `positive` in each file",
+      "a name of your own, and its own `positive` in each file",
       first.path));
 }
 

@@ -16,6 +16,7 @@ struct Direction {
   std::string evidence;  // for `describe`
   std::string doubt;     // why it cannot be traced without a key, if so
   bool is_overruled = false;  // a vertical wind's file says the opposite of the job
+  bool is_along_z = false;    // a vertical wind says nothing of itself, and so is the rate at which z changes
   bool is_regridded = false;  // a wind in doubt has left the grid along which it may lie
 };
 

@@ -197,8 +197,9 @@ void find_direction(const Variable& variable, Survey& found) {
   const bool is_of_sea = has_any_of(medium, {"sea_water"}) || has_any_of(names, {"depth"});
   if (!is_of_sea && has_any_of(medium, {"_wind", "air_"}))
     return decide("up", fmt::format("the standard_name of \"{}\"", variable.array().name));
-  if (!is_of_sea && boost::istarts_with(axis.name, "z")) return decide("up", "its name");
   axis.positive = has_any_of(names, {"depth"}) ? "down" : "up";
+  found.is_z_only_named = !is_of_sea && boost::istarts_with(axis.name, "z");
+  if (found.is_z_only_named) decide("up", "its name");
   doubt("does not say which way it runs");
   found.is_z_unsaid = !is_of_sea;
 }

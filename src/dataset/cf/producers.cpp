@@ -33,14 +33,16 @@ std::vector<Producer> make_table() {
                  {Mark::array, "nav_lon"}},
        .winds = {{"uo", "vo"}, {"vozocrtx", "vomecrty"}, {"uoce", "voce"}, {"uos", "vos"}},
        .upward = {"wo", "vovecrtz", "woce"},
-       .time = "time_counter"},
+       .time = "time_counter",
+       .is_always_curved = true},
       {.name = "MOM",
        .marks = {dimension("xu_ocean"), dimension("xt_ocean"), dimension("st_ocean"), dimension("sw_ocean"),
                  dimension("xq"), dimension("yq"), dimension("z_l"), dimension("z_i")},
        .winds = {{"u", "v", grid}, {"uo", "vo", grid}, {"usurf", "vsurf", grid}},
        .upward = {"wt", "wo", "w"},
        .time = "time",
-       .nominal_axes = {"xu_ocean", "xt_ocean"}},
+       .nominal_axes = {"xh", "xq"},
+       .nominal_axes_in_cap = {"xu_ocean", "xt_ocean"}},
       {.name = "POP",
        .marks = {attribute("source", "CCSM POP"), attribute("grid_loc"), dimension("z_t"), dimension("z_w"),
                  dimension("z_w_top")},
@@ -53,7 +55,8 @@ std::vector<Producer> make_table() {
                  dimension("xi_u"), dimension("xi_v")},
        .winds = {{"u", "v"}, {"u_eastward", "v_northward", east}, {"ubar", "vbar"}},
        .upward = {"w"},
-       .time = "ocean_time"},
+       .time = "ocean_time",
+       .is_always_curved = true},
       {.name = "MITgcm",
        .marks = {attribute("MITgcm_version"), attribute("source", "MITgcm"), dimension("Xp1"),
                  dimension("Yp1"), dimension("Zl"), dimension("i_g"), dimension("j_g"), dimension("k_l")},
@@ -111,6 +114,10 @@ std::vector<Producer> make_table() {
 
       // It drops GRIB's uvRelativeToGrid, and turns no wind when it regrids.
       {.name = "CDO", .marks = {attribute("CDI"), attribute("CDO")}, .calls_any_wind_eastward = true},
+      // CDO's remapbil and the like, NCO's ncremap, and xESMF.
+      {.name = "a regridder",
+       .marks = {{Mark::command, "remap"}, attribute("regrid_method")},
+       .regrids_without_turning = true},
   };
 }
 

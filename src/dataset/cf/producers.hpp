@@ -44,7 +44,9 @@ struct Producer {
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;
-  Names nominal_axes = {};               // longitudes that are true only south of a tripolar grid's cap
+  Names nominal_axes = {};         // longitudes that may be true nowhere
+  Names nominal_axes_in_cap = {};  // those that are true south of a tripolar grid's cap
+  bool regrids_without_turning = false;
   bool calls_any_wind_eastward = false;  // even one that lies along a map's axes
 };
 

@@ -30,9 +30,11 @@ bool names_levels(const std::string& name) {
 }
 
 Role role_by_name(const std::string& name) {
-  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "easting", "west_east"}))
+  if (boost::istarts_with(name, "lon") ||
+      is_any_of(name, {"x", "xc", "xt", "nx", "east", "easting", "west_east"}))
     return x;
-  if (boost::istarts_with(name, "lat") || is_any_of(name, {"y", "yc", "yt", "ny", "northing", "south_north"}))
+  if (boost::istarts_with(name, "lat") ||
+      is_any_of(name, {"y", "yc", "yt", "ny", "north", "northing", "south_north"}))
     return y;
   if (names_levels(name)) return z;
   if (names_members(name)) return member;

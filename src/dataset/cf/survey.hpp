@@ -25,6 +25,7 @@ struct Survey {
   std::optional<double> height_apart;    // as in field::Vertical
   std::optional<Hybrid> hybrid;          // then z's points are its pressures()
   std::string doubt_of_z;                // a refusal, should anything depend on which way z runs
+  bool is_z_only_named = false;          // it is called z, which people call depths too
   bool is_z_unsaid = false;              // that is only for lack of evidence, which another variable may have
   bool is_named_as_ground = false;       // by the job
   bool is_logarithm = false;             // as far as its names tell

@@ -97,6 +97,14 @@ class Candidates {
 
   const Array* period() const { return period_; }
 
+  // A duration that the variable names, and that nothing marks as a step or as anything else.
+  const Array* unmarked_duration() const {
+    for (const Array* other : variable_.attached())
+      if (fits(*other) && !other->has("standard_name") && conversion(variable_.units_of(*other), "s"))
+        return other;
+    return nullptr;
+  }
+
   // What the job names, if this variable has it.
   std::optional<Reading> chosen() const {
     std::vector<const Array*> named;
@@ -391,6 +399,8 @@ Result<Verdict> judge(const Variable& variable, const Candidates& found) {
   const Array& valid = *claims[0];
   if (is_surely_valid_time(valid))
     return Verdict{{&valid}, valid.text("standard_name") == "time" ? "its standard_name" : "its name"};
+  if (const Array* duration = found.unmarked_duration(); period == nullptr && duration != &valid)
+    period = duration;
   if (start != nullptr || period == nullptr)
     return Verdict{{&valid}, "its units, with no other time against it"};
   const bool is_period_a_dimension = std::ranges::any_of(
@@ -401,7 +411,7 @@ Result<Verdict> judge(const Variable& variable, const Candidates& found) {
   TW_TRY(periods);
   if (std::ranges::none_of(*periods, std::identity{})) return Verdict{{&valid}, "its units, and a step of 0"};
   return variable.refuse(
-      fmt::format("it is a forecast, and \"{}\" may be its starts or its valid times; for the first set {}, "
+      fmt::format("it may be a forecast, and \"{}\" its starts or its valid times; for the first set {}, "
                   "and for the second {}",
                   valid.name, Reading{&valid, period}.line(), Reading{&valid}.line()));
 }

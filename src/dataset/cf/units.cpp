@@ -89,6 +89,8 @@ std::optional<double> conversion(const std::string& from, const std::string& to)
   return from == to ? 1 : convert(from, to, "1");
 }
 
+bool is_known_unit(const std::string& units) { return convert(units, units, "1").has_value(); }
+
 std::optional<double> conversion_to_rate(const std::string& from, const std::string& to) {
   return convert(from, to, "s");
 }

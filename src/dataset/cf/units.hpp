@@ -10,5 +10,7 @@ namespace tidewright::dataset::cf {
 std::optional<double> conversion(const std::string& from, const std::string& to);
 // Likewise, to `to` a second.
 std::optional<double> conversion_to_rate(const std::string& from, const std::string& to);
+// Whether they are made of lengths, times and pressures, as we spell those.
+bool is_known_unit(const std::string& units);
 
 }  // namespace tidewright::dataset::cf
