@@ -65,7 +65,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Stored jobs have numbered fields, and a folder's format is in a file's name](stored-formats.md)
 - [A job that crashes nodes is reported by the dying node](crashing-jobs.md)
 - [Other users' folders, and a key that only reads](folders-and-readers.md)
-- [Input is accepted on evidence, and never by a guess](evidence-not-guesses.md)
+- [Input is accepted on evidence, and never by a guess](evidence-not-guesses.md): [what got past that rule](review-of-the-rule.md), and [real files on 0.8.0 and 0.9.0](real-files-of-0.9.0.md)
 - [How far to trust wind files](trusting-wind-files.md)
 - [HDF5 and ecCodes run in helper processes](libraries-in-helpers.md)
 - [What to pin of a Zarr store](pinning-zarr.md)
