@@ -56,7 +56,7 @@ field::Index piece_of(const Job& job) {
 
 // It depends on the files alone, so all jobs on them have the same tiles.
 field::Index usual_read_brick(const Job& job) {
-  const bool whole_columns = job.field.vertical.is_hybrid();
+  const bool whole_columns = job.field.vertical.needs_whole_columns();
   const std::int32_t levels =
       whole_columns ? cells_along(job, 2) : equal_parts(cells_along(job, 2), read_levels);
   const std::int32_t rows = whole_columns ? column_rows : levels > 2 ? read_rows : 2 * read_rows;
@@ -108,7 +108,7 @@ field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
-  const bool given = cells[0] > 0, whole_columns = job.field.vertical.is_hybrid();
+  const bool given = cells[0] > 0, whole_columns = job.field.vertical.needs_whole_columns();
   if (whole_columns) cells[2] = 0;
   const field::Index largest = largest_brick(job);
   for (int axis = 0; axis < 3; ++axis) {

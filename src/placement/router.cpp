@@ -153,9 +153,10 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
   const NodeId one = draw(owners), other = draw(owners);
   const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
   const exchange::Exchange::Backlog theirs = backlog_of(owner);
-  if (std::isinf(theirs.now_us) || !exchange_.has_credit(owner)) return keep();
-  // To send the wind for so few would relieve the owner of nothing.
+  if (std::isinf(theirs.now_us)) return keep();
+  // The wind for so few would burden the owner and its link more than they do.
   if (is_fetched && work_us < load_us_) return owner;
+  if (!exchange_.has_credit(owner)) return keep();
   if (stream.kept) return theirs.now_us > here.backlog_us + margin_if_kept * round_us() ? self_ : owner;
   const double ours_us = lasting_us({here.backlog_us, backlog_of(self_).usual_us});
   const double margin_us = (stream.kept_before ? margin_if_kept : margin_to_keep) * round_us();

@@ -210,7 +210,7 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   if (const Progress* progress = std::get_if<Progress>(&message)) return server_.on_progress(from, *progress);
 
   if (const Delivery* delivery = std::get_if<Delivery>(&message)) {
-    paste(*delivery, frame.last(reader.left()));
+    take_delivery(*delivery, frame.last(reader.left()));
   } else if (const Unknown* unknown = std::get_if<Unknown>(&message)) {
     for (const Ticket request : unknown->requests) repeat(request);
   } else {
@@ -237,14 +237,15 @@ std::optional<Fetcher::Need> Fetcher::take(Ticket ticket, std::optional<std::siz
   return taken;
 }
 
-void Fetcher::paste(const Delivery& delivery, ByteView floats) {
+void Fetcher::take_delivery(const Delivery& delivery, ByteView floats) {
+  const SharedView kept = platform_.network.keep(floats);
+  floats = kept.view();
   for (const auto& [ticket, bytes] : delivery.bytes) {
     if (bytes > floats.size()) return;
     if (const std::optional<Need> need = take(ticket, bytes)) {
-      Fetch& fetch = *need->fetch;
-      field::paste(need->part.box, floats.data(), destination_of(*fetch.pin, fetch.key, need->part));
-      fetch.pin->shelf->bytes_loaded += bytes;
-      count_part(fetch);
+      need->fetch->pin->shelf->bytes_loaded += bytes;
+      cuts_.push_back({need->fetch, need->part, kept.keep(floats.first(bytes))});
+      wake();
     }
     floats = floats.subspan(bytes);
   }
@@ -264,9 +265,14 @@ void Fetcher::begin_cutting() {
     bytes += cuts->emplace_back(std::move(cuts_.front())).part.bytes();
   if (!cuts_.empty()) wake();
   const auto cut_all = [cuts] {
-    for (Cut& cut : *cuts)
-      std::exchange(cut.slab, nullptr)
-          ->cut(cut.part.box, destination_of(*cut.fetch->pin, cut.fetch->key, cut.part));
+    for (Cut& cut : *cuts) {
+      const field::Destination to = destination_of(*cut.fetch->pin, cut.fetch->key, cut.part);
+      const auto source = std::exchange(cut.source, {});
+      if (const auto* slab = std::get_if<field::SharedSlab>(&source))
+        (*slab)->cut(cut.part.box, to);
+      else
+        field::paste(cut.part.box, std::get<SharedView>(source).view().data(), to);
+    }
   };
   copier_.run(bytes, cut_all, [this, cuts] {
     for (const Cut& cut : std::exchange(*cuts, {})) count_part(*cut.fetch);

@@ -76,7 +76,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   struct Cut {
     std::shared_ptr<Fetch> fetch;
     field::Part part;
-    field::SharedSlab slab;
+    std::variant<field::SharedSlab, SharedView> source;  // read here, or the part as it was sent
   };
   using Batches = std::map<Batch, std::vector<Need>>;
   using Requests = std::map<Ticket, Request>;
@@ -98,7 +98,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void send(const Batch& batch, std::vector<Need> needs);
   void begin_cutting();
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
-  void paste(const Delivery& delivery, ByteView floats);
+  void take_delivery(const Delivery& delivery, ByteView floats);
   void count_part(Fetch& fetch);
   std::vector<Need> withdraw(Ticket request);
   void repeat(Ticket request);

@@ -19,9 +19,10 @@ struct Kit {
   field::Bricks bricks{job->field, job->plan.bricks};
   job::Windows windows{*job};
   std::size_t particle_bytes = job->particle_bytes();
+  std::size_t brick_floats = bricks.floats_max();
 
   bool from_files() const { return job->field.flow == field::Flow::files; }
-  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  std::size_t brick_bytes() const { return brick_floats * sizeof(float); }
   double load_ns() const {  // of a brick
     return static_cast<double>(brick_bytes()) * (from_files() ? sent_byte_ns : generated_byte_ns);
   }

@@ -72,6 +72,14 @@ class Queues {
     return gone;
   }
 
+  // Whether the condition holds for the first key of any window and member. They are tried oldest first.
+  bool any_window(auto&& condition) const {
+    for (auto queue = queues_.begin(); queue != queues_.end();
+         queue = queues_.lower_bound({queue->first.window, queue->first.member + 1}))
+      if (condition(queue->first)) return true;
+    return false;
+  }
+
   Map::iterator find(QueueKey key) { return queues_.find(key); }
   std::size_t size() const { return queues_.size(); }
   bool empty() const { return queues_.empty(); }

@@ -12,6 +12,10 @@ constexpr std::size_t visits_max = 64;
 constexpr std::size_t task_bytes_max = MiB;
 constexpr std::size_t queues_surveyed_per_task = 48, tasks_per_survey_max = 8;
 constexpr std::size_t held_queues_max = 256;
+// A node with more wind than this in use is held to a lead over the oldest particles nearby, and reads no
+// further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
+constexpr std::size_t unfelt_wind_bytes = 64 * MiB;
+constexpr std::uint32_t lead_windows_max = 6;
 
 }  // namespace
 
@@ -27,9 +31,10 @@ Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
-  std::optional<std::uint32_t> last_member;
-  for (const auto& [key, queue] : queues_)
-    if (std::exchange(last_member, key.member) != key.member) oldest.try_emplace(key.member, key.window);
+  queues_.any_window([&](QueueKey key) {
+    oldest.try_emplace(key.member, key.window);
+    return oldest.size() == kit_.job->field.members;
+  });
   for (const auto& [key, particles] : being_stepped_) job::lower(oldest, key.member, key.window);
   return oldest;
 }
@@ -76,13 +81,17 @@ void Scheduler::advance_frontier() {
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
 bool Scheduler::has_room() const { return 4 * live_.size() < 3 * supply_.bricks_max(); }
 
+bool Scheduler::holds_much_wind() const {
+  return kit_.from_files() && live_.size() * kit_.brick_bytes() > unfelt_wind_bytes;
+}
+
 bool Scheduler::is_within_limit(QueueKey key) const {
   const auto limit = leg_limits_.find(key.member);
   return limit != leg_limits_.end() && kit_.leg_of_window(key.window) < limit->second;
 }
 
 bool Scheduler::waits_for_homes() const {
-  return std::ranges::any_of(queues_, [this](const auto& entry) { return !is_within_limit(entry.first); });
+  return queues_.any_window([this](QueueKey key) { return !is_within_limit(key); });
 }
 
 bool Scheduler::owes_own_steps() const {
@@ -92,6 +101,7 @@ bool Scheduler::owes_own_steps() const {
 
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
+  if (key.window > frontier_.at(key.member) + lead_windows_max && holds_much_wind()) return false;
   const auto bricks = bricks_of(key);
   const auto is_live = [&](field::BrickKey brick) { return live_.contains(live_brick(brick)); };
   if (!even_without_room && key.window > frontier_.at(key.member) && !has_room() &&
@@ -186,12 +196,25 @@ void Scheduler::survey() {
   std::vector<std::tuple<float, std::uint32_t, std::uint32_t, bool, std::ptrdiff_t, QueueKey>> ranked;
   backlog_ns_ = left_ns_ = 0;
   holding_back_ = false;
+  const QueueKey last_held_before = std::exchange(last_held_, {});
+  std::size_t bytes_left = queues_.bytes(), passed = 0;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
+    // No later queue can be stepped soon, so a guess at their work will do.
+    if (passed >= held_queues_max && its_holds_left == 0 && key > last_held_before &&
+        (holds_left == 0 || kit_.job->field.members == 1)) {
+      const double scale =
+          static_cast<double>(queues_.bytes()) / static_cast<double>(queues_.bytes() - bytes_left);
+      backlog_ns_ *= scale;
+      left_ns_ *= scale;
+      break;
+    }
+    bytes_left -= queue.particles.bytes();
     const double ns = work_ns(entry);
     const bool is_free = backlog_ns_ == 0 && may_load_twice() && ns >= kit_.load_ns();
     queue.admitted = queue.admitted || admit(key, is_free);
     holding_back_ |= !queue.admitted;
+    passed += !queue.admitted || holds_left == 0 ? 1 : 0;
     if (!queue.admitted) continue;
     backlog_ns_ += ns;
     left_ns_ += ns * (kit_.windows.count() - key.window);
@@ -202,6 +225,7 @@ void Scheduler::survey() {
       continue;
     }
     --holds;
+    last_held_ = key;
     if (hold(key, queue))
       ranked.emplace_back(progress_at(key.member, key.window), key.window, key.member, key != unfinished_,
                           -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key);
@@ -212,7 +236,7 @@ void Scheduler::survey() {
   candidates_.clear();
   for (const auto& rank : ranked) candidates_.push_back(std::get<QueueKey>(rank));
   holding_back_ |= awaited && candidates_.empty();
-  if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty()) {
+  if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty() && !holds_much_wind()) {
     starved_in_ = *awaited;
     windows_ahead_ = std::min(windows_ahead_ + 1, windows_ahead_max);
   }

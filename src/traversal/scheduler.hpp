@@ -69,6 +69,7 @@ class Scheduler {
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
   void advance_frontier();
   bool has_room() const;
+  bool holds_much_wind() const;
   // To make a brick twice costs nothing on an idle core, whereas to fetch it twice would cost the source.
   bool may_load_twice() const { return !kit_.from_files() && !shares_core_; }
   bool is_within_limit(QueueKey key) const;
@@ -97,6 +98,7 @@ class Scheduler {
   std::uint32_t windows_ahead_, starved_in_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
   std::vector<QueueKey> candidates_;  // the next is last
+  QueueKey last_held_;                // no later queue has a lease
   std::size_t tasks_until_survey_ = 0;
   std::optional<QueueKey> unfinished_;  // its bricks are still in the processor's cache
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
