@@ -65,18 +65,6 @@ field::Index usual_read_brick(const Job& job) {
   return {equal_parts(cells_along(job, 0), length), std::min(rows, cells_along(job, 1)), levels};
 }
 
-field::Index largest_brick(const Job& job) {
-  field::Index cells{cells_along(job, 0), cells_along(job, 1), cells_along(job, 2)};
-  if (job.field.flow != field::Flow::files) return cells;
-  field::Index usual = usual_read_brick(job);
-  for (int axis = 0; axis < 3; ++axis) {
-    // Long steps need a wide halo.
-    while (usual[axis] < std::min<double>(4 * reach_along(job, axis), read_rows)) usual[axis] *= 2;
-    cells[axis] = std::min(cells[axis], usual[axis]);
-  }
-  return cells;
-}
-
 field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t nodes = divide_up(cluster.nodes, job.teams());
   const auto count_of = [&](field::Index tile) {
@@ -103,14 +91,34 @@ field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
   return tile;
 }
 
+field::Index largest_brick(const Job& job, const ClusterShape& cluster) {
+  field::Index cells{cells_along(job, 0), cells_along(job, 1), cells_along(job, 2)};
+  if (job.field.flow != field::Flow::files) return cells;
+  field::Index usual = usual_read_brick(job);
+  // If nearly all the wind is needed anyway, thin bricks would only add halos and visits.
+  const field::Index tile = choose_tile(job, cluster);
+  for (const int axis : {2, 1})
+    if (fills_a_wide_box(job) && tile[axis] % (2 * usual[axis]) == 0) usual[axis] *= 2;
+  for (int axis = 0; axis < 3; ++axis) {
+    // Long steps need a wide halo.
+    while (usual[axis] < std::min<double>(4 * reach_along(job, axis), read_rows)) usual[axis] *= 2;
+    cells[axis] = std::min(cells[axis], usual[axis]);
+  }
+  return cells;
+}
+
 }  // namespace
+
+bool fills_a_wide_box(const Job& job) {
+  return job.seeding.filled_cells && 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells();
+}
 
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
   const bool given = cells[0] > 0, whole_columns = job.field.vertical.needs_whole_columns();
   if (whole_columns) cells[2] = 0;
-  const field::Index largest = largest_brick(job);
+  const field::Index largest = largest_brick(job, cluster);
   for (int axis = 0; axis < 3; ++axis) {
     const std::int32_t whole = cells_along(job, axis);
     cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : given ? whole : largest[axis];

@@ -47,10 +47,6 @@ std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
   return rows * job.record_bytes() + checkpoint_bytes(job) + sizeof(Step) + sizeof(Ending);
 }
 
-bool fills_a_wide_box(const Job& job) {
-  return job.seeding.filled_cells && 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells();
-}
-
 // Nodes that cannot hold a member's window load each brick many times. With fewer members at once they can.
 std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t room = cluster.nodes * cluster.field_memory_bytes / job.field.snapshot_bytes();

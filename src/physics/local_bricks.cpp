@@ -91,7 +91,14 @@ field::BrickShape local_shape(const field::Description& field, double dt, std::u
     const auto bytes = [&] {
       return 4 * field.values_in_column(shape.cells[2]) * shape.cells[0] * shape.cells[1];
     };
-    while (bytes() > local_brick_bytes_max) {
+    // A few particles are spared the slabs that they are not near.
+    const auto is_wasteful = [&] {
+      const int axis = axis_to_halve(shape.cells, field);
+      return particles < 30 && !field.files.layouts.empty() && bytes() > MiB &&
+             shape.cells[axis] > 2 * std::int64_t{field.files.layouts.front().slab[axis]} *
+                                     field.files.layouts.front().piece_slabs[axis];
+    };
+    while (bytes() > local_brick_bytes_max || is_wasteful()) {
       std::int32_t& cut = shape.cells[axis_to_halve(shape.cells, field)];
       cut = (cut + 1) / 2;
     }

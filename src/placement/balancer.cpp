@@ -34,6 +34,8 @@ constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
 // Where bricks have owners, a cut moves only the dense particles, and the flow soon outdates it.
 constexpr double stepping_per_shedding = 10, excess_min = 0.2, excess_learning = 0.5;
+// New owners read several snapshots again.
+constexpr std::uint32_t reviews_between_moves = 12;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -263,7 +265,8 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
     moving_s += sane(node.workload.moving_s);
     if (node.workload.cut >= cut_.version) stepping_s += sane(node.workload.stepping_s);
   }
-  std::optional<TileCutter::Proposal> next = cutter.propose(cut_);
+  std::optional<TileCutter::Proposal> next =
+      cutter.propose(cut_, lacks_a_member(view) || reviews_since_move_ >= reviews_between_moves);
   if (!next) return nullptr;
   excess_ += excess_learning * (next->cost_now_s / next->cost_s - 1 - excess_);
   if (reason == nullptr && excess_ > excess_min && stepping_s >= stepping_per_shedding * moving_s &&
@@ -273,11 +276,13 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
   cut_.trees = std::move(next->cut.trees);
   cut_.passed_over = std::move(next->cut.passed_over);
   excess_ = 0;
+  if (next->moves_members) reviews_since_move_ = 0;
   return reason;
 }
 
 const char* Balancer::review(const membership::View& view, bool only_present) {
   ++reviews_since_cut_;
+  ++reviews_since_move_;
   reviews_uncut_ = lacks_a_member(view) ? reviews_uncut_ + 1 : 0;
   has_settled_ |= cut_.version > 0 && ((is_settled(view) && everyone_has_cut(view)) ||
                                        reviews_since_cut_ > unsettled_reviews_max);

@@ -65,7 +65,7 @@ class Balancer {
   std::vector<NodeId> cut_among_;
   std::map<std::uint32_t, double> given_;  // to each member by the cut, in mean threads
   std::uint32_t version_seen_ = 0;         // an earlier coordinator may have cut too
-  std::uint32_t reviews_since_cut_ = 0, reviews_uncut_ = 0;
+  std::uint32_t reviews_since_cut_ = 0, reviews_uncut_ = 0, reviews_since_move_ = 0;
   double excess_ = 0;  // of the busiest node over what a new cut would give it, lately
   bool has_settled_ = false;
 };

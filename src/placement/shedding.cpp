@@ -9,7 +9,7 @@ namespace {
 // Of the level. Less room than this would not pay for the wind that comes with the work.
 constexpr double room_min = 0.08;
 constexpr int bisections = 16;
-constexpr double span_excess_max = 1.35;
+constexpr double span_excess_max = 1.5;
 constexpr double span_min = 1e-6;  // of the nodes
 
 class Leveller {

@@ -28,7 +28,8 @@ void TileCutter::add(NodeId node, const job::Workload& workload, double speed) {
   }
 }
 
-std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before) const {
+std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before,
+                                                                 bool may_move) const {
   const std::size_t nodes = view_.members.size();
   std::map<std::uint32_t, job::NodeSpan> spans;
   std::map<std::uint32_t, double> costs;
@@ -44,7 +45,7 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
       cost += its.holdings[i].stepping + (is_new ? reading_share * its.loading : 0);
     }
   }
-  return plan_spans(std::move(spans), costs, nodes);
+  return may_move ? plan_spans(std::move(spans), costs, nodes) : spans;
 }
 
 void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
@@ -95,13 +96,14 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
   }
 }
 
-std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before) {
+std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, bool may_move_members) {
   if (work_.empty()) return std::nullopt;
   for (auto& [member, its] : work_) std::ranges::stable_sort(its.holdings, {}, &Holding::brick);
   Proposal next;
   std::vector<OwnedBrick> bricks;
   std::map<NodeId, double> unlisted, costs_now;
-  for (const auto& [member, span] : place_members(before)) {
+  for (const auto& [member, span] : place_members(before, may_move_members)) {
+    next.moves_members |= before.trees.contains(member) && before.trees.at(member).owners != span;
     next.cut.trees[member].owners = span;
     list_bricks(member, span, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;

@@ -22,9 +22,10 @@ class TileCutter {
   struct Proposal {
     job::Cut cut;  // with no version
     double cost_s = 0, cost_now_s = 0;
+    bool moves_members = false;  // to other owners
   };
   // Nothing if no member has particles.
-  std::optional<Proposal> propose(const job::Cut& before);
+  std::optional<Proposal> propose(const job::Cut& before, bool may_move_members);
 
  private:
   struct Holding {
@@ -38,7 +39,7 @@ class TileCutter {
     double loading = 0;                 // as in job::MemberWork
   };
 
-  std::map<std::uint32_t, job::NodeSpan> place_members(const job::Cut& before) const;
+  std::map<std::uint32_t, job::NodeSpan> place_members(const job::Cut& before, bool may_move) const;
   // Also adds to `costs_now` what the nodes would spend if the particles stayed where they are.
   void list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
                    std::map<NodeId, double>& costs_now) const;

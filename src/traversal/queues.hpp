@@ -24,6 +24,7 @@ struct Queue {
   Pile particles;
   bool admitted = false;  // there is room for its bricks
   bool ready = false;     // both are here
+  float visit_ns = 0;     // of one particle, as last looked up
   Leases leases;
 };
 

@@ -10,7 +10,7 @@ constexpr std::uint32_t windows_ahead_min = 2, windows_ahead_max = 6;
 constexpr std::size_t visits_max = 64;
 // A task copies its particles several times, which is quick while they stay in the processor's cache.
 constexpr std::size_t task_bytes_max = MiB;
-constexpr std::size_t queues_surveyed_per_task = 48, tasks_per_survey_max = 8;
+constexpr std::size_t queues_surveyed_per_task = 16, tasks_per_survey_max = 8;  // for each thread
 constexpr std::size_t held_queues_max = 256;
 // A node with more wind than this in use is held to a lead over the oldest particles nearby, and reads no
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
@@ -20,12 +20,13 @@ constexpr std::uint32_t lead_windows_max = 6;
 }  // namespace
 
 Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange,
-                     Costs& costs, bool shares_core)
+                     Costs& costs, bool shares_core, unsigned threads)
     : kit_(kit),
       supply_(supply),
       exchange_(exchange),
       costs_(costs),
       shares_core_(shares_core),
+      threads_(threads),
       windows_ahead_(windows_ahead_min),
       strayed_from_(kit.bricks.count()) {}
 
@@ -135,6 +136,10 @@ bool Scheduler::fetch_early(field::BrickKey brick, std::uint32_t windows_ahead) 
 
 // Particles are in this brick now, so some will probably be in it in the next windows.
 void Scheduler::read_ahead(QueueKey key) {
+  // Stragglers come after the crowd, which has done this already.
+  if (const std::uint32_t last = key.window + windows_ahead_;
+      last < kit_.windows.count() && live_.contains(live_brick(bricks_of({last, key.member, key.brick})[1])))
+    return;
   for (std::uint32_t ahead = 1; ahead <= windows_ahead_ && key.window + ahead < kit_.windows.count();
        ++ahead) {
     const field::BrickKey brick = bricks_of({key.window + ahead, key.member, key.brick})[1];
@@ -183,9 +188,9 @@ std::optional<std::uint32_t> Scheduler::passed_over_member() const {
 
 void Scheduler::survey() {
   if (tasks_until_survey_ > 0 && !candidates_.empty()) return;
-  tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max);
+  tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max * threads_);
   advance_frontier();
-  std::erase_if(fetching_, [](const supply::Lease& lease) { return lease.ready(); });
+  while (!fetching_.empty() && fetching_.front().ready()) fetching_.pop_front();
   // Later queues give their leases up, so that the oldest can always have some.
   std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);
   const std::optional<std::uint32_t> passed_over = passed_over_member();
@@ -210,7 +215,9 @@ void Scheduler::survey() {
       break;
     }
     bytes_left -= queue.particles.bytes();
-    const double ns = work_ns(entry);
+    if (queue.visit_ns == 0 || !kit_.from_files()) queue.visit_ns = costs_.of(key.member, key.brick).visit_ns;
+    const std::size_t particles = queue.particles.bytes() / kit_.particle_bytes;
+    const double ns = static_cast<double>(particles) * queue.visit_ns;
     const bool is_free = backlog_ns_ == 0 && may_load_twice() && ns >= kit_.load_ns();
     queue.admitted = queue.admitted || admit(key, is_free);
     holding_back_ |= !queue.admitted;
@@ -266,6 +273,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
     const std::size_t bytes_max = std::max<std::size_t>(particles_max, 16) * kit_.particle_bytes;
     unfinished_ = queue->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
     if (!unfinished_) candidates_.pop_back();
+    queue->second.visit_ns = 0;
     Leases leases = queue->second.leases;
     Pile taken = queues_.take(queue, bytes_max);
     const std::size_t particles = taken.bytes() / kit_.particle_bytes;
@@ -305,11 +313,11 @@ void Scheduler::finish(Work& work, platform::Duration took) {
     processor_s += static_cast<double>(visit.outcome.worker_ns) / 1e9;
   }
   if (steps > 0 && !work.visits.front().queue.stays_home) costs_.note_processor_time(processor_s);
-  // Steps are weighed against the cost of wind, which does not include the wait for a core.
-  const double stepping_s = platform::seconds(took - work.bricks.time_loading());
-  const bool omits_waits = shares_core_ && kit_.from_files();
-  const double step_ns =
-      1e9 * (omits_waits ? std::min(stepping_s, processor_s) : stepping_s) / std::max(steps, 1.0);
+  // Steps are weighed against wind from files, whose cost leaves out the wait for a core. But a physics may
+  // also be asleep.
+  double stepping_s = std::max(platform::seconds(took - work.bricks.time_loading()), 0.0);
+  if (kit_.from_files()) stepping_s = std::clamp(processor_s, shares_core_ ? 0 : stepping_s / 4, stepping_s);
+  const double step_ns = 1e9 * stepping_s / std::max(steps, 1.0);
   if (work.bricks.bricks_read().size() > 2 * work.visits.size() && !work.visits.empty())
     read_ahead_for_strays(work);
   for (Work::Visit& visit : work.visits) {

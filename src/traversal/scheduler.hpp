@@ -3,6 +3,7 @@
 // field memory allows.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "exchange/exchange.hpp"
@@ -15,7 +16,7 @@ namespace tidewright::traversal {
 class Scheduler {
  public:
   Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs,
-            bool shares_core);
+            bool shares_core, unsigned threads);
 
   Queues& queues() { return queues_; }
   const Queues& queues() const { return queues_; }
@@ -87,14 +88,15 @@ class Scheduler {
   const exchange::Exchange& exchange_;
   Costs& costs_;
   const bool shares_core_;
+  const unsigned threads_;
   Queues queues_;
   std::multimap<QueueKey, std::size_t> being_stepped_;
   job::LegLimits leg_limits_;
   job::Frontier starting_line_;
   // By member: the oldest window here or on a node that was heard from just now.
   std::map<std::uint32_t, std::uint32_t> frontier_;
-  std::set<LiveBrick> live_;             // asked for, and not behind the frontier
-  std::vector<supply::Lease> fetching_;  // ahead of their particles
+  std::set<LiveBrick> live_;            // asked for, and not behind the frontier
+  std::deque<supply::Lease> fetching_;  // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
   std::vector<QueueKey> candidates_;  // the next is last

@@ -20,7 +20,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       self_(self),
       supply_(around.supply.open(kit_->id, kit_->job)),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
-      scheduler_(*kit_, *supply_, around.exchange, costs_, around.shares_core),
+      scheduler_(*kit_, *supply_, around.exchange, costs_, around.shares_core, around.threads),
       dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {}
 
 Traversal::~Traversal() { kit_->program->interrupt(); }

@@ -22,7 +22,7 @@ struct FourOwners : testing::Test {
   TileCutter::Proposal propose(std::uint32_t members = 1, const job::Cut& before = {}) {
     TileCutter cutter(plan, members, view, shares);
     for (const auto& [node, workload] : reports) cutter.add(node, workload, 1);
-    return cutter.propose(before).value();
+    return cutter.propose(before, true).value();
   }
   std::map<NodeId, double> parts_of(const job::Cut::Tree& tree, field::BrickIndex brick) const {
     std::vector<Share> owners;
