@@ -8,6 +8,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Count results, not messages](count-results-not-messages.md)
 - [Blocks follow the work](blocks-follow-the-work.md)
 - [When wind is the work](when-wind-is-the-work.md)
+- [Tiles have owners, and crowds are shed](owners-and-shedding.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md)
 - [Particles carry on, and lost work is redone by one rule](one-rule-for-lost-work.md)
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)

@@ -1,0 +1,7 @@
+# Tiles have owners, and crowds are shed
+
+## The question for real machines
+
+Where nodes share cores, an idle node's core is lent to a busy one, and loopback is nearly free. So one machine cannot tell whether
+the cuts balance nodes that have their own cores and links, nor what a byte should weigh against a step. `eighth` on 13 machines
+is the smallest run that can. `member` on 102 follows only if that leaves the question of scale.
