@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "node/heap.hpp"
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -88,6 +89,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
   mallopt(M_ARENA_MAX, 1);
 
+  tune_heap(settings.threads);
   std::shared_ptr<platform::Objects> objects;  // a read that hangs may outlive its node
   for (control::Reign lapsed;;) {
     const Result<bool> anew = serve_once(cluster, data, settings, lodger, lapsed, objects);
