@@ -6,7 +6,6 @@
 
 #include <thread>
 
-#include "node/heap.hpp"
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -86,10 +85,10 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // fault for every 4 KiB of the next. But the buffers in which wind is inflated are too large to keep.
   mallopt(M_MMAP_THRESHOLD, 4 * MiB);
   mallopt(M_TRIM_THRESHOLD, 16 * MiB);
-  // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
-  mallopt(M_ARENA_MAX, 1);
+  // The event loop moves from thread to thread, and each heap grows to hold its peak. But many threads would
+  // queue for a single one.
+  mallopt(M_ARENA_MAX, settings.threads < 4 ? 1 : settings.threads);
 
-  tune_heap(settings.threads);
   std::shared_ptr<platform::Objects> objects;  // a read that hangs may outlive its node
   for (control::Reign lapsed;;) {
     const Result<bool> anew = serve_once(cluster, data, settings, lodger, lapsed, objects);

@@ -73,11 +73,11 @@ def root():
 
 @pytest.fixture
 def separate(root, begin, tmp_path):
-    """`with separate(nodes, with_disks=, options=) as trial`: a cluster of separate machines."""
+    """`with separate(nodes, with_disks=, options=, threads=) as trial`: a cluster of separate machines."""
 
     @contextlib.contextmanager
-    def start(nodes, with_disks=False, options=()):
-        rig = machines.Machines(tmp_path, nodes, with_disks, lambda node: ["--threads", "1", *options])
+    def start(nodes, with_disks=False, options=(), threads=1):
+        rig = machines.Machines(tmp_path, nodes, with_disks, lambda node: ["--threads", str(threads), *options])
         yield from judged(begin(rig))
 
     return start

@@ -39,12 +39,14 @@ class ThreadPool final : public Background {
     std::unique_lock lock(mutex_);
     queue_.push_back({std::move(work), lifetime_.guard(std::move(done))});
     ++unfinished_;
-    std::erase_if(extras_, [](const Extra& extra) { return extra.has_ended; });
+    if (std::exchange(has_any_ended_, false))
+      std::erase_if(extras_, [](const Extra& extra) { return extra.has_ended; });
     // If no thread can be had, the work waits for those that there are.
     while (1 + extras_.size() < std::min(unfinished_, threads_max_) && add_thread()) {
     }
+    const bool wakes = !std::exchange(is_waking_, true);
     lock.unlock();
-    ready_.notify_one();
+    if (wakes) ready_.notify_one();
   }
 
  private:
@@ -78,13 +80,16 @@ class ThreadPool final : public Background {
       if (!has_ended) {
         ready_.wait(lock, stop, has_work);
       } else if (!ready_.wait_for(lock, stop, idle_time_max, has_work)) {
-        *has_ended = true;
+        *has_ended = has_any_ended_ = true;
         return;
       }
       if (stop.stop_requested()) return;
       Item item = std::move(queue_.front());
       queue_.pop_front();
+      is_waking_ = !queue_.empty();
+      const std::size_t to_wake = std::min<std::size_t>(queue_.size(), 2);
       lock.unlock();
+      for (std::size_t woken = 0; woken < to_wake; ++woken) ready_.notify_one();
       item.work();
       item.work = nullptr;  // what it owns is released before anyone hears that it has ended
       lock.lock();
@@ -104,6 +109,8 @@ class ThreadPool final : public Background {
   std::deque<Item> queue_;
   std::size_t unfinished_ = 0;
   bool is_left_behind_ = false;
+  bool is_waking_ = false;  // the loop wakes one thread for a burst of work, and that one wakes others
+  bool has_any_ended_ = false;
   std::list<Extra> extras_;  // last, so that they are joined first
   std::jthread first_;
 };

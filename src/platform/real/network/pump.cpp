@@ -18,7 +18,7 @@ thread_local Pump::Buffers* threads_buffers = nullptr;
 }  // namespace
 
 Pump::Pump(EventLoop& loop, const Credentials& credentials, Hello own, std::size_t threads)
-    : tls(credentials), hello(std::move(own)), loop_(loop) {
+    : tls(credentials, threads > 0), hello(std::move(own)), loop_(loop) {
   if (threads == 0) return;
   // The first socket makes Asio open descriptors of its own, and later there may be none to be had.
   const boost::asio::ip::tcp::socket first(io_.emplace(int(threads)));

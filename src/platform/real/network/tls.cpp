@@ -30,7 +30,7 @@ const Credentials& TlsContext::credentials_of(SSL* ssl) {
   return static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->credentials_;
 }
 
-TlsContext::TlsContext(Credentials credentials)
+TlsContext::TlsContext(Credentials credentials, bool keeps_buffers)
     : credentials_(std::move(credentials)),
       context_(SSL_CTX_new_ex(nullptr, prefer_fast_gcm(), TLS_method())) {
   SSL_CTX* context = context_.get();
@@ -41,7 +41,7 @@ TlsContext::TlsContext(Credentials credentials)
   SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  if (!keeps_buffers) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_psk_use_session_callback(context, [](SSL* ssl, const EVP_MD*, const unsigned char** name,
                                                    std::size_t* size, SSL_SESSION** session) {
@@ -123,11 +123,12 @@ std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
     if (!peer_showed_key()) return std::nullopt;
     established_ = true;
   }
+  const long usual_mode = SSL_CTX_get_mode(SSL_get_SSL_CTX(ssl_.get()));
   std::size_t size = 0;
   while (size < plain.size() && (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
-    // Its buffer is given up after the last record, and not after each.
-    input_.size() > 2 * tls_record_bytes ? SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS)
-                                         : SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+    // Its buffer is given up after the last record, if at all, and not after each.
+    SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+    if (input_.size() <= 2 * tls_record_bytes) SSL_set_mode(ssl_.get(), usual_mode);
     const int result = SSL_read(ssl_.get(), plain.data() + size, int(plain.size() - size));
     if (result > 0) {
       size += result;

@@ -17,7 +17,8 @@ constexpr std::size_t tls_record_bytes = 16 * KiB;
 
 class TlsContext {
  public:
-  explicit TlsContext(Credentials credentials);
+  // If sessions keep their buffers, each costs 33 KiB more, and the heap is not asked for each frame.
+  explicit TlsContext(Credentials credentials, bool keeps_buffers = false);
   TlsContext(const TlsContext&) = delete;
 
  private:
@@ -28,7 +29,7 @@ class TlsContext {
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 
-// One side of a connection. It holds buffers only while a record is incomplete.
+// One side of a connection. Unless it keeps them, it holds buffers only while a record is incomplete.
 class TlsSession {
  public:
   enum class Side { dialler, acceptor };
