@@ -240,13 +240,16 @@ TEST_P(RealNetwork, ReadersGetAQuarterOfTheDescriptorsAndLittleMemory) {
 }
 
 TEST_P(RealNetwork, PartOfAFrameIsHeard) {
-  a.send(b, bytes("first"));
-  ASSERT_TRUE(b.receives(1));
-  b.network->heard_from(b.peer(a));
-  EXPECT_FALSE(b.network->heard_from(b.peer(a)));
-  a.send(b, Bytes(frame_bytes_max), Channel::store);
+  EventLoop its_loop;
+  Party sender(its_loop, "127.0.0.1");
+  sender.send(b, bytes("first"));
+  ASSERT_TRUE(run_until(loop, [&] { return loop.wake(), its_loop.poll(), b.frames.size() == 1; }));
+  b.network->heard_from(b.peer(sender));
+  EXPECT_FALSE(b.network->heard_from(b.peer(sender)));
+  sender.send(b, Bytes(frame_bytes_max), Channel::store);
+  its_loop.flush();  // once, so the rest never comes
   bool heard = false;
-  ASSERT_TRUE(run_until(loop, [&] { return heard |= b.network->heard_from(b.peer(a)); }));
+  ASSERT_TRUE(run_until(loop, [&] { return heard |= b.network->heard_from(b.peer(sender)); }));
   EXPECT_EQ(b.frames.size(), 1u);
 }
 
