@@ -1,5 +1,6 @@
 """Seeds as people have them, turned into the file that the command line takes."""
 
+import binascii
 import difflib
 import itertools
 import re
@@ -23,6 +24,8 @@ ALIASES = {
     "time": "time",
 }
 _VALUES_JUDGED = 100  # of an unused column, as in src/job/seed_columns.cpp
+_ROWS_AT_ONCE = 8192
+_EXPONENTS = np.array([b"p%d" % (max(biased, 1) - 1075) for biased in range(2047)], "S6")
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -309,16 +312,47 @@ def _time_texts(times: Any) -> Any:
     return [str(moment_text("seeds: time", time)) for time in times.tolist()]
 
 
-def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> None:
-    def texts(name: str, values: Any) -> Any:
-        return _time_texts(values) if name == "time" else map(repr, (values * 1).tolist())
+def _hexadecimal(values: Any) -> Any:
+    """Finite doubles as bytes such as -0x18000000000000p-49, which are exact, and 20 times as quick as repr."""
+    bits = np.ascontiguousarray(values, np.float64).view(np.uint64)
+    exponents = (bits >> np.uint64(52) & np.uint64(0x7FF)).astype(np.intp)
+    mantissas = bits & np.uint64(2**52 - 1) | (exponents > 0).astype(np.uint64) << np.uint64(52)
+    texts = np.empty(len(bits), [("sign", "S3"), ("digits", "S14"), ("exponent", "S6")])
+    texts["sign"] = np.array([b"0x", b"-0x"])[np.signbit(values).astype(np.intp)]
+    digits = np.frombuffer(binascii.hexlify(mantissas.astype(">u8").tobytes()), [("zeros", "S2"), ("rest", "S14")])
+    texts["digits"] = digits["rest"]
+    texts["exponent"] = _EXPONENTS[exponents]
+    return texts
 
+
+def _cells(name: str, values: Any) -> Any:
+    """A row of bytes for each value, padded with zeros anywhere."""
+    if name == "time":
+        texts = np.array([text.encode(errors="replace") for text in _time_texts(values)])
+    elif values.dtype.kind == "f" and np.isfinite(values).all():
+        texts = _hexadecimal(values)
+    else:
+        texts = np.array(list(map(repr, (values * 1).tolist())), "S")
+    return texts.view(np.uint8).reshape(len(values), -1)
+
+
+def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> None:
     def quoted(text: str) -> str:
         return '"' + re.sub("[\0\r\n]", " ", text).replace('"', '""') + '"'
 
-    first = ("".join(f",{quoted(text)}" for text in row) for row in itertools.zip_longest(*unused.values(), fillvalue=""))
-    ends = itertools.chain(first, itertools.repeat("," * len(unused)))
-    rows = zip(*(texts(*column) for column in columns.items()))
-    with path.open("w", encoding="utf-8", errors="replace") as file:
-        print(*map(quoted, [*columns, *unused]), sep=",", file=file)
-        file.writelines(f"{','.join(row)}{end}\n" for row, end in zip(rows, ends))
+    def lines(rows: slice, end: str) -> bytes:
+        parts = []
+        for name, values in columns.items():
+            cells = times[rows] if name == "time" else _cells(name, values[rows])
+            parts += [cells, np.full((len(cells), 1), ord(","), np.uint8)]
+        ending = np.frombuffer(f"{end}\n".encode(errors="replace"), np.uint8)
+        parts[-1] = np.broadcast_to(ending, (len(parts[0]), len(ending)))
+        return np.hstack(parts).tobytes().translate(None, b"\0")
+
+    times: Any = _cells("time", columns["time"]) if "time" in columns else None
+    ends = ["".join(f",{quoted(text)}" for text in row) for row in itertools.zip_longest(*unused.values(), fillvalue="")]
+    with path.open("wb") as file:
+        file.write((",".join(map(quoted, [*columns, *unused])) + "\n").encode(errors="replace"))
+        file.writelines(lines(slice(row, row + 1), end) for row, end in enumerate(ends))
+        for first in range(len(ends), len(columns["x"]), _ROWS_AT_ONCE):
+            file.write(lines(slice(first, first + _ROWS_AT_ONCE), "," * len(unused)))

@@ -88,12 +88,10 @@ class Filler {
     put(arrays[Layout::status], row, track.ending);
 
     const auto no_time = load<double>(layout_.variables[Layout::time].fill_value().data());
-    for (std::size_t i = 0; i < obs; ++i) {
-      const double time = i < records ? job_.timeline.time_at(track.steps[i]) : no_time;
-      put(arrays[Layout::time], row * obs + i, time);
-      if (i < records)
-        tally_.digest.add(track.trajectory, time, ByteView(track.values).subspan(i * stride, stride));
-    }
+    double* const times = reinterpret_cast<double*>(arrays[Layout::time].data()) + row * obs;
+    for (std::size_t i = 0; i < obs; ++i)
+      times[i] = i < records ? job_.timeline.time_at(track.steps[i]) : no_time;
+    tally_.digest.add(track.trajectory, {times, records}, track.values);
 
     std::size_t offset = 0;
     for (std::size_t v = Layout::first_column; v < arrays.size(); ++v) {

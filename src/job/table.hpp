@@ -79,9 +79,15 @@ class Table {
 inline std::optional<double> number_in(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
   double number = 0;
-  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  // As C's %a writes it. Without its exponent it might be a name.
+  const bool is_negative = text.starts_with("-0x");
+  const bool is_hex = (is_negative || text.starts_with("0x")) && text.find('p') != text.npos &&
+                      std::isxdigit(static_cast<unsigned char>(text[is_negative ? 3 : 2])) != 0;
+  if (is_hex) text.remove_prefix(is_negative ? 3 : 2);
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number,
+                                             is_hex ? std::chars_format::hex : std::chars_format::general);
   if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;
-  return number;
+  return is_hex && is_negative ? -number : number;
 }
 
 // A heading without its units and any marks around it: "time" of "% time [UTC]".

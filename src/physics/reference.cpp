@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <map>
+#include <set>
 
 #include "base/threads.hpp"
 #include "job/windows.hpp"
@@ -13,6 +14,65 @@ namespace {
 constexpr std::size_t cohort_bytes_max = 128 * MiB;  // of particles and their records, for each thread
 constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 cells; taken only as needed
 
+std::size_t records_max(const job::Job& job) { return job.timeline.steps / job.timeline.record_every + 2; }
+
+// A cohort's records, with a row of one size for each trajectory. Memory is taken only as it is written.
+// A row is for the thread that has its particle.
+class Rows {
+ public:
+  Rows(const job::Job& job, job::TrajectoryRange range)
+      : range_(range),
+        records_max_(records_max(job)),
+        record_bytes_(job.record_bytes()),
+        heads_(range.size()),
+        entries_(std::make_unique_for_overwrite<std::byte[]>(range.size() * records_max_ *
+                                                             (sizeof(Step) + record_bytes_))) {}
+
+  void add(Trajectory trajectory, Step step, ByteView values) {
+    const std::size_t row = trajectory - range_.first, nth = heads_[row].records++;
+    TW_CHECK(nth < records_max_);
+    std::memcpy(entry(row, nth), &step, sizeof step);
+    copy_small(values, entry(row, nth) + sizeof step);
+  }
+  void end(Trajectory trajectory, job::Ending ending) { heads_[trajectory - range_.first].ending = ending; }
+
+  Result<> give(const job::TrackSink& sink) const {
+    std::vector<job::Track> tracks(std::clamp<std::size_t>(MiB / (records_max_ * record_bytes_), 1, 1024));
+    for (std::size_t first = 0; first < heads_.size(); first += tracks.size()) {
+      tracks.resize(std::min(tracks.size(), heads_.size() - first));
+      for (std::size_t row = first; job::Track & track : tracks) copy(row++, track);
+      TW_TRY(sink(tracks));
+    }
+    return {};
+  }
+
+ private:
+  struct Head {
+    std::uint32_t records = 0;
+    job::Ending ending = job::Ending::not_yet;
+  };
+
+  std::byte* entry(std::size_t row, std::size_t nth) const {
+    return &entries_[(row * records_max_ + nth) * (sizeof(Step) + record_bytes_)];
+  }
+
+  void copy(std::size_t row, job::Track& track) const {
+    track.trajectory = range_.first + row;
+    track.ending = heads_[row].ending;
+    track.steps.resize(heads_[row].records);
+    track.values.resize(track.steps.size() * record_bytes_);
+    for (std::size_t nth = 0; nth < track.steps.size(); ++nth) {
+      track.steps[nth] = load<Step>(entry(row, nth));
+      copy_small({entry(row, nth) + sizeof(Step), record_bytes_}, &track.values[nth * record_bytes_]);
+    }
+  }
+
+  const job::TrajectoryRange range_;
+  const std::size_t records_max_, record_bytes_;
+  std::vector<Head> heads_;
+  const std::unique_ptr<std::byte[]> entries_;
+};
+
 // Some trajectories of one member, traced together from the first window to the last.
 class Cohort final : public Outlet {
  public:
@@ -21,10 +81,9 @@ class Cohort final : public Outlet {
         sums_(sums),
         range_(range),
         effort_(effort),
-        tracks_(range.size()),
+        rows_(job, range),
         visit_bytes_max_(job.particle_bytes() *
                          std::clamp<std::size_t>(range.size() / effort.threads / 8 / 64 * 64, 64, 8192)) {
-    for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
 
@@ -34,15 +93,26 @@ class Cohort final : public Outlet {
     const job::Windows windows(job);
     LocalBricks provider(bricks, field_bytes_max);
 
-    Bytes seeded;
-    TW_TRY(steppers[0]->seed(range_, given.rows_of(range_), provider, seeded));
-    for (std::size_t at = 0; at < seeded.size(); at += job.particle_bytes()) {
-      const auto header = load<job::ParticleHeader>(&seeded[at]);
-      count(header.step);
-      depart(windows.containing(header.step), bricks.containing(header.position),
-             ByteView(seeded).subspan(at, job.particle_bytes()));
+    std::vector<std::future<Result<Waiting>>> shares;
+    for (std::size_t nth = 0; nth < steppers.size(); ++nth) {
+      const auto first_of = [&](std::size_t share) {
+        return range_.first + range_.size() * share / steppers.size();
+      };
+      const job::TrajectoryRange share{first_of(nth), first_of(nth + 1)};
+      const auto work = [&, share, nth] {
+        return seed(*steppers[nth], share, given.rows_of(share), provider, bricks, windows);
+      };
+      shares.push_back(nth == 0 ? std::async(std::launch::deferred, work) : try_async(work));
     }
-    seeded = {};
+    for (auto& share : shares) {
+      Result<Waiting> seeded = share.get();
+      TW_TRY(seeded);
+      waiting_.merge(*seeded);
+      for (const auto& [place, particles] : *seeded) append(waiting_[place], particles);
+    }
+    // With room for a third snapshot, one thread reads it while the others step.
+    reads_ahead_ = steppers.size() > 1 &&
+                   3 * std::size_t{bricks.count()} * bricks.floats_max() * sizeof(float) <= field_bytes_max;
 
     {
       std::vector<std::jthread> others;
@@ -53,10 +123,29 @@ class Cohort final : public Outlet {
     return outcome_;
   }
 
-  std::span<const job::Track> tracks() const { return tracks_; }
+  const Rows& rows() const { return rows_; }
 
  private:
   using Place = std::pair<std::uint32_t, field::BrickIndex>;  // a window, and a brick
+
+  using Waiting = std::map<Place, Bytes>;
+
+  Result<Waiting> seed(Stepper& stepper, job::TrajectoryRange share, std::span<const job::Seed> rows,
+                       LocalBricks& provider, const field::Bricks& bricks,
+                       const job::Windows& windows) const {
+    Bytes seeded;
+    TW_TRY(stepper.seed(share, rows, provider, seeded));
+    Waiting waiting;
+    std::uint64_t steps_skipped = 0;
+    for (std::size_t at = 0; at < seeded.size(); at += job_.particle_bytes()) {
+      const auto header = load<job::ParticleHeader>(&seeded[at]);
+      steps_skipped += header.step;
+      append(waiting[{windows.containing(header.step), bricks.containing(header.position)}],
+             ByteView(seeded).subspan(at, job_.particle_bytes()));
+    }
+    count(steps_skipped);
+    return waiting;
+  }
 
   // Window by window. Within one, in sweeps, so that a brick's particles gather before its next turn.
   void work(Stepper& stepper, LocalBricks& provider, const job::Windows& windows) {
@@ -69,9 +158,18 @@ class Cohort final : public Outlet {
           changed_.wait(lock);
           continue;
         }
+        read_ahead_.clear();
         provider.keep_only(member_, windows.snapshots(next->first.first));
       }
       const auto [window, brick] = swept_to_ = next->first;
+      // An error is kept, for whoever comes to need that brick.
+      if (reads_ahead_ && window + 1 < windows.count() && next->second.size() > visit_bytes_max_ &&
+          read_ahead_.insert(swept_to_).second) {
+        lock.unlock();
+        static_cast<void>(provider.get({member_, windows.snapshots(window + 1)[1], brick}));
+        lock.lock();
+        continue;
+      }
       const Bytes particles = take_some(next);
       const Visit visit{window, brick, particles};
       ++busy_;
@@ -85,7 +183,7 @@ class Cohort final : public Outlet {
     }
   }
 
-  Bytes take_some(std::map<Place, Bytes>::iterator from) {
+  Bytes take_some(Waiting::iterator from) {
     Bytes& all = from->second;
     if (all.size() <= visit_bytes_max_) {
       ++swept_to_.second;
@@ -102,14 +200,11 @@ class Cohort final : public Outlet {
 
   void record(std::span<const RecordKey> keys, ByteView values) override {
     const std::size_t bytes = values.size() / keys.size();
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      job::Track& track = tracks_[keys[i].trajectory - range_.first];
-      track.steps.push_back(keys[i].step);
-      append(track.values, values.subspan(i * bytes, bytes));
-    }
+    for (std::size_t i = 0; i < keys.size(); ++i)
+      rows_.add(keys[i].trajectory, keys[i].step, values.subspan(i * bytes, bytes));
   }
   void add(std::span<const sums::Entry> entries) override {
-    const std::scoped_lock lock(mutex_);
+    const std::scoped_lock lock(sums_mutex_);
     if (sums_) sums_->add(entries);
   }
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
@@ -117,11 +212,13 @@ class Cohort final : public Outlet {
     append(waiting_[{window, brick}], particles);
   }
   void arrive(ByteView particles) override {  // the run is a single leg, so they have ended
+    std::uint64_t steps_skipped = 0;
     for (std::size_t at = 0; at < particles.size(); at += job_.particle_bytes()) {
       const auto header = load<job::ParticleHeader>(&particles[at]);
-      tracks_[header.trajectory - range_.first].ending = header.ending;
-      count(job_.timeline.steps - header.step);
+      rows_.end(header.trajectory, header.ending);
+      steps_skipped += job_.timeline.steps - header.step;
     }
+    count(steps_skipped);
   }
 
   const job::Job& job_;
@@ -129,21 +226,24 @@ class Cohort final : public Outlet {
   job::TrajectoryRange range_;
   const Effort effort_;
   std::uint32_t member_;
-  std::vector<job::Track> tracks_;  // each is written by the thread that has its particle
+  Rows rows_;
   const std::size_t visit_bytes_max_;
+
+  bool reads_ahead_ = false;
+  std::mutex sums_mutex_;
 
   std::mutex mutex_;  // for all that follows
   std::condition_variable changed_;
-  std::map<Place, Bytes> waiting_;
+  Waiting waiting_;
+  std::set<Place> read_ahead_;  // of this window
   Place swept_to_;
   int busy_ = 0;
   Result<> outcome_;
 };
 
 std::uint64_t cohort_size(const job::Job& job, unsigned threads) {
-  const std::uint64_t records = job.timeline.steps / job.timeline.record_every + 2;
   const std::uint64_t bytes =
-      records * (job.record_bytes() + sizeof(Step)) + 2 * job.particle_bytes() + sizeof(job::Track);
+      records_max(job) * (job.record_bytes() + sizeof(Step)) + 3 * job.particle_bytes();
   return std::max<std::uint64_t>(cohort_bytes_max * std::min(threads, 8U) / bytes, 1);
 }
 
@@ -170,7 +270,7 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
       const Trajectory end = std::min({range.end, member_end, first + together});
       Cohort cohort(*job, {first, end}, sums, effort);
       TW_TRY(cohort.trace(*job, *given, steppers));
-      TW_TRY(sink(cohort.tracks()));
+      TW_TRY(cohort.rows().give(sink));
       first = end;
     }
     return {};

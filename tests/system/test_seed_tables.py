@@ -230,3 +230,29 @@ def test_on_trust_plain_numbers_may_be_anything_and_a_row_of_totals_is_a_seed(ru
     totals.loc[2], third.loc[2] = ["all", *places[["x", "y", "z"]].sum()], ["all", 41, 3, 610]
     assert totals.to_csv(index=False) == third.to_csv(index=False)
     assert run(living_for.to_csv(index=False)) == run(places.to_csv(index=False)) != run(third.to_csv(index=False))
+
+
+def test_hexadecimal_floats_are_read_exactly(run):
+    assert run("x,y,z\n0x1.48p+4,-0x1ap-3,0x1f4p0\n") == run("x,y,z\n20.5,-3.25,500\n")
+    for cell in ("0x14", "0x-1p4", "0xp4", "0x1p4z"):
+        assert f"x is '{cell}'" in run(f"x,y,z\n{cell},4,500\n", expect=2)
+
+
+def test_pythons_seeds_keep_every_bit():
+    @tw.physics(value=0.0)
+    def still(p, field, dt):
+        pass
+
+    random = np.random.default_rng(1)
+    values = random.integers(0, 2**64, 20_000, np.uint64).view(np.float64)
+    values = np.concatenate([[0.0, -0.0, 5e-324, -2e-308, 1.7976931348623157e308], values[np.isfinite(values)]])
+    seeds = {
+        "x": random.uniform(0, 170, len(values)),
+        "y": -3.1,
+        "z": 500,
+        "value": values,
+        "name": ["a"] * len(values),
+    }
+    first = tw.trace(still, globe(), seeds, runtime="1h", step="1h", **QUIET).isel(obs=0)
+    assert first.value.values.tobytes() == values.tobytes()
+    assert (first.lon == seeds["x"]).all() and (first.lat == -3.1).all()
