@@ -317,3 +317,62 @@ def test_on_trust_winds_that_cdo_regridded_from_a_map(tmp_path):
     assert sources[0] != sources[1]
     assert regridded[0] == regridded[1]
     assert np.isfinite(xr.load_dataset(tmp_path / "out.nc").u).all()
+
+
+@pytest.mark.parametrize(
+    ("words", "sign"),
+    [
+        ("vertical velocity, positive up", -1),
+        ("w (+ve up)", -1),
+        ("Upwelling velocity", -1),
+        ("w, positive upward (downward is negative)", -1),
+        ("upward velocity (negative = down)", -1),
+        ("upwelling/downwelling, up positive", None),
+        ("w (-ve up)", 1),
+        ("w-velocity, positive-down", 1),
+        ("w, integrated from the bottom up", None),
+        ("upward or downward velocity", None),
+        ("upward velocity, positive down", None),
+        ("vertical velocity in the Benguela upwelling system", 1),
+        ("vertical velocity, upwelling test case", 1),
+        ("vertical velocity of the Benguela upwelling", None),
+        ("w, positive into the ocean, upwelling run", None),
+        ("upward velocity; negative values indicate downwelling", -1),
+        ("Vertical velocity (upward, negative for sinking)", -1),
+        ("upward velocity in the downwelling experiment", -1),
+        ("upward velocity under coastal downwelling", None),
+        ('vertical velocity (positive "up")', -1),
+        ("vertical velocity (up)", -1),
+        ("vertical velocity (- = up)", 1),
+        ("vertical velocity (\u2212: down)", -1),
+        ("vertical velocity (+ down, - up)", 1),
+        ("vertical velocity (up +, down -)", -1),
+        ("vertical velocity - upward", None),
+        ("upward velocity (-)", None),
+        ("upward velocity (negative values mean sinking)", -1),
+        ("vertical velocity (+/- = up/down)", None),
+        ("vertical velocity:- upward", None),
+        ("vertical velocity of descent positive up", None),
+        ("vertical velocity, down (-)", None),
+        ("vertical velocity during the ascent", None),
+        ("vertical velocity (>0 up)", -1),
+        ("vertical velocity (m/s up)", None),
+        ("vertical velocity, positive towards the surface", None),
+        ("vertical velocity, positive along z", 1),
+        ("Eulerian + bolus vertical velocity after spin-up, up to 1 km", 1),
+        ("vertical velocity (positive for ascent)", None),
+        ("vertical velocity (+ updraft, - downdraft)", None),
+        ("vertical velocity (resolved + updraft)", None),
+        ("vertical velocity (resolved + subsidence)", 1),
+        ("vertical velocity, integrated upward from the floor", None),
+        ("upward velocity multiplied by -1", None),
+        ("vertical velocity (down/up: +/-)", None),
+        ("vertical velocity: - downward", None),
+    ],
+)
+def test_free_text_is_read_rightly_or_not_at_all(tmp_path, words, sign):
+    """`sign` is 1 if w may be taken as downward, -1 if as upward, and None if as neither."""
+    field = field_of(tmp_path, sea(long_name=words))
+    refusal = tidewright("describe", write_job(tmp_path, field, SEED), expect=None).stderr
+    if "w_positive" not in refusal:
+        assert sign is not None and last_z(tmp_path, field) == pytest.approx(50 + sign * RISE)
