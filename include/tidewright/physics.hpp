@@ -69,6 +69,7 @@ struct Particle {
   std::uint32_t member;
   bool stopped;
   State state;
+  detail::Ahead ahead_{};  // the engine's own
 
   void stop() { stopped = true; }  // the end of this step is its last record
 };
@@ -212,7 +213,9 @@ class Field {
 };
 
 // Each moves a Particle or a Batch with the wind for dt, and leaves its time alone.
-void rk4(auto& particles, const Field& field, double dt) {
+[[gnu::always_inline]] inline void rk4(auto& particles, const Field& field, double dt) {
+  if constexpr (requires { particles.ahead_; })
+    if (particles.ahead_.take(particles.position, particles.time, dt)) return;
   field.advect(detail::Question::rk4, particles.position, particles.time, dt);
 }
 void midpoint(auto& particles, const Field& field, double dt) {

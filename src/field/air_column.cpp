@@ -2,19 +2,6 @@
 
 namespace tidewright::field {
 
-Corners without_weightless(Corners corners) {
-  for (int a = 0; a < 3; ++a) {
-    if (corners.parts[a] == 1) {
-      corners.earlier += corners.strides[a];
-      corners.later += corners.strides[a];
-    }
-    if (corners.parts[a] == 0 || corners.parts[a] == 1) corners.strides[a] = 0;
-  }
-  if (corners.later_weight <= time_weight_slack) corners.later = corners.earlier;
-  if (corners.later_weight >= 1 - time_weight_slack) corners.earlier = corners.later;
-  return corners;
-}
-
 std::ptrdiff_t AirColumn::levels_to_means(const Description& field) {
   std::ptrdiff_t levels = 0;
   for (std::size_t v = field.vertical.temperature.value_or(field.variables.size());

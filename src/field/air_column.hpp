@@ -8,9 +8,6 @@
 
 namespace tidewright::field {
 
-// A corner with no weight is not sampled, so a particle on a grid line may have a fill value beside it.
-Corners without_weightless(Corners corners);
-
 // Linear in time, y and then x, each in this way.
 template <class Values, class Weight>
 [[gnu::always_inline]] inline Values between(Values a, Values b, Weight weight) {

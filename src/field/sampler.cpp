@@ -27,20 +27,6 @@ Index strides_of(const Box& box, std::int32_t floats_per_point) {
 
 double per_duration(double earlier, double later) { return later > earlier ? 1 / (later - earlier) : 0; }
 
-// A corner with no weight is not sampled, so a particle on a grid line may have a fill value beside it.
-Corners without_weightless(Corners corners) {
-  for (int a = 0; a < 3; ++a) {
-    if (corners.parts[a] == 1) {
-      corners.earlier += corners.strides[a];
-      corners.later += corners.strides[a];
-    }
-    if (corners.parts[a] == 0 || corners.parts[a] == 1) corners.strides[a] = 0;
-  }
-  if (corners.later_weight <= time_weight_slack) corners.later = corners.earlier;
-  if (corners.later_weight >= 1 - time_weight_slack) corners.earlier = corners.later;
-  return corners;
-}
-
 // Of a scalar, beside land. NaN if no corner that has any weight is wet.
 double mean_of_wet(const Corners& corners) {
   double sum = 0, weights = 0;
@@ -59,6 +45,19 @@ double mean_of_wet(const Corners& corners) {
 }
 
 }  // namespace
+
+Corners without_weightless(Corners corners) {
+  for (int a = 0; a < 3; ++a) {
+    if (corners.parts[a] == 1) {
+      corners.earlier += corners.strides[a];
+      corners.later += corners.strides[a];
+    }
+    if (corners.parts[a] == 0 || corners.parts[a] == 1) corners.strides[a] = 0;
+  }
+  if (corners.later_weight <= time_weight_slack) corners.later = corners.earlier;
+  if (corners.later_weight >= 1 - time_weight_slack) corners.earlier = corners.later;
+  return corners;
+}
 
 Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
     : bricks_(bricks),
@@ -113,6 +112,7 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.earlier_time = field_.times[snapshots_[0]];
   focus_.per_duration = per_duration(focus_.earlier_time, field_.times[snapshots_[1]]);
   focus_.kept.offsets.fill(Columns::nowhere);
+  for (KeptScalar& kept : focus_.kept_scalars) kept.variable = KeptScalar::none;
   focus_.warming = {};
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);

@@ -19,6 +19,9 @@ inline Vec stored_together(double x, double y, double z) {
   return vec;
 }
 
+// A corner with no weight is not sampled, so a particle on a grid line may have a fill value beside it.
+Corners without_weightless(Corners corners);
+
 // For one thread. Positions and times must be finite. A result that sampled a fill value has a NaN.
 class Sampler {
  public:
@@ -37,19 +40,6 @@ class Sampler {
   double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
   // The surface pressure in z's units, which the field must have. The position's z does not matter.
   double ground(const Vec& position, double time);
-  // A scalar at one place and time, level by level. It is for use at once, with no other read between.
-  class Column {
-   public:
-    Column(Sampler& sampler, std::size_t variable, const Vec& position, double time);
-    double at(std::int32_t level);
-
-   private:
-    Sampler& sampler_;
-    const std::size_t variable_;
-    const Vec position_;
-    const double time_;
-    std::optional<Corners> top_;  // of the first cell, if the whole column is at hand
-  };
   const Bricks& bricks() const { return bricks_; }
   InstructionSet set() const { return set_; }
   std::uint64_t focuses() const { return focuses_; }  // the calls of focus_on() so far

@@ -87,6 +87,8 @@ std::vector<std::string> compiling_options() {
       "-mstringop-strategy=libcall "
       // A loop over a batch reads and writes many arrays, which only a test at run time can tell apart.
       "--param=vect-max-version-for-alias-checks=50 "
+      // It is vectorised only if all that it calls is inlined.
+      "--param=max-inline-insns-single=400 --param=max-inline-insns-auto=80 "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself as a fault, and not be optimised into something else.

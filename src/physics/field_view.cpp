@@ -37,6 +37,7 @@ void FieldView::for_batch_steps(const detail::Bunch& bunch) {
   use_ = Use::batch_steps;
   bunch_ = &bunch;
   reads_of_nan_ = 0;
+  lookahead_.forget();
   scalars_.forget();
 }
 

@@ -29,6 +29,8 @@ class FieldView final : public Field {
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
   void for_seeds();
+  // After single steps: whether Entry::step_ahead would have served them as well.
+  bool has_foreseen_only_rk4() const { return lookahead_.has_only_rk4() && scalars_.is_empty(); }
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
   void for_records_of_a_batch(
       const detail::Bunch& bunch);  // by the engine's own code, which may read for all

@@ -22,6 +22,10 @@ std::string unequal_instructions() {
   // C++ does not say what unsigned integer a negative number becomes, and these give another than SSE2.
   for (const char* conversion : {"sd2usi", "ss2usi", "pd2udq", "pd2uqq", "ps2udq", "ps2uqq"})
     for (const char* suffix : {"", "l", "q", "x", "y"}) ban(fmt::format("vcvtt{}{}", conversion, suffix));
+  // Only the first form looks at the rounding mode after each particle.
+  for (const char* setter :
+       {"ldmxcsr", "vldmxcsr", "fldcw", "fldenv", "frstor", "fxrstor", "fxrstor64", "xrstor", "xrstor64"})
+    ban(setter);
   return R"(asm(".ifdef tidewright_is_wide\n)" + text + ".endif\");\n";
 }
 

@@ -19,7 +19,11 @@ class LineUp {
   bool empty() const { return size() == 0; }
   // Returns the next particle's number in the visit.
   std::uint32_t take() {
-    if (size() > prefetched_ahead) __builtin_prefetch(particle(order_[taken_ + prefetched_ahead]).data());
+    if (size() > prefetched_ahead) {
+      const std::byte* const soon = particle(order_[taken_ + prefetched_ahead]).data();
+      __builtin_prefetch(soon);
+      __builtin_prefetch(soon + std::min<std::size_t>(particle_bytes_, 64) - 1);
+    }
     return order_[taken_++];
   }
   ByteView particle(std::size_t number) const {
@@ -27,7 +31,7 @@ class LineUp {
   }
 
  private:
-  static constexpr std::size_t prefetched_ahead = 4;
+  static constexpr std::size_t prefetched_ahead = 64;  // lanes often change hands all at once
 
   const std::size_t particle_bytes_;
   ByteView particles_;

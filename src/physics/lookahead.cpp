@@ -52,6 +52,15 @@ bool Lookahead::guess(const Vec& position, double time) {
     return true;
   }
   if (answered_ == 0) return false;
+  if (const Answers& last = answers_[answered_ - 1];
+      position == last.of(lane)) {  // a substep, or a read after one
+    copy_lanes(last.values, next.position);
+    const double own = bunch_->time[lane], by = time - own;
+    for (int i = 0; i < batch_size_max; ++i)
+      next.time[i] = bunch_->time[i] == own ? time : bunch_->time[i] + by;
+    origin_ = answered_;
+    return true;
+  }
   const Answers& origin = answers_[origin_];
   const Vecs& winds = answers_[answered_ - 1].values;
   for (const double by : {dt_ / 2, dt_}) {

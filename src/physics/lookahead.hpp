@@ -2,7 +2,8 @@
 //
 // Alone, a particle waits on each load in turn. So when one particle of a batch asks something of the
 // field, the answer is worked out for them all. The others' arguments are guessed: most physics ask
-// from where the step began, or at the textbook stages after that. The rest are taken alone.
+// from where the step began or a scheme has taken them, or at the textbook stages after that. The rest are
+// taken alone.
 //
 // An answer is used only for exactly the arguments that it was worked out for, and has the Sampler's
 // own bits. So a wrong guess costs time and nothing else.
@@ -22,13 +23,18 @@ class Lookahead {
 
   void begin(const detail::Bunch& bunch, double dt);
   void forget();
+  // Whether all that was worked out is the whole batch's RK4 step.
+  bool has_only_rk4() const {
+    return bunch_ && answered_ == 1 && answers_[0].dt == dt_ &&
+           answers_[0].known[static_cast<int>(detail::Question::rk4)] == field::first_lanes(bunch_->size);
+  }
   // For a question that the cue has no answer to. If it is a new one, this may give the cue its answer.
   void consider(detail::Question question, const Vec& position, double time, double dt);
   // The last answers that the current particle was given, if there are any.
   const detail::Answers* last_given() const { return cue_.next == cue_.first ? nullptr : cue_.next - 1; }
 
  private:
-  static constexpr int questions_max = 8;
+  static constexpr int questions_max = 16;
 
   bool guess(const Vec& position, double time);
   void work_out(detail::Question question);
@@ -55,6 +61,7 @@ class ScalarLookahead {
     bunch_ = &bunch, lane_ = &lane, dt_ = dt, answered_ = 0;
   }
   void forget() { bunch_ = nullptr, answered_ = 0; }
+  bool is_empty() const { return answered_ == 0; }
   // Null, if it was not guessed. Not finite, if the kernels left it undone.
   const double* find(std::string_view name, const Vec& position, double time) const {
     for (int i = 0; i < answered_; ++i) {
@@ -91,7 +98,7 @@ class ScalarLookahead {
   }
 
  private:
-  static constexpr int questions_max = 8;
+  static constexpr int questions_max = 16;
 
   detail::Answers* guess(const Vec& position, double time, const detail::Answers* last_given);
 

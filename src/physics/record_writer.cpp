@@ -117,7 +117,11 @@ void RecordWriter::put_position_as(Type type, const Vec& position) {
   // Names are compared only the first time that the position comes at this place.
   const std::pair place(next_column_, type);
   if (known_position_ == place) {
-    for (const Real value : values) write(value);
+    std::byte* const to = &room_[next_byte_];
+    next_byte_ += sizeof values;
+    next_column_ += 3;
+#pragma GCC unroll 3
+    for (int a = 0; a < 3; ++a) std::memcpy(to + a * sizeof(Real), &values[a], sizeof(Real));
     return;
   }
   static constexpr std::string_view names[2][3] = {{"x", "y", "z"}, {"lon", "lat", "z"}};

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <bit>
+#include <chrono>
 
 #include "field/maths/randoms.hpp"
 #include "physics/float_mode.hpp"
@@ -12,6 +13,7 @@ namespace tidewright::physics {
 namespace {
 
 constexpr int check_gap_max = 1024;  // a repeat costs some 20 steps of a batch
+constexpr int steps_ahead_max = 256;
 constexpr std::string_view differs =
     "is not deterministic: the results differ between runs. Use tw::Random, and keep all that changes in "
     "State";
@@ -248,9 +250,14 @@ Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick
 }
 
 // A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
-std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch) {
+std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   const double dt = job_.timeline.dt;
   if (entry_.draws) begin_randoms(bunch, set_);
+  if (is_ahead) {
+    announce(Function::step, bunch, Progress::whole_batch);
+    field_.for_batch_steps(bunch);
+    return call([&] { entry_.step_ahead(physics_, bunch, ahead_, field_, dt); });
+  }
   announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
   entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
   while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {
@@ -288,8 +295,24 @@ Result<LaneMask> Runner::step_each_alone(Bunch& bunch) {
   return missing;
 }
 
-Result<LaneMask> Runner::step_together(Bunch& bunch) {
-  const auto trouble = try_step(bunch);
+// Says whether Entry::step_ahead is to take this step.
+bool Runner::look_ahead(const Bunch& bunch) {
+  if (steps_ahead_ == 0 || bunch.size == 1 || precautions_.one_at_a_time) return false;
+  copy_lanes(bunch.position, ahead_);
+  const bool is_whole =
+      sampler_->try_advect(field::rk4_scheme, bunch.size, ahead_, bunch.time, job_.timeline.dt) == 0;
+  steps_ahead_ = is_whole ? steps_ahead_ - 1 : 0;
+  return is_whole;
+}
+
+Result<LaneMask> Runner::step_together(Bunch& bunch, bool is_ahead) {
+  using Clock = std::chrono::steady_clock;
+  const bool watches = !is_ahead && entry_.step_ahead && entry_.is_wide();
+  const Clock::time_point began = watches ? Clock::now() : Clock::time_point();
+  const auto trouble = try_step(bunch, is_ahead);
+  // A slow physics would gain nothing, and a whole batch of it might take longer than one call may.
+  if (watches && field_.has_foreseen_only_rk4() && Clock::now() - began < std::chrono::microseconds(100))
+    steps_ahead_ = steps_ahead_max;
   if (!trouble && progress_.one_is_missing == 0) {
     const LaneMask missing = progress_.missing;
     // A one-particle step leaves these as they were, and before_ may not have them.
@@ -336,11 +359,14 @@ Result<> Runner::check_step(Bunch& bunch, int lane) {
 
 Result<LaneMask> Runner::step(Bunch& bunch) {
   const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
-  if (checks || entry_.takes_batches || precautions_.one_at_a_time) {  // the step may be taken again
+  const bool is_ahead = look_ahead(bunch);
+  if (checks || is_ahead || entry_.takes_batches ||
+      precautions_.one_at_a_time) {  // the step may be taken again
     copy_lanes(bunch.position, before_.position);
     if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
   }
-  const Result<LaneMask> missing = precautions_.one_at_a_time ? step_each_alone(bunch) : step_together(bunch);
+  const Result<LaneMask> missing =
+      precautions_.one_at_a_time ? step_each_alone(bunch) : step_together(bunch, is_ahead);
   TW_TRY(missing);
   if (checks) {
     const auto lane = static_cast<int>(steps_checked_++ * 37 % bunch.size);

@@ -84,10 +84,11 @@ class Runner {
   std::optional<Trouble> call(auto&& code);
   Error error_of(const Trouble& trouble, const Bunch& bunch) const;
   std::optional<Trouble> write_records(const Bunch& bunch, LaneMask lanes);
-  std::optional<Trouble> try_step(Bunch& bunch);
+  std::optional<Trouble> try_step(Bunch& bunch, bool is_ahead = false);
+  bool look_ahead(const Bunch& bunch);
   Result<bool> step_alone(const Bunch& bunch, int lane);
   Result<LaneMask> step_each_alone(Bunch& bunch);
-  Result<LaneMask> step_together(Bunch& bunch);
+  Result<LaneMask> step_together(Bunch& bunch, bool is_ahead);
   Result<> check_step(Bunch& bunch, int lane);
   Result<> check_missing(const Bunch& bunch, LaneMask missing);
   bool same_outcome(const Bunch& bunch, int lane) const;
@@ -111,8 +112,10 @@ class Runner {
   void* physics_ = nullptr;  // once it is constructed
   Precautions precautions_;
 
-  Bunch before_;  // the outcomes as the step began
-  Bunch alone_;   // one particle, for a call that is repeated
+  Bunch before_;              // the outcomes as the step began
+  Bunch alone_;               // one particle, for a call that is repeated
+  alignas(64) Vecs ahead_{};  // for Entry::step_ahead,
+  int steps_ahead_ = 0;       // which takes so many more steps before the physics is watched again
   Bytes first_records_;
   Schedule seed_checks_, step_checks_, record_checks_, pick_checks_;
   unsigned steps_checked_ = 0;

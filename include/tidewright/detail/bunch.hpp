@@ -13,12 +13,9 @@ struct alignas(64) Answers {
   std::array<LaneMask, 4> known;  // by Question
 
   bool has(int lane, Question question, const Vec& at, double when, double step) const {
-    const auto differs = [](double a, double b) {
-      return __builtin_bit_cast(std::uint64_t, a) != __builtin_bit_cast(std::uint64_t, b);
-    };
-    return (known[static_cast<int>(question)] >> lane & 1) != 0 && !differs(position[0][lane], at[0]) &&
-           !differs(position[1][lane], at[1]) && !differs(position[2][lane], at[2]) &&
-           !differs(time[lane], when) && (question == Question::wind || !differs(dt, step));
+    return (known[static_cast<int>(question)] >> lane & 1) != 0 && same_bits(position[0][lane], at[0]) &&
+           same_bits(position[1][lane], at[1]) && same_bits(position[2][lane], at[2]) &&
+           same_bits(time[lane], when) && (question == Question::wind || same_bits(dt, step));
   }
   Vec of(int lane) const { return {values[0][lane], values[1][lane], values[2][lane]}; }
 };

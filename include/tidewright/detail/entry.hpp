@@ -69,6 +69,11 @@ struct Entry {
   void (*pick)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, std::span<Pick>);
   const void* shared = nullptr;  // for create(), in an entry that is made at run time
   bool draws = true;             // false if step() is known to draw no random number
+  // Optional: as step(), for a one-particle physics, given where RK4 takes each particle. Like a batch's
+  // step, it does not say which particle it has got to. Only for wide forms, which leave the rounding mode
+  // alone.
+  void (*step_ahead)(const void* physics, Bunch&, const Vecs& ahead, const Field&, double dt) = nullptr;
+  bool (*is_wide)() = nullptr;
 };
 
 constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a Random's `when` that no step has
@@ -346,15 +351,23 @@ struct OptionalFunctions {
                 "const`, and public. A helper needs another name");
 };
 
-// The processor's rounding mode and flush-to-zero.
+// Whether this is the physics' form for AVX2 or AVX-512. All are preprocessed alike, so only the assembler
+// knows.
+inline bool is_wide() {
+  bool wide = false;
+  asm(".ifdef tidewright_is_wide\nmovb $1, %0\n.endif" : "+r"(wide));
+  return wide;
+}
+
+// The processor's rounding mode and flush-to-zero. Reading them takes a third of a simple step, and a physics
+// that can change them has no wide forms (physics/forms.hpp), so those do not.
 inline std::uint64_t float_mode() {
-  std::uint32_t sse;
-  std::uint16_t x87;
-  asm volatile("stmxcsr %0; fnstcw %1" : "=m"(sse), "=m"(x87));
+  std::uint32_t sse = 0;
+  std::uint16_t x87 = 0;
+  asm volatile(".ifndef tidewright_is_wide\nstmxcsr %0\nfnstcw %1\n.endif" : "+m"(sse), "+m"(x87));
   return std::uint64_t{x87} << 32 | sse >> 6;
 }
 
-// Each function of a physics is called from one place, since a second copy would only take time to compile.
 template <class P, class State = typename StateOf<P>::type>
 struct Adapter {
   using One = Particle<State>;
@@ -411,7 +424,7 @@ struct Adapter {
     return false;
   }
 
-  static One take(const Bunch& bunch, int i) {
+  [[gnu::always_inline]] static One take(const Bunch& bunch, int i) {
     return {{bunch.position[0][i], bunch.position[1][i], bunch.position[2][i]},
             bunch.time[i],
             bunch.id[i],
@@ -419,8 +432,9 @@ struct Adapter {
             false,
             static_cast<const State*>(bunch.states)[i]};
   }
-  static void put_back(const One& one, Bunch& bunch, int i) {
-    for (int axis = 0; axis < 3; ++axis) bunch.position[axis][i] = one.position[axis];
+  [[gnu::always_inline]] static void put_back(const One& one, Bunch& bunch, int i) {
+    bunch.position[0][i] = one.position[0], bunch.position[1][i] = one.position[1],
+    bunch.position[2][i] = one.position[2];
     bunch.stopped[i] = one.stopped;
     new (static_cast<State*>(bunch.states) + i) State(one.state);
   }
@@ -476,6 +490,20 @@ struct Adapter {
     }
   }
 
+  static void step_ahead(const void* physics, Bunch& bunch, const Vecs& ahead, const Field& field,
+                         double dt) {
+    if constexpr (!steps_batch && steps_one) {
+      for (int i = 0, size = bunch.size; i < size; ++i) {
+        One one = take(bunch, i);
+        one.ahead_ = {true, one.position[0], one.position[1], one.position[2], one.time,
+                      dt,   ahead[0][i],     ahead[1][i],     ahead[2][i]};
+        Random random = bunch.randoms[i];
+        static_cast<const P*>(physics)->step(one, field, dt, random);
+        put_back(one, bunch, i);
+      }
+    }
+  }
+
   static void record(const void* physics, const Bunch& bunch, int i, const Field& field, Recorder& out) {
     const One one = take(bunch, i);
     if constexpr (records) {
@@ -515,7 +543,11 @@ constexpr Entry entry_of() {
           A::seed,
           A::step,
           A::record,
-          nullptr};
+          nullptr,
+          nullptr,
+          true,
+          A::steps_batch ? nullptr : A::step_ahead,
+          is_wide};
 }
 
 }  // namespace tidewright::detail

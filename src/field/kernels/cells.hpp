@@ -7,6 +7,7 @@
 //
 //   three components:  (u, v, w, next u) at the lower z; the same at the upper; (next v, next w) at both
 //   two:               (u, v, next u, next v) at each z
+//   a scalar:          (value, next value) at both
 #pragma once
 
 #include "field/kernels/registers.hpp"
@@ -14,20 +15,20 @@
 namespace tidewright::field {
 namespace {
 
+// A scalar has one component.
 template <int components, bool has_levels>
 class CellsOfLanes {
  public:
-  explicit CellsOfLanes(Focus& focus)
-      : kept_(focus.kept),
-        earlier_(focus.earlier),
-        later_(focus.later),
-        dy_(focus.strides[1]),
-        dz_(focus.strides[2]) {}
+  CellsOfLanes(const Focus& focus, float* kept, std::size_t start, const Index& strides)
+      : kept_(kept),
+        earlier_(focus.earlier + start),
+        later_(focus.later + start),
+        dy_(strides[1]),
+        dz_(strides[2]) {}
 
-  // The cell that the lane's offset names.
-  void load(std::size_t lane) const {
-    const float *earlier = earlier_ + kept_.offsets[lane], *later = later_ + kept_.offsets[lane];
-    float* const to = &kept_.quads[starts[lane]];
+  void load(std::size_t lane, std::size_t offset) const {
+    const float *earlier = earlier_ + offset, *later = later_ + offset;
+    float* const to = kept_ + starts[lane];
 #pragma GCC unroll 2
     for (int y = 0; y < 2; ++y) {
 #pragma GCC unroll 3
@@ -44,14 +45,14 @@ class CellsOfLanes {
   void blend(int lane, Floats x, Floats y, Floats z, Floats later_weight, Floats (&wind)[3]) const {
     Floats four[4], rest[4];
     const auto take = [&]<int j> {
-      const float* const from = &kept_.quads[(lane * 4 + j * width) * 4 * quads];
+      const float* const from = kept_ + std::ptrdiff_t{lane * 4 + j * width} * 4 * quads;
       const auto spread = [](Floats values) { return mixed<0x55 * j>(values, values); };
       const auto now = [&](int row, int q) {
         return fused(spread(later_weight), read<Floats>(from + place_of(row, 1, q)),
                      read<Floats>(from + place_of(row, 0, q)));
       };
       const auto line = [&](int q) { return lerp(now(0, q), now(1, q), spread(y)); };
-      four[j] = has_levels ? lerp(line(0), line(1), spread(z)) : line(0);
+      four[j] = quads > 1 ? lerp(line(0), line(1), spread(z)) : line(0);
       if constexpr (components == 3) rest[j] = line(2);
     };
     take.template operator()<0>(), take.template operator()<1>();
@@ -67,6 +68,9 @@ class CellsOfLanes {
       wind[0] = lerp(even(front), odd(back), x);
       wind[1] = lerp(odd(front), even(next), x);
       wind[2] = lerp(even(back), odd(next), x);
+    } else if constexpr (components == 1) {
+      wind[0] = has_levels ? lerp(lerp(even(front), even(back), z), lerp(odd(front), odd(back), z), x)
+                           : lerp(even(front), odd(front), x);
     } else {
       wind[0] = lerp(even(front), even(back), x);
       wind[1] = lerp(odd(front), odd(back), x);
@@ -88,11 +92,13 @@ class CellsOfLanes {
   }();
 
   __m128 quad_at(const float* corner, int quad) const {
-    if (quad < 2) return _mm_loadu_ps(corner + quad * dz_);
-    return _mm_loadh_pi(__m128(_mm_loadu_si64(corner + 4)), reinterpret_cast<const __m64*>(corner + dz_ + 4));
+    if (components > 1 && quad < 2) return _mm_loadu_ps(corner + quad * dz_);
+    const float* const pair = components == 1 ? corner : corner + 4;
+    const auto lower = __m128(_mm_loadu_si64(pair));
+    return has_levels ? _mm_loadh_pi(lower, reinterpret_cast<const __m64*>(pair + dz_)) : lower;
   }
 
-  KeptCells& kept_;
+  float* kept_;
   const float *earlier_, *later_;
   std::size_t dy_, dz_;
 };
@@ -109,29 +115,37 @@ void warm_a_little(Focus& focus) {
   warming.floats_done += lines * line_floats;
 }
 
-// Samples the wind, as the brick holds it, where `probes` say. Calls take(lane, wind) for each `width` lanes.
+// Samples where `probes` say, and calls take(lane, values) for each `width` lanes. `offsets` are those of the
+// cells that are kept, and count `per_point` floats for each of the cells' own.
 // Each of its three loops takes the whole batch, so that the loads of many lanes are in flight at once.
-template <int components, Z kind>
-void sample(Focus& focus, int count, auto& probes, auto take) {
+template <Z kind, int per_point>
+void sample(Focus& focus, const auto& cells, Lanes<std::uint32_t>& kept, int count, auto& probes, auto take) {
   struct {
     Floats x, y, z, later_weight;
   } parts[lanes_max / width];
   LaneMask moved = 0;
   locate_all<kind>(focus, count, probes, [&](int lane, unsigned live, const Footing& at, Floats z) {
-    std::uint32_t* const offsets = &focus.kept.offsets[lane];
+    std::uint32_t* const offsets = &kept[lane];
     moved |= LaneMask{differing(at.places.offset, read<Words>(offsets)) & live} << lane;
     write(offsets, live == all_lanes ? at.places.offset : at.places.offset | where(~live));
     parts[lane / width] = {at.x_or_nan(), at.y, z, at.later_weight};
   });
   warm_a_little(focus);
-  const CellsOfLanes<components, kind != Z::single> cells(focus);
-  for (; moved != 0; moved &= moved - 1) cells.load(__builtin_ctzll(moved));
+  for (; moved != 0; moved &= moved - 1)
+    cells.load(__builtin_ctzll(moved), kept[__builtin_ctzll(moved)] / per_point);
   for (int lane = 0; lane < count; lane += width) {
     const auto& [x, y, z, later_weight] = parts[lane / width];
     Floats wind[3];
     cells.blend(lane, x, y, z, later_weight, wind);
     take(lane, wind);
   }
+}
+
+// As the brick holds it.
+template <int components, Z kind>
+void sample_wind(Focus& focus, int count, auto& probes, auto take) {
+  const CellsOfLanes<components, kind != Z::single> cells(focus, focus.kept.quads.data(), 0, focus.strides);
+  sample<kind, 1>(focus, cells, focus.kept.offsets, count, probes, take);
 }
 
 }  // namespace

@@ -52,6 +52,15 @@ struct alignas(64) KeptCells {
   std::array<float, 48 * std::size_t{lanes_max}> quads{};
 };
 
+// The same for a scalar.
+struct alignas(64) KeptScalar {
+  static constexpr std::size_t none = 0;  // which is a wind's
+
+  Lanes<std::uint32_t> offsets{};  // as for the wind
+  std::array<float, 16 * std::size_t{lanes_max}> quads{};
+  std::size_t variable = none;
+};
+
 // The brick's box along one axis, with each number in every lane of a register.
 struct alignas(64) Span {
   using Copies = std::array<std::uint32_t, 16>;
@@ -96,6 +105,7 @@ struct Focus {
   std::array<Span, 3> spans;
   std::array<RecentCells, 3> recent;
   KeptCells kept;
+  std::array<KeptScalar, 8> kept_scalars;  // by variable, modulo their number
   Columns columns;
   std::int32_t last_level = 0;      // a guess for a single particle's cell on hybrid levels
   std::shared_ptr<MeshCells> mesh;  // if the grid has one

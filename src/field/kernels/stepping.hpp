@@ -117,7 +117,7 @@ template <int components, Z kind>
     AtStage probes{focus, positions, is_later ? &times : nullptr, dt * scheme.when[stage], paths};
     const Floats weight = static_cast<float>(scheme.weight[stage]) - Floats{};
     const bool on_sphere = focus.degrees_per_metre > 0;
-    sample<components, kind>(focus, count, probes, [&](int lane, Floats(&slope)[3]) {
+    sample_wind<components, kind>(focus, count, probes, [&](int lane, Floats(&slope)[3]) {
       Path& path = paths[lane / width];
       if (on_sphere) slope[0] *= path.secant;
 #pragma GCC unroll 3

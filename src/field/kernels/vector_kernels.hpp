@@ -18,7 +18,7 @@ template <int components, Z kind>
                                   Vecs& winds) {
   LaneMask undone = 0;
   const ProbesFor<kind> probes{focus, at, times};
-  sample<components, kind>(focus, count, probes, [&](int lane, const Floats(&values)[3]) {
+  sample_wind<components, kind>(focus, count, probes, [&](int lane, const Floats(&values)[3]) {
 #pragma GCC unroll 2
     for (int h = 0; h < 2; ++h) {
       Doubles wind[3] = {};
@@ -36,21 +36,27 @@ template <int components, Z kind>
 template <int components, Z kind>
 [[gnu::flatten]] void scalar_in(Focus& focus, std::size_t variable, int count, const Vecs& at,
                                 const Lanes<double>& times, Lanes<double>& values) {
-  alignas(64) std::array<Lanes<float>, 3> parts;
-  alignas(64) Lanes<float> weights;
-  alignas(64) Lanes<std::uint32_t> offsets;
   const ProbesFor<kind> probes{focus, at, times};
-  locate_all<kind>(focus, count, probes, [&](int lane, unsigned, const Footing& footing, Floats z) {
-    write(&weights[lane], footing.later_weight);
-    write(&parts[0][lane], footing.x_or_nan());
-    write(&parts[1][lane], footing.y);
-    write(&parts[2][lane], z);
-    write(&offsets[lane], footing.places.offset);
-  });
-  for (int lane = 0; lane < count; ++lane) {
-    values[lane] = scalar_at(focus, variable, offsets[lane] / components, parts[0][lane], parts[1][lane],
-                             parts[2][lane], weights[lane]);
+  const auto put = [&](int lane, Floats these) {
+    write(&values[lane], half_of(these, 0));
+    write(&values[lane + doubles], half_of(these, 1));
+  };
+  if (variable < components) {
+    return sample_wind<components, kind>(focus, count, probes, [&](int lane, const Floats(&wind)[3]) {
+      const Ints has_gap = (wind[0] + wind[1] + wind[2]) * 0 != 0;
+      put(lane, Floats(Words(wind[variable]) | Words(has_gap)));
+    });
   }
+  KeptScalar& kept = focus.kept_scalars[variable % focus.kept_scalars.size()];
+  if (kept.variable != variable) {
+    kept.variable = variable;
+    for (int lane = 0; lane < lanes_max; lane += width)
+      write(&kept.offsets[lane], Columns::nowhere + Words{});
+  }
+  const CellsOfLanes<1, kind != Z::single> cells(focus, kept.quads.data(), focus.slots[variable].start,
+                                                 focus.scalar_strides);
+  sample<kind, components>(focus, cells, kept.offsets, count, probes,
+                           [&](int lane, const Floats(&found)[3]) { put(lane, found[0]); });
 }
 
 // Runs the form of a kernel that is made for the focus's grid.

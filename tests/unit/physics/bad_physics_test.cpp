@@ -10,9 +10,9 @@ namespace {
 constexpr auto misdeeds = R"(
   struct State { double x; };
   std::string_view where, what;
+  double kept = 0;  // or a division whose result nobody uses would be left out
   explicit Mine(const tw::Parameters& p) : where(p.text("where")), what(p.text("what")) {
-    double x = 0;
-    if (where == "constructor") misbehave(x);
+    if (where == "constructor") misbehave(kept);
   }
   static int descend(int depth) {
     volatile char frame[20000];

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <random>
 
 #include "physics/compiler.hpp"
@@ -106,6 +107,21 @@ class Writer {
   std::mt19937 engine_;
 };
 
+// The same step, for one particle.
+std::string for_one(std::string text) {
+  for (const auto [batch, one] : std::initializer_list<std::array<const char*, 2>>{
+           {"tw::Batch<State>& b, const tw::Field& field, double dt",
+            "tw::Particle<State>& b, const tw::Field& field, double dt, tw::Random& random"},
+           {"for (int i = 0; i < b.size; ++i)", ""},
+           {"[i]", ""},
+           {"b.random(i)", "random"},
+           {"stop(i)", "stop()"},
+           {"b.set_position(i, ", "b.position = ("},
+           {"b.position_of(i)", "b.position"}})
+    boost::replace_all(text, batch, one);
+  return text;
+}
+
 TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
   for (unsigned seed = 0; seed < 6; ++seed) {
     Case test =
@@ -120,12 +136,39 @@ TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
     Case definition = test;
     definition.pace = Pace::plain;
     const Outcome wanted = trace(definition);
-    for (const Form& form : forms) {
-      if (form.set > field::best_instruction_set()) continue;
-      test.set = form.set;
-      EXPECT_TRUE(trace(test) == wanted) << seed << form.options << '\n' << Writer(seed).physics();
+    for (const std::string& physics : {Writer(seed).physics(), for_one(Writer(seed).physics())}) {
+      test.use_physics(physics);
+      for (const Form& form : forms) {
+        if (form.set > field::best_instruction_set()) continue;
+        test.set = form.set;
+        EXPECT_TRUE(trace(test) == wanted) << seed << form.options << '\n' << physics;
+      }
     }
   }
+}
+
+// By then its steps are taken as a batch's are, and it has never read anything but its RK4 step.
+TEST(Forms, AOneParticleStepMayTurnOddLate) {
+  const auto odd = [](const std::string& statement) {
+    Case test = gridded({even_axis(0, 1, 9), even_axis(0, 1, 9), even_axis(0, 1, 3)}, {0, 100}, {0, 1, 20, 5},
+                        [](const Vec& p, double) {
+                          return std::array<double, 4>{0.01, 0.02, 0, p[0] < 2 ? NAN : 1};
+                        });
+    test.job().seeding.count = 300;
+    test.use_physics(
+        fmt::format(R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {{
+      const bool is_odd = p.id == 70 && p.time == 10;
+      if (p.id == 71 && p.time == 9) p.position[0] = 4;
+      tw::rk4(p, field, dt);
+      if (is_odd) {{ {} }} }})",
+                    statement));
+    return test;
+  };
+  const Case gap = odd(R"(p.position[0] += field.scalar("t", {1, 1, 1}, 0);)");
+  EXPECT_EQ(trace(gap).tracks[70].ending, job::Ending::missing_data);
+  expect_same_bits_however_traced(gap);
+  for (const char* fault : {"throw 1;", "__builtin_trap();", "__builtin_ia32_ldmxcsr(0x9fc0);"})
+    EXPECT_TRUE(mentions(error_of(odd(fault)), {"particle 70, step 10"})) << fault;
 }
 
 }  // namespace
