@@ -61,6 +61,11 @@ class Parameters {
 
 struct NoState {};
 
+// For TIDEWRIGHT_PHYSICS(Mine, tw::NoSeed): the physics lacks that function, and any member of its name is a
+// helper. A `final` type must say so, since C++ cannot tell whether it has a mistaken one.
+struct NoSeed {};
+struct NoRecord {};
+
 template <class State = NoState>
 struct Particle {
   Vec position;
@@ -260,16 +265,9 @@ class Recorder {
 #include "detail/bunch.hpp"
 #include "detail/entry.hpp"
 
-// g++ does not check access in the arguments of an explicit instantiation, so there a private member shows.
-// The last two lines are for physics/final_templates.cpp.
+// The physics' type; and then NoSeed or NoRecord, if it needs them.
 #define TIDEWRIGHT_PHYSICS(...)                                                                       \
   extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics() { \
     static constexpr auto entry = ::tidewright::detail::entry_of<__VA_ARGS__>();                      \
     return &entry;                                                                                    \
-  }                                                                                                   \
-  template <bool seed, bool record>                                                                   \
-  struct TidewrightCheck : ::tidewright::detail::OptionalFunctions<seed, record> {};                  \
-  template struct TidewrightCheck<::tidewright::detail::Adapter<__VA_ARGS__>::hides_seed(),           \
-                                  ::tidewright::detail::Adapter<__VA_ARGS__>::hides_record()>;        \
-  using TidewrightType = __VA_ARGS__;                                                                 \
-  struct TidewrightEnd;
+  }

@@ -1,9 +1,12 @@
 # guest-29: a `final` physics with a helper named `seed` or `record` is refused
 
 - Class: other promise
-- State: open
+- State: fixed
 - Test: `tests/system/test_compiling.py::test_a_final_type_may_call_a_helper_named_seed_or_record`
 - Found by: a developer, attacking the fix of guest-22
+
+**Closed by a contract.** A `final` type that lacks `seed` or `record` says so in `TIDEWRIGHT_PHYSICS`, with `tw::NoSeed` or `tw::NoRecord`, and is refused until it does.
+Its members of that name are then helpers. The trial calls and the reading of the compiler's messages are deleted. What follows is the account from before that.
 
 **How it showed.** 0.5.0 refused a final type with a helper such as `template <class R> void seed(R&, int)`, or failed to compile it. 0.4.0
 traced it. Since guest-31 such a helper is refused in a private base too.

@@ -57,6 +57,9 @@ using Slope = std::array<float, 3>;
 [[gnu::always_inline]] inline Place place_ahead(const Ruler& ruler, double from, Place first, float slope,
                                                 float units, float cells) {
   const float ahead = fused(slope, cells, first.part);
+  // As below. But with a branch, the processor can load the cell before it has the last stage's slope.
+  if (ruler.even && first.cell >= 0 && first.cell < ruler.cells && ahead > 0 && ahead < 1) [[likely]]
+    return {first.cell, ahead};
   if (ruler.even && ruler.cells > 0 && first.cell > -first_cell_max && first.cell < first_cell_max &&
       __builtin_fabsf(ahead) < cells_ahead_max) {
     const float whole = __builtin_floorf(ahead);

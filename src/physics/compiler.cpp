@@ -16,7 +16,6 @@
 
 #include "base/c_strings.hpp"
 #include "physics/compile_cache.hpp"
-#include "physics/final_templates.hpp"
 #include "physics/forms.hpp"
 #include "physics/kit.hpp"
 
@@ -330,27 +329,13 @@ struct Compilation::Run {
     });
   }
 
-  Result<std::string> diagnose(const std::string& text) {
-    const fs::path file = scratch.path() / "asked.ii";
-    if (!write_file(file, text)) return failure(cannot_write);
-    TW_TRY(start(
-        {file, "-fsyntax-only", "-fno-access-control", "-fmax-errors=0", "-fno-diagnostics-show-caret"}));
-    succeeds(children[0]);
-    return read_file(scratch.path() / "log");
-  }
-
   Result<std::string> take_library() {
     Result<std::string> library = take_forms();
     if (library && needs_later_libstdcxx(*library)) {
       TW_TRY(start_compiling(/*with_own_libstdcxx=*/true));
       library = take_forms();
     }
-    TW_TRY(library);
-    const Result<> checked = check_final_templates(*library, read_file(scratch.path() / "physics.ii"),
-                                                   [&](const std::string& text) { return diagnose(text); });
-    if (checked) return library;
-    if (checked.error().kind != Error::Kind::bad_input) return tl::unexpected(checked.error());
-    return bad_input(fmt::format("{} does not compile; correct this:\n  {}", path, checked.error().message));
+    return library;
   }
 };
 

@@ -161,12 +161,12 @@ struct Helped final BASES {
   void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { STEP; }
 };
 AFTER
-TIDEWRIGHT_PHYSICS(Helped)
+TIDEWRIGHT_PHYSICS(Helped, LACKS)
 """
 
 
-def write_helped(folder, members, step, before="", bases="", after=""):
-    code = HELPED
+def write_helped(folder, members, step, before="", bases="", after="", lacks="tw::NoRecord"):
+    code = HELPED.replace("LACKS", lacks)
     for mark, text in {"MEMBERS": members, "STEP": step, "BEFORE": before, "BASES": bases, "AFTER": after}.items():
         code = code.replace(mark, text)
     return write_job(folder, code=code, particles={"count": 1})
@@ -206,14 +206,25 @@ LOOKALIKES = {
     "of-a-private-base": ("", "X = seed(1)", "struct B { static int seed(auto n) { return n; } };", ": private B"),
     "inherited": ("", "X = seed(1)", "namespace { template <class T> struct B { T seed(auto n) const { return n; } }; }", ": B<int>"),
 }
-REFUSED = pytest.mark.xfail(strict=True, reason="guest-29: nothing tells this helper from a mistake")
 
 
-@pytest.mark.parametrize("helper", [*HELPERS, *(pytest.param(each, marks=REFUSED) for each in LOOKALIKES)])
+@pytest.mark.parametrize("helper", [*HELPERS, *LOOKALIKES])
 def test_a_final_type_may_call_a_helper_named_seed_or_record(tmp_path, helper):
     members, step, *more = (HELPERS | LOOKALIKES)[helper]
-    job = write_helped(tmp_path, members, step.replace("X", "p.position[0]"), *more)
+    job = write_helped(tmp_path, members, step.replace("X", "p.position[0]"), *more, lacks="tw::NoSeed, tw::NoRecord")
     assert tidewright("reference", job).stdout.splitlines()[-1].split(",")[2] == "1"
+
+
+def test_a_final_type_says_what_it_lacks_and_nothing_else(tmp_path):
+    def complaint(members, lacks):
+        return tidewright("reference", write_helped(tmp_path, members, "", lacks=lacks), expect=2).stderr
+
+    sound = "void seed(tw::Particle<State>& p, tw::Random&) const { p.position[0] = 1; }"
+    assert "TIDEWRIGHT_PHYSICS(Type, tw::NoSeed)" in complaint("", "tw::NoRecord")
+    assert "TIDEWRIGHT_PHYSICS(Type, tw::NoRecord)" in complaint("", "tw::NoSeed")
+    assert "remove tw::NoSeed" in complaint(sound, "tw::NoSeed, tw::NoRecord")
+    assert "takes only" in complaint(sound, "tw::NoRecord, int")
+    assert tidewright("reference", write_helped(tmp_path, sound, "")).stdout.splitlines()[-1].split(",")[2] == "1"
 
 
 WRONG_SEED = "void seed(tw::Particle<State>& p, tw::Random&) { p.state.mass = 1; }"
@@ -288,7 +299,7 @@ def test_a_mistaken_seed_is_refused_though_step_calls_one(tmp_path, mistake):
     ],
 )
 def test_a_mistake_that_no_plain_call_suits_is_refused(tmp_path, form, name):
-    job = write_helped(tmp_path, form.replace("NAME", name) + " {} public:", "")
+    job = write_helped(tmp_path, form.replace("NAME", name) + " {} public:", "", lacks="tw::NoRecord" if name == "seed" else "tw::NoSeed")
     assert f"{name} must be" in tidewright("reference", job, expect=2).stderr
 
 

@@ -115,145 +115,15 @@ constexpr std::array<bool, sizeof(State)> compared_bytes() {
     return {};
 }
 
-// A name that a physics has too is ambiguous here, whatever its signature.
+// A name that a physics has too is ambiguous here, whatever its signature. A final type has no such test.
 struct OptionalNames {
   int seed, record;
 };
 template <class P>
 struct WithOptionalNames : std::conditional_t<std::is_final_v<P>, NoState, P>, OptionalNames {};
 
-// A final type has no such test. So it is called with anything, provided that the first or the second is of
-// one of our types. Otherwise it is some helper of that name.
-struct Anything {
-  template <class T>
-  operator T&() const;
-};
-template <class T, class... Others>
-constexpr bool is_among = (std::is_same_v<T, Others> || ...);
-template <class T>
-constexpr bool is_ours = is_among<T, Vec, Field, Random, Recorder, Parameters>;
-template <class State>
-constexpr bool is_ours<Particle<State>> = true;
-template <class State>
-constexpr bool is_ours<Batch<State>> = true;
-template <class State>
-struct AnyOfOurs {
-  template <class T, class Bare = std::remove_cv_t<T>,
-            class = std::enable_if_t<is_ours<Bare> || std::is_same_v<Bare, State>>>
-  operator T&() const;
-};
 template <class T>
 T&& some();  // never called
-
-// `plain` also finds a member that is marked `&&`, and `spelt_out` a template whose argument must be given.
-// `makes` finds one that returns the type that it is given.
-struct SeedCalls {
-  template <class P, class... A>
-  static constexpr bool plain() {
-    if constexpr (requires { some<P&>().seed(some<A>()...); }) return true;
-    return requires { some<P>().seed(some<A>()...); };
-  }
-  template <class P, class... A>
-  static constexpr bool spelt_out() {
-    if constexpr (requires { some<P&>().template seed<double>(some<A>()...); }) return true;
-    return requires { some<P&>().template seed<1>(some<A>()...); };
-  }
-  template <class P, class A>
-  static constexpr bool makes() {
-    return requires { some<double&>() = some<P&>().template seed<double>(some<A>()); };
-  }
-};
-struct RecordCalls {
-  template <class P, class... A>
-  static constexpr bool plain() {
-    if constexpr (requires { some<P&>().record(some<A>()...); }) return true;
-    return requires { some<P>().record(some<A>()...); };
-  }
-  template <class P, class... A>
-  static constexpr bool spelt_out() {
-    if constexpr (requires { some<P&>().template record<double>(some<A>()...); }) return true;
-    return requires { some<P&>().template record<1>(some<A>()...); };
-  }
-  template <class P, class A>
-  static constexpr bool makes() {
-    return requires { some<double&>() = some<P&>().template record<double>(some<A>()); };
-  }
-};
-
-// With these arguments, and any more.
-template <class Calls, class P, bool may_spell_out, class... A>
-constexpr bool can_call() {
-  bool can = Calls::template plain<P, A...>();
-  if constexpr (may_spell_out) can = can || Calls::template spelt_out<P, A...>();
-  if constexpr (sizeof...(A) < 6) can = can || can_call<Calls, P, may_spell_out, A..., Anything&>();
-  return can;
-}
-
-// A particle that does not suit a parameter which takes anything by value, as helpers take numbers.
-template <class State>
-struct Uncopied : Particle<State> {
-  Uncopied(const Uncopied&) = delete;
-};
-
-// A template whose argument must be given is a helper if it only makes such a value of a constant particle.
-template <class Calls, class P, class One>
-constexpr bool can_spell_out() {
-  if constexpr (Calls::template spelt_out<P, One&>())
-    if constexpr (!Calls::template makes<P, const One>()) return true;
-  return can_call<Calls, P, true, One&, Anything&>();
-}
-
-// A template deduces nothing from what only converts to our types, so those are tried themselves too.
-template <class Calls, class P, class State>
-constexpr bool can_call_with_ours() {
-  using One = Particle<State>;
-  return can_call<Calls, P, false, AnyOfOurs<State>&>() ||
-         can_call<Calls, P, false, Anything&, AnyOfOurs<State>&>() || can_call<Calls, P, false, One&>() ||
-         can_call<Calls, P, false, One>() || can_call<Calls, P, false, Batch<State>&>() ||
-         can_call<Calls, P, false, Anything&, One&>() || can_call<Calls, P, true, One&, Random&>() ||
-         can_call<Calls, P, true, One&, Field&, Random&>() || can_spell_out<Calls, P, Uncopied<State>>();
-}
-
-// A type and its bases. A call on the type itself misses what is in a private base, or in two.
-template <class... Each>
-struct Types {};
-template <class P>
-struct Family {
-#ifdef __clang__  // which only lints this
-  using type = Types<P>;
-#else
-  using type = Types<P, __bases(P)...>;
-#endif
-};
-
-// A generator of random numbers has a `seed` that may take nothing, or else draws numbers and is seeded by
-// any one thing. Those change it, so of such a base only the `const` members are suspect.
-template <class Base>
-constexpr bool draws_numbers = requires(Base& base, typename Base::result_type number) {
-  number = base();
-};
-template <class Base, class... Bases>
-constexpr bool is_generator() {
-  if constexpr (SeedCalls::plain<Base>() && !SeedCalls::plain<const Base>())
-    return true;
-  else if constexpr (((draws_numbers<Bases> && std::is_base_of_v<Base, Bases>) || ...))
-    return SeedCalls::plain<Base, OptionalNames&>() &&
-           !can_call<SeedCalls, Base, true, Anything&, Anything&>();
-  else
-    return false;
-}
-template <class Base, class... Bases>
-using Suspect = std::conditional_t<is_generator<Base, Bases...>(), const Base, Base>;
-
-template <class State, class P, class... Bases>
-constexpr bool has_seed(Types<P, Bases...>) {
-  return (can_call_with_ours<SeedCalls, P, State>() || ... ||
-          can_call_with_ours<SeedCalls, Suspect<Bases, Bases...>, State>());
-}
-template <class State, class... P>
-constexpr bool has_record(Types<P...>) {
-  return (can_call_with_ours<RecordCalls, P, State>() || ...);
-}
 
 // It takes any function, but no template, whose first parameter is of just this type.
 template <class One>
@@ -340,17 +210,6 @@ constexpr bool changes_a_copy() {
     return takes<Call, R, const One&, A...>();
 }
 
-template <bool seed_is_wrong, bool record_is_wrong>
-struct OptionalFunctions {
-  static_assert(!seed_is_wrong,
-                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may also "
-                "take a `const tw::Field&` before the Random, and a `const tw::Parameters&` after it. A "
-                "helper needs another name");
-  static_assert(!record_is_wrong,
-                "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) "
-                "const`, and public. A helper needs another name");
-};
-
 // Whether this is the physics' form for AVX2 or AVX-512. All are preprocessed alike, so only the assembler
 // knows.
 inline bool is_wide() {
@@ -393,15 +252,6 @@ struct Adapter {
   static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; }
   &&!requires(const P& p) { +p.seed; };  // a number may be
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
-  // Only TIDEWRIGHT_PHYSICS may ask these two, since the compiler remembers its first answer.
-  static constexpr bool hides_seed() {
-    if constexpr (!seeds && std::is_final_v<P>) return has_seed<State>(typename Family<P>::type());
-    return false;
-  }
-  static constexpr bool hides_record() {
-    if constexpr (!records && std::is_final_v<P>) return has_record<State>(typename Family<P>::type());
-    return false;
-  }
   static constexpr std::array<bool, sizeof(State)> compared = compared_bytes<State>();
   static constexpr bool seeds_a_copy() {
     if constexpr (seeds_with_all)
@@ -440,8 +290,6 @@ struct Adapter {
   }
 
   static void create(void* physics, const Parameters& parameters, const void* /*shared*/) {
-    // This mark has its templates looked into: see physics/final_templates.hpp.
-    if constexpr (std::is_final_v<P> && !(seeds && records)) asm(".ident \"tidewright: a final physics\"");
     if constexpr (requires { new P(parameters); }) {
       ::new (physics) P(parameters);
     } else if constexpr (std::is_default_constructible_v<P>) {
@@ -514,7 +362,7 @@ struct Adapter {
   }
 };
 
-template <class P>
+template <class P, class... Lacks>
 constexpr Entry entry_of() {
   using A = Adapter<P>;
   using State = typename StateOf<P>::type;
@@ -528,9 +376,17 @@ constexpr Entry entry_of() {
   static_assert((A::steps_one || A::steps_batch) && !A::steps_a_copy(),
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
-  constexpr bool wrong_seed = A::seeds ? A::seeds_a_copy() : A::names_seed,
-                 wrong_record = !A::records && A::names_record;
-  static_cast<void>(OptionalFunctions<wrong_seed, wrong_record>());
+  constexpr int no_seed = (std::is_same_v<Lacks, NoSeed> + ... + 0), no_record = (std::is_same_v<Lacks, NoRecord> + ... + 0);
+  static_assert(no_seed + no_record == sizeof...(Lacks), "after the type, TIDEWRIGHT_PHYSICS takes only tw::NoSeed and tw::NoRecord");
+  static_assert(!(A::seeds && no_seed > 0), "the physics has a seed; remove tw::NoSeed, or rename it");
+  static_assert(!(A::records && no_record > 0), "the physics has a record; remove tw::NoRecord, or rename it");
+  static_assert(A::seeds ? !A::seeds_a_copy() : no_seed > 0 || !(A::names_seed || std::is_final_v<P>),
+                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may take a "
+                "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it. If it is a helper, or "
+                "a final type has none, write TIDEWRIGHT_PHYSICS(Type, tw::NoSeed)");
+  static_assert(A::records || no_record > 0 || !(A::names_record || std::is_final_v<P>),
+                "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) "
+                "const`, and public. If it is a helper, or a final type has none, write TIDEWRIGHT_PHYSICS(Type, tw::NoRecord)");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           A::compared.data(),
           A::steps_batch,

@@ -178,11 +178,12 @@ TEST(Submission, RefusesMistakesInFewWords) {
 }
 
 TEST(Submission, RefusesTheSameMistakesInAFinalType) {
-  const auto verdict_on = [](const std::string& members) {
+  const auto verdict_on = [](const std::string& members, const std::string& lacks) {
     Case test = synthetic("jet");
     test.use_physics(members + "void step(tw::Batch<>&, const tw::Field&, double) const {}");
     std::string& source = test.job().physics.source;
     source.insert(source.find("Mine {") + 4, " final");
+    source.insert(source.rfind("Mine)") + 4, ", " + lacks);
     const Result<> prepared = prepare(test.submission);
     return prepared ? "accepted" : prepared.error().message;
   };
@@ -193,17 +194,17 @@ TEST(Submission, RefusesTheSameMistakesInAFinalType) {
         "private: void seed(tw::Particle<>&, tw::Random&) const {} public:",
         "protected: void seed(auto&, const tw::Field&, tw::Random&) const {} public:",
         "void seed(tw::Particle<>&, double) const {} void seed(tw::Batch<>&, double) const {}"})
-    EXPECT_TRUE(mentions(verdict_on(seed), {"seed must be"})) << seed;
+    EXPECT_TRUE(mentions(verdict_on(seed, "tw::NoRecord"), {"seed must be"})) << seed;
   for (const char* record :
        {"void record(const tw::Particle<>&, tw::Recorder&) const {}",
         "private: void record(const tw::Particle<>&, const tw::Field&, tw::Recorder&) const {} public:"})
-    EXPECT_TRUE(mentions(verdict_on(record), {"record must be"})) << record;
+    EXPECT_TRUE(mentions(verdict_on(record, "tw::NoSeed"), {"record must be"})) << record;
   for (const char* sound :
        {"", "int seed = 3, record = 4;", "int seed(int id) const { return id; }",
         "private: int seed = 3, final = 4; void record(std::string_view) const {} public:",
-        "struct Dice {}; static void seed(Dice&, int) {}",
-        "auto seed(auto& p, tw::Random&) const { p.time = 0; }"})
-    EXPECT_EQ(verdict_on(sound), "accepted") << sound;
+        "struct Dice {}; static void seed(Dice&, int) {}"})
+    EXPECT_EQ(verdict_on(sound, "tw::NoSeed, tw::NoRecord"), "accepted") << sound;
+  EXPECT_EQ(verdict_on("auto seed(auto& p, tw::Random&) const { p.time = 0; }", "tw::NoRecord"), "accepted");
 }
 
 TEST(Submission, RefusesColumnsThatNoRecordCouldHave) {

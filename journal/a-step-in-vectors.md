@@ -1,0 +1,55 @@
+# A step in vectors: 64 lanes, float stages, and a user's own loop
+
+**The problem.** A step of the main job took 60 to 65 ns in 0.8.0, and a prototype took 10 to 12. Half of the step came after RK4: `moved` was a virtual call with a sine and five divisions,
+and `Random` refilled behind a branch. The gain had to reach physics that users write, with the same bits on every processor.
+
+## The definition, which 0.9.0 changes once
+
+- **Random numbers.** Philox4x32-10 of (trajectory, step), keyed by the seed, gives the 128 bits that begin xoroshiro128++. The authors of both report that they pass BigCrush; we did not run it.
+  The prototype drew straight from Philox. But `uniform()` needs 53 bits, so a block gives two numbers, and the compiler cannot know how many a particle has drawn. Without a branch, each draw would cost a whole block.
+  Now a block is made once a step, in a vector pass, and a draw is nine operations with no product. SplitMix64 was the rival, with half the state. AVX2 lacks its 64-bit products, and a job's 2^47 draws would overlap on its one cycle.
+- **`normal()`** is a ziggurat, as a pure function of one word. The 3% that miss begin a stream of their own from that word. Box and Muller need no branch, but would have made every scalar loop slower.
+- **`exp`, `exp2`, `log`, `pow`, `sin`, `cos`** are series with fused products, within an ulp. Arguments that are not usual go to musl.
+- **`moved`** is the same second-order formula as before, with series for its sine and cosine.
+- **Stages** are float offsets from the first cell along even axes, float pressures on hybrid levels, and doubles along uneven axes. Slopes are summed as differences from the first, so a steady wind is still exact.
+  Interpolation, the polar plane and meshes keep their bits.
+
+## Vector functions, and not inline ones
+
+The plan was to make everything inline and free of branches. Instead the functions are declared `simd`, and g++ calls forms that we wrote for whole registers.
+- A rare case can stay a branch. Inline, every `moved` would have paid for two arctangents, or been wrong near the poles.
+- They can fuse products. Inline, the SSE2 form would have had to do without, or call a slow `fma` for each term.
+- The compiler cannot fold them, which was the cause of guest-04. Users' files do not compile them either.
+- The price: g++ 12 does not vectorise such a call inside an `if`, nor hoist it from a loop that may end early. And `moved` is two calls, since each returns one register.
+
+## Three forms
+
+The file is preprocessed once and compiled three times at once, to three libraries. In one library, the static constructors of every form would run.
+The assembler is told to refuse instructions that could give other bits than SSE2 (`physics/forms.cpp`), and such a physics goes without that form.
+The first try passed those macros in a file beside `-pipe`. Every wide form failed, silently, and only a profile showed it. A test now asks that the forms exist.
+
+## One particle
+
+With the answers looked up, the loop stayed scalar: 260 instructions a particle. Reading the rounding mode after each seemed to be a third of that, but leaving it out gained only a fifth.
+So the RK4 answer now rides in the `Particle`, beside the arguments that it is for. The compiler sees that `tw::rk4(p, field, dt)` compares each value with itself, and drops the call.
+The runner uses that loop once it has seen a physics ask nothing else, and looks again every 256 steps. A wrong guess is still only slow.
+Fibers, which would batch any read, were not built: a switch costs about what a scalar read does, and statics would be seen half built.
+
+## Measurements
+
+FIGURES
+
+## Wrong guesses and failures
+
+- 64 lanes, not the prototype's 128: it put the difference at 0.2 ns, and a mask stays one word.
+- `(count + 7) & 56` in the mesh kernels made a full batch of 64 a batch of none. The unit tests have no meshes, so it was wrong for some minutes, until `test_ocean_bits.py` ran.
+- Arrays of 64 doubles are copied by `rep movs` under generic tuning, which showed as 1.7 ns a step in a function that only notes which particles are being stepped.
+- Prefetching along each lane's path was dropped with the old cells. Visits of 36 particles on cold bricks were 7% slower afterwards, within the noise.
+- A scheme for a single particle, from a place that nothing foresaw, is about 15% slower than in 0.8.0 on a busy core. It now runs the definition's own code, which has more instructions than the old four-wide form.
+
+## Leads
+
+- Records, boarding and the hand-over are now half of a step. `record` is called for one particle at a time, in Python too, and the owner copies each particle three times.
+- A stage waits on its own chain: aim, load, blend. Two half batches in turn would overlap those. That could not be judged on a busy machine.
+- The polar plane is still scalar, with musl's arctangent: 300 ns a step.
+- A one-particle step that reads the field after a random jump still reads alone.
