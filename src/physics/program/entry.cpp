@@ -32,6 +32,27 @@ bool may_draw(const Program& program) {
   });
 }
 
+struct RecordedKeyword {
+  Word keyword;
+  const job::Column* column;
+};
+
+// If the record routine only writes out keywords, as most do, it need not be interpreted.
+std::optional<std::vector<RecordedKeyword>> recorded_keywords(const Program& program) {
+  std::vector<RecordedKeyword> recorded;
+  std::map<std::uint16_t, Word> keywords;  // by register
+  for (const Instruction& each : program.code(Routine::record)) {
+    if (each.operation == Operation::keyword) {
+      keywords[each.to] = each.literal;
+    } else if (each.operation != Operation::finish) {
+      const Call* call = each.operation == Operation::call ? &program.calls[each.literal] : nullptr;
+      if (!call || call->function->name != "column" || !keywords.contains(call->from[0])) return std::nullopt;
+      recorded.push_back({keywords[call->from[0]], &program.columns[call->literal]});
+    }
+  }
+  return recorded;
+}
+
 // One thread's. A Performer is a Machine, or a Conversation with Python itself.
 template <class Performer>
 class Instance {
@@ -71,6 +92,7 @@ class Instance {
         performer_(program_, loaded.job.timeline.dt, loaded.set),
         for_grids_(loaded.for_grids),
         starting_(program_.keywords.size()) {
+    if constexpr (std::is_same_v<Performer, Machine>) recorded_keywords_ = recorded_keywords(program_);
     if (for_grids_) picker_.emplace(*for_grids_, loaded.job.timeline.dt, loaded.set);
     for (const std::string& column : loaded.job.seeding.columns)
       keywords_by_column_.push_back(std::ranges::find(program_.keywords, column) - program_.keywords.begin());
@@ -117,6 +139,11 @@ class Instance {
 
   void record(const detail::Bunch& bunch, int lane, const Field& field, Recorder& out) {
     out.position(Particle<>{{bunch.position[0][lane], bunch.position[1][lane], bunch.position[2][lane]}});
+    if (recorded_keywords_) {
+      const Word* state = static_cast<const Word*>(bunch.states) + lane * program_.keywords.size();
+      for (const auto [keyword, column] : *recorded_keywords_) record_column(out, *column, state[keyword]);
+      return;
+    }
     // check() lets nothing in this routine change a particle.
     run({.routine = Routine::record,
          .bunch = const_cast<detail::Bunch*>(&bunch),
@@ -174,6 +201,7 @@ class Instance {
   Performer performer_;
   const std::optional<Program>& for_grids_;
   std::optional<Machine> picker_;
+  std::optional<std::vector<RecordedKeyword>> recorded_keywords_;
   std::vector<std::size_t> keywords_by_column_;
   std::vector<std::optional<double>> starting_;
 };
