@@ -404,7 +404,7 @@ Worst class first. Each entry names its test in full.
 | [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-20](bug-guest-20-a-trial-that-meets-a-fill-value.md) | a first step that meets a fill value is not forgiven | other promise | `system/test_workers.py` | fixed |
 | [guest-28](bug-guest-28-a-library-being-replaced.md) | a sound file is called damaged while a library is being replaced | other promise | `system/test_installation.py` | fixed |
-| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | open |
+| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | fixed |
 | [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
 | [guest-34](bug-guest-34-a-generator-as-a-base.md) | a `final` physics with a generator as its private base is refused | other promise | `system/test_compiling.py` | fixed |
 | [guest-38](bug-guest-38-helpers-that-are-templates.md) | a `final` physics is refused for a template that is only a helper | other promise | `system/test_compiling.py` | fixed |

@@ -81,7 +81,8 @@ constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos",
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
-      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+      "-std=c++20 -O2 -ftree-vectorize -fvect-cost-model=dynamic "
+      "-pipe -w -fmax-errors=3 -fdiagnostics-color=never "
       // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
       "-mstringop-strategy=libcall "
       // A loop over a batch reads and writes many arrays, which only a test at run time can tell apart.

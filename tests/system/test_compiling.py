@@ -443,6 +443,6 @@ def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):
     (tmp_path / "other.c").write_text("_Complex double __divdc3(double a, double b, double c, double d) { return 1; }")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "other.so", tmp_path / "other.c"], check=True)
     step = "p.position[0] = (1.0 / std::complex<double>(2 + p.position[0], p.position[1])).real()"
-    job = write_helped(tmp_path, "", step, "#include <complex>")
+    job = write_helped(tmp_path, "", step, "#include <complex>", lacks="tw::NoSeed, tw::NoRecord")
     other = tidewright("reference", job, env={"LD_PRELOAD": str(tmp_path / "other.so")})
     assert other.stdout == tidewright("reference", job).stdout

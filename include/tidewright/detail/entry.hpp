@@ -376,17 +376,22 @@ constexpr Entry entry_of() {
   static_assert((A::steps_one || A::steps_batch) && !A::steps_a_copy(),
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
-  constexpr int no_seed = (std::is_same_v<Lacks, NoSeed> + ... + 0), no_record = (std::is_same_v<Lacks, NoRecord> + ... + 0);
-  static_assert(no_seed + no_record == sizeof...(Lacks), "after the type, TIDEWRIGHT_PHYSICS takes only tw::NoSeed and tw::NoRecord");
+  constexpr int no_seed = (std::is_same_v<Lacks, NoSeed> + ... + 0),
+                no_record = (std::is_same_v<Lacks, NoRecord> + ... + 0);
+  static_assert(no_seed + no_record == sizeof...(Lacks),
+                "after the type, TIDEWRIGHT_PHYSICS takes only tw::NoSeed and tw::NoRecord");
   static_assert(!(A::seeds && no_seed > 0), "the physics has a seed; remove tw::NoSeed, or rename it");
-  static_assert(!(A::records && no_record > 0), "the physics has a record; remove tw::NoRecord, or rename it");
-  static_assert(A::seeds ? !A::seeds_a_copy() : no_seed > 0 || !(A::names_seed || std::is_final_v<P>),
-                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may take a "
-                "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it. If it is a helper, or "
-                "a final type has none, write TIDEWRIGHT_PHYSICS(Type, tw::NoSeed)");
+  static_assert(!(A::records && no_record > 0),
+                "the physics has a record; remove tw::NoRecord, or rename it");
+  static_assert(
+      A::seeds ? !A::seeds_a_copy() : no_seed > 0 || !(A::names_seed || std::is_final_v<P>),
+      "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may take a "
+      "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it. If it is a helper, or "
+      "a final type has none, write TIDEWRIGHT_PHYSICS(Type, tw::NoSeed)");
   static_assert(A::records || no_record > 0 || !(A::names_record || std::is_final_v<P>),
                 "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) "
-                "const`, and public. If it is a helper, or a final type has none, write TIDEWRIGHT_PHYSICS(Type, tw::NoRecord)");
+                "const`, and public. If it is a helper, or a final type has none, write "
+                "TIDEWRIGHT_PHYSICS(Type, tw::NoRecord)");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           A::compared.data(),
           A::steps_batch,
