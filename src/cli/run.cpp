@@ -15,7 +15,7 @@
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
 #include "export/export.hpp"
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/prepare.hpp"
 
 namespace tidewright::cli {

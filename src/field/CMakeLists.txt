@@ -7,7 +7,7 @@ fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_
                    log log10 log1p log2 pow sin sinh tan tanh tgamma)
 target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 
-# One object, which the engine and each user's physics share (src/physics/kit.hpp). So it has options of its own, with a
+# One object, which the engine and each user's physics share (src/physics/compile/kit.hpp). So it has options of its own, with a
 # section for each function, so that a physics links only those that it uses.
 set(avx2_options -mavx2 -mfma)
 set(avx512_options -mavx512f -mavx512dq -mavx512vl -mfma -Wno-uninitialized -Wno-maybe-uninitialized)

@@ -3,17 +3,17 @@ target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-m
 # The arrays of a batch would be copied by `rep movs`, which is slow to start.
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
-set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
+set_source_files_properties(view/field_view.cpp visits/batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 # The interpreter's loops over lanes must each become a few vector instructions, and never a call to memcpy.
-set_source_files_properties(program/machine.cpp program/functions.cpp field_mixing.cpp atmosphere.cpp PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(program/machine.cpp program/functions.cpp view/field_mixing.cpp builtin/atmosphere.cpp PROPERTIES COMPILE_OPTIONS
   "-fno-math-errno;-fno-trapping-math;-mprefer-vector-width=512;$<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>")
 if(TIDEWRIGHT_SANITIZE)
   # In a signal's handler, a sanitizer would open a file, which a worker may not.
-  set_source_files_properties(progress.cpp worker/confinement.cpp PROPERTIES
+  set_source_files_properties(calls/progress.cpp worker/confinement.cpp PROPERTIES
     COMPILE_OPTIONS -fno-sanitize=all COMPILE_DEFINITIONS TIDEWRIGHT_SANITIZED)
 endif()
 
-# The kit (kit.hpp): what each user's physics is compiled with.
+# The kit (compile/kit.hpp): what each user's physics is compiled with.
 set(include ${PROJECT_SOURCE_DIR}/include)
 file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${include}/*.hpp)
 set(here ${CMAKE_CURRENT_BINARY_DIR})
@@ -40,7 +40,7 @@ add_custom_command(
   VERBATIM)
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
-set_source_files_properties(kit.cpp PROPERTIES
+set_source_files_properties(compile/kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""
   OBJECT_DEPENDS "${headers};${here}/formulas.o;${here}/maths.o")

@@ -5,12 +5,12 @@
 #include "base/wire.hpp"
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
-#include "physics/builtin.hpp"
-#include "physics/carry_over.hpp"
-#include "physics/compiler.hpp"
+#include "physics/builtin/builtin.hpp"
+#include "physics/compile/compiler.hpp"
 #include "physics/local_bricks.hpp"
 #include "physics/program/python.hpp"
-#include "physics/release_check.hpp"
+#include "physics/seeds/carry_over.hpp"
+#include "physics/seeds/release_check.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {

@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "job/windows.hpp"
-#include "physics/seeding.hpp"
+#include "physics/seeds/seeding.hpp"
 
 namespace tidewright::physics {
 

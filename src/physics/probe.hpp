@@ -1,7 +1,7 @@
 // What is learnt from a physics at submission. Both read the true field, in small bricks.
 #pragma once
 
-#include "physics/runner.hpp"
+#include "physics/calls/runner.hpp"
 
 namespace tidewright::physics {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "physics/builtin.hpp"
-#include "physics/seeding.hpp"
+#include "physics/builtin/builtin.hpp"
+#include "physics/seeds/seeding.hpp"
 #include "physics/worker/program.hpp"
 
 namespace tidewright::physics {

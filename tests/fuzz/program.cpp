@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "physics/bunch.hpp"
-#include "physics/complaint.hpp"
+#include "physics/calls/bunch.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/program/machine.hpp"
 
 namespace tidewright::physics::program {

@@ -219,7 +219,7 @@ inline bool is_wide() {
 }
 
 // The processor's rounding mode and flush-to-zero. Reading them takes a third of a simple step, and a physics
-// that can change them has no wide forms (physics/forms.hpp), so those do not.
+// that can change them has no wide forms (physics/compile/forms.hpp), so those do not.
 inline std::uint64_t float_mode() {
   std::uint32_t sse = 0;
   std::uint16_t x87 = 0;

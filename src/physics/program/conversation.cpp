@@ -4,7 +4,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 
 namespace tidewright::physics::program {
 namespace {

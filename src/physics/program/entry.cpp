@@ -1,6 +1,6 @@
 #include "physics/program/entry.hpp"
 
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/program/conversation.hpp"
 #include "physics/program/machine.hpp"
 

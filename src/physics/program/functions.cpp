@@ -7,7 +7,7 @@
 
 #include "field/kernels/in_vectors.hpp"
 #include "field/maths.hpp"
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/program/program.hpp"
 
 namespace tidewright::physics::program {

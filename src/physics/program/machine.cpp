@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/program/fusion.hpp"
 
 namespace tidewright::physics::program {

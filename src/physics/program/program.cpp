@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "physics/complaint.hpp"
+#include "physics/calls/complaint.hpp"
 #include "physics/program/fusion.hpp"
 
 namespace tidewright::physics::program {

@@ -1,7 +1,7 @@
 // What a worker does to itself before any of a user's code runs. docs/security.md says what then holds.
 #pragma once
 
-#include "physics/progress.hpp"
+#include "physics/calls/progress.hpp"
 
 namespace tidewright::physics::worker {
 

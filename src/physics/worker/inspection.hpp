@@ -2,7 +2,7 @@
 // Positions, States and recorded values are the physics' own affair.
 #pragma once
 
-#include "physics/visitor.hpp"
+#include "physics/visits/visitor.hpp"
 
 namespace tidewright::physics::worker {
 

@@ -6,8 +6,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "physics/complaint.hpp"
-#include "physics/forms.hpp"
+#include "physics/calls/complaint.hpp"
+#include "physics/compile/forms.hpp"
 #include "physics/worker/confinement.hpp"
 
 namespace tidewright::physics::worker {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "physics/visitor.hpp"
+#include "physics/visits/visitor.hpp"
 #include "physics/worker/process.hpp"
 
 namespace tidewright::physics::worker {

@@ -4,8 +4,8 @@
 
 #include <variant>
 
-#include "physics/outcomes.hpp"
 #include "physics/probe.hpp"
+#include "physics/visits/outcomes.hpp"
 
 namespace tidewright::physics::worker {
 

@@ -12,9 +12,9 @@
 
 #include "base/shared_memory.hpp"
 #include "base/wire.hpp"
-#include "physics/float_mode.hpp"
-#include "physics/seeding.hpp"
-#include "physics/visitor.hpp"
+#include "physics/calls/float_mode.hpp"
+#include "physics/seeds/seeding.hpp"
+#include "physics/visits/visitor.hpp"
 #include "physics/worker/confinement.hpp"
 #include "physics/worker/protocol.hpp"
 

@@ -1,12 +1,12 @@
 // A physics is compiled for each instruction set, and every form must have the bits of the first.
-#include "physics/forms.hpp"
+#include "physics/compile/forms.hpp"
 
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <random>
 
-#include "physics/compiler.hpp"
+#include "physics/compile/compiler.hpp"
 #include "unit/physics/harness.hpp"
 
 namespace tidewright::physics::test {

@@ -1,0 +1,380 @@
+#include "physics/calls/runner.hpp"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <bit>
+#include <chrono>
+
+#include "field/maths/randoms.hpp"
+#include "physics/calls/float_mode.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+constexpr int check_gap_max = 1024;  // a repeat costs some 20 steps of a batch
+constexpr int steps_ahead_max = 256;
+constexpr std::string_view differs =
+    "is not deterministic: the results differ between runs. Use tw::Random, and keep all that changes in "
+    "State";
+
+bool same_bits(double a, double b) {
+  return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b) ||
+         (std::isnan(a) && std::isnan(b));
+}
+
+void begin_randoms(Bunch& bunch, field::InstructionSet set) {
+  if (set == field::InstructionSet::plain || bunch.size < 4) {
+    for (int i = 0; i < bunch.size; ++i)
+      bunch.randoms[i] = Random(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
+    return;
+  }
+  const auto begin = set == field::InstructionSet::avx512 ? field::maths::begin_randoms_avx512
+                                                          : field::maths::begin_randoms_avx2;
+  begin(bunch.seed, bunch.first_trajectory, bunch.id.data(), bunch.step.data(), bunch.size,
+        bunch.randoms.data());
+}
+
+}  // namespace
+
+bool Runner::Schedule::is_due(int calls) {
+  left_ -= calls;
+  if (left_ > 0) return false;
+  left_ = gap_ = std::min(gap_ + 1, check_gap_max);
+  return true;
+}
+
+Runner::Runner(const job::Job& job, const field::Bricks& bricks, const detail::Entry& entry,
+               field::InstructionSet set, Progress* of_worker)
+    : job_(job),
+      entry_(entry),
+      set_(set),
+      trusted_(of_worker == nullptr),
+      progress_(of_worker ? *of_worker : own_progress_),
+      complaint_(of_worker),
+      parameters_(job.physics, complaint_),
+      values_taken_(job.seeding.columns.size()),
+      writer_(job, complaint_),
+      sampler_(std::in_place, bricks, set, nullptr),
+      field_(job.field, *sampler_, complaint_, progress_),
+      memory_(entry.size, entry.alignment),
+      before_(entry.state_size, batch_size_max),
+      alone_(entry.state_size, 1) {
+  alone_.size = 1;
+  use(bricks);
+}
+
+Runner::~Runner() {
+  if (physics_) entry_.destroy(physics_);
+}
+
+void Runner::use(const field::Bricks& bricks) {
+  field_.air_lanes().forget();
+  sampler_.emplace(bricks, set_, [this](field::BrickKey key) {
+    has_strayed_ |= key.brick != brick_;
+    Result<field::BrickValues> values = provider_->get(key);
+    if (!values) complaint_.no_brick(values.error());
+    return std::move(*values);
+  });
+}
+
+inline void Runner::announce(Function function, const Bunch& bunch, int lane) {
+  progress_.function = function;
+  progress_.missing = 0;
+  progress_.one_is_missing = 0;
+  if (!trusted_) {
+    progress_.member = bunch.member;
+    progress_.id = bunch.id;
+    progress_.step = bunch.step;
+    std::atomic_ref(progress_.calls).store(progress_.calls + 1, std::memory_order_relaxed);
+  }
+  progress_.move_to(lane);
+}
+
+std::optional<Runner::Trouble> Runner::call(auto&& code) {
+  try {
+    code();
+  } catch (const Complaint::NoBrick& complaint) {
+    return Trouble{complaint.error, false};
+  } catch (...) {
+    restore_float_mode();
+    return Trouble{{.message = describe_exception()}};
+  }
+  if (trusted_ || !restore_float_mode()) return std::nullopt;
+  return Trouble{
+      {.message = "left the processor's rounding mode or flush-to-zero changed; leave them alone"}};
+}
+
+Error Runner::blame(const Bunch& bunch, int lane, Function function, std::string_view what) const {
+  Progress at{.function = function, .member = bunch.member, .id = bunch.id, .step = bunch.step};
+  at.lane = lane;
+  return at.blame(job_, what);
+}
+
+Error Runner::blame_position(const Bunch& bunch, int lane, Function function) const {
+  const Vec position = lane_of(bunch.position, lane);
+  return blame(bunch, lane, function,
+               fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", ")));
+}
+
+Error Runner::error_of(const Trouble& trouble, const Bunch& bunch) const {
+  return trouble.is_the_physics ? blame(bunch, progress_.lane, progress_.function, trouble.error.message)
+                                : trouble.error;
+}
+
+Result<> Runner::construct() {
+  if (physics_) return {};
+  announce(Function::constructor, alone_, 0);
+  if (const auto trouble = call([&] { entry_.create(memory_.data(), parameters_, entry_.shared); }))
+    return tl::unexpected(error_of(*trouble, alone_));
+  physics_ = memory_.data();
+  return {};
+}
+
+Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
+                          std::array<std::uint32_t, 2> snapshots) {
+  provider_ = &provider;
+  brick_ = brick;
+  has_strayed_ = false;
+  const auto trouble = call([&] { sampler_->focus_on(member, brick, snapshots); });
+  if (trouble) return tl::unexpected(trouble->error);
+  return {};
+}
+
+Result<field::Sampler::Grounded> Runner::meet_ground(Bunch& bunch, LaneMask lanes) {
+  field::Sampler::Grounded grounded;
+  const auto trouble =
+      call([&] { grounded = sampler_->meet_ground(bunch.size, lanes, bunch.position, bunch.time); });
+  if (trouble) return tl::unexpected(trouble->error);
+  return grounded;
+}
+
+Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
+  if (const auto trouble = call([&] { code(*sampler_); })) return tl::unexpected(trouble->error);
+  return {};
+}
+
+bool Runner::same_outcome(const Bunch& bunch, int lane) const {
+  const std::byte *first = bunch.state(lane), *second = alone_.state(0);
+  for (std::size_t i = 0; i < entry_.state_size; ++i)
+    if (first[i] != second[i] && (!entry_.compared || entry_.compared[i])) return false;
+  return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
+         same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0];
+}
+
+Result<> Runner::seed(Bunch& bunch) {
+  const bool checks = !trusted_ && seed_checks_.is_due(16);
+  if (checks) {
+    alone_.copy_identity(bunch, 0, 0);
+    alone_.copy_outcome(bunch, 0, 0);
+  }
+  const StartingValues start(job_.seeding.columns, bunch.starting_values, values_taken_, complaint_);
+  const auto seed = [&](Bunch& one) {
+    announce(Function::seed, one, 0);
+    field_.for_seeds();
+    return call([&] { entry_.seed(physics_, one, 0, field_, start); });
+  };
+  auto trouble = seed(bunch);
+  if (checks && !trouble) trouble = seed(alone_);
+  if (trouble) return tl::unexpected(error_of(*trouble, bunch));
+  if (checks && !same_outcome(bunch, 0)) return tl::unexpected(blame(bunch, 0, Function::seed, differs));
+  return {};
+}
+
+std::optional<Runner::Trouble> Runner::write_records(const Bunch& bunch, LaneMask lanes) {
+  announce(Function::record, bunch, std::countr_zero(lanes));
+  return call([&] {
+    for (writer_.clear(); lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      progress_.move_to(lane);
+      writer_.begin();
+      entry_.record(physics_, bunch, lane, field_, writer_);
+      writer_.end();
+    }
+  });
+}
+
+Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
+  field_.for_records(bunch, lanes);
+  const bool checks = !trusted_ && record_checks_.is_due(16);
+  auto trouble = write_records(bunch, lanes);
+  if (checks && !trouble) {
+    first_records_.assign(writer_.records().begin(), writer_.records().end());
+    trouble = write_records(bunch, lanes);
+  }
+  if (trouble) return tl::unexpected(error_of(*trouble, bunch));
+  const ByteView records = writer_.records();
+  if (!checks || std::ranges::equal(first_records_, records)) return records;
+  const std::size_t same_bytes = std::ranges::mismatch(records, first_records_).in1 - records.begin();
+  for (std::size_t same = same_bytes / (records.size() / std::popcount(lanes)); same > 0; --same)
+    lanes &= lanes - 1;
+  return tl::unexpected(blame(bunch, std::countr_zero(lanes), Function::record, differs));
+}
+
+Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position) {
+  const bool picks_batches = !with_position && entry_.pick;
+  picks_batches ? field_.for_records_of_a_batch(bunch) : field_.for_records(bunch, lanes);
+  const auto pick_all = [&] {
+    if (picks_batches) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
+    using enum detail::Picker::Position;
+    detail::Picker out(picks, !with_position ? unwanted : job_.field.radius > 0 ? on_sphere : flat);
+    for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
+      progress_.move_to(std::countr_zero(rest));
+      out.move_to(progress_.lane);
+      entry_.record(physics_, bunch, progress_.lane, field_, out);
+    }
+  };
+  const auto once = [&]() -> Result<> {
+    for (detail::Pick& pick : picks) pick.found = 0;
+    announce(Function::record, bunch, std::countr_zero(lanes));
+    if (const auto trouble = call(pick_all)) return tl::unexpected(error_of(*trouble, bunch));
+    for (const detail::Pick& pick : picks) {
+      if (pick.found == lanes) continue;
+      return tl::unexpected(
+          blame(bunch, std::countr_zero(lanes & ~pick.found), Function::record,
+                fmt::format("left out the column '{}'; every record must have the same columns", pick.name)));
+    }
+    return {};
+  };
+  TW_TRY(once());
+  if (trusted_ || !pick_checks_.is_due(16)) return {};
+  const std::vector first(picks.begin(), picks.end());
+  TW_TRY(once());
+  for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
+    const int lane = std::countr_zero(rest);
+    for (std::size_t i = 0; i < first.size(); ++i)
+      if (!same_bits(first[i].values[lane], picks[i].values[lane]))
+        return tl::unexpected(blame(bunch, lane, Function::record, differs));
+  }
+  return {};
+}
+
+// A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
+std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
+  const double dt = job_.timeline.dt;
+  if (entry_.draws) begin_randoms(bunch, set_);
+  if (is_ahead) {
+    announce(Function::step, bunch, Progress::whole_batch);
+    field_.for_batch_steps(bunch);
+    return call([&] { entry_.step_ahead(physics_, bunch, ahead_, field_, dt); });
+  }
+  announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
+  entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
+  while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {
+    if (!trouble->is_the_physics || progress_.lane == Progress::whole_batch || !progress_.met_fill_value())
+      return trouble;
+    if (progress_.lane + 1 == bunch.size) break;
+    progress_.move_to(progress_.lane + 1);
+  }
+  return std::nullopt;
+}
+
+// Takes the lane's step from before_, in alone_. Says whether it met a fill value.
+Result<bool> Runner::step_alone(const Bunch& bunch, int lane) {
+  alone_.copy_identity(bunch, lane, 0);
+  alone_.copy_outcome(before_, lane, 0);
+  if (const auto trouble = try_step(alone_)) return tl::unexpected(error_of(*trouble, alone_));
+  return progress_.missing != 0;
+}
+
+Result<LaneMask> Runner::step_each_alone(Bunch& bunch) {
+  LaneMask missing = 0;
+  for (int lane = 0; lane < bunch.size; ++lane) {
+    const LaneMask bit = LaneMask{1} << lane;
+    if (std::ranges::count(precautions_.missing, std::pair(bunch.id[lane], bunch.step[lane])) > 0) {
+      missing |= bit;
+      continue;
+    }
+    const Result<bool> was_missing = step_alone(bunch, lane);
+    TW_TRY(was_missing);
+    bunch.copy_outcome(alone_, 0, lane);
+    if (!*was_missing) continue;
+    missing |= bit;
+    TW_TRY(check_missing(bunch, bit));
+  }
+  return missing;
+}
+
+// Says whether Entry::step_ahead is to take this step.
+bool Runner::look_ahead(const Bunch& bunch) {
+  if (steps_ahead_ == 0 || bunch.size == 1 || precautions_.one_at_a_time) return false;
+  copy_lanes(bunch.position, ahead_);
+  const bool is_whole =
+      sampler_->try_advect(field::rk4_scheme, bunch.size, ahead_, bunch.time, job_.timeline.dt) == 0;
+  steps_ahead_ = is_whole ? steps_ahead_ - 1 : 0;
+  return is_whole;
+}
+
+Result<LaneMask> Runner::step_together(Bunch& bunch, bool is_ahead) {
+  using Clock = std::chrono::steady_clock;
+  const bool watches = !is_ahead && entry_.step_ahead && entry_.is_wide();
+  const Clock::time_point began = watches ? Clock::now() : Clock::time_point();
+  const auto trouble = try_step(bunch, is_ahead);
+  // A slow physics would gain nothing, and a whole batch of it might take longer than one call may.
+  if (watches && field_.has_foreseen_only_rk4() && Clock::now() - began < std::chrono::microseconds(100))
+    steps_ahead_ = steps_ahead_max;
+  if (!trouble && progress_.one_is_missing == 0) {
+    const LaneMask missing = progress_.missing;
+    // A one-particle step leaves these as they were, and before_ may not have them.
+    for (LaneMask rest = entry_.takes_batches ? 0 : missing; rest != 0; rest &= rest - 1)
+      before_.copy_outcome(bunch, std::countr_zero(rest), std::countr_zero(rest));
+    if (missing != 0) TW_TRY(check_missing(bunch, missing));
+    return missing;
+  }
+  if (trouble && (progress_.lane != Progress::whole_batch || !trouble->is_the_physics))
+    return tl::unexpected(error_of(*trouble, bunch));
+
+  // A batch does not say for which particle it went wrong, so they take the step one by one.
+  const bool met_fill_value = progress_.met_fill_value();
+  const Result<LaneMask> missing = step_each_alone(bunch);
+  if (!missing || (met_fill_value && *missing != 0)) return missing;
+  if (!met_fill_value)
+    return tl::unexpected(
+        blame(bunch, 0, Function::step, trouble->error.message + std::string(only_together)));
+  announce(Function::step, bunch, Progress::whole_batch);  // it has kept the NaN: see check_missing()
+  progress_.one_is_missing = 1;
+  complaint_.misuse(std::string(differs));
+}
+
+// A step that meets a fill value only the first time has kept the NaN in some cache, where other particles
+// would find it and not end. So this worker ends, as if the step had crashed on the NaN.
+Result<> Runner::check_missing(const Bunch& bunch, LaneMask missing) {
+  for (; missing != 0 && !trusted_; missing &= missing - 1) {
+    const Result<bool> is_missing = step_alone(bunch, std::countr_zero(missing));
+    if (is_missing.value_or(false)) continue;
+    progress_.missing = 1;
+    complaint_.misuse(std::string(differs));
+  }
+  return {};
+}
+
+Result<> Runner::check_step(Bunch& bunch, int lane) {
+  const Result<bool> is_missing = step_alone(bunch, lane);
+  TW_TRY(is_missing);
+  if (!*is_missing && same_outcome(bunch, lane)) return {};
+  const std::string_view hint =
+      entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
+  return tl::unexpected(blame(bunch, lane, Function::step, fmt::format("{}{}", differs, hint)));
+}
+
+Result<LaneMask> Runner::step(Bunch& bunch) {
+  const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
+  const bool is_ahead = look_ahead(bunch);
+  if (checks || is_ahead || entry_.takes_batches ||
+      precautions_.one_at_a_time) {  // the step may be taken again
+    copy_lanes(bunch.position, before_.position);
+    if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
+  }
+  const Result<LaneMask> missing =
+      precautions_.one_at_a_time ? step_each_alone(bunch) : step_together(bunch, is_ahead);
+  TW_TRY(missing);
+  if (checks) {
+    const auto lane = static_cast<int>(steps_checked_++ * 37 % bunch.size);
+    if ((*missing >> lane & 1) == 0) TW_TRY(check_step(bunch, lane));
+  }
+  for (LaneMask rest = *missing; rest != 0; rest &= rest - 1)
+    bunch.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));
+  return missing;
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,375 @@
+#include "physics/compile/compiler.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string.hpp>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "base/c_strings.hpp"
+#include "physics/compile/compile_cache.hpp"
+#include "physics/compile/forms.hpp"
+#include "physics/compile/kit.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> split(std::string_view text, const char* separator) {
+  std::vector<std::string> parts;
+  return boost::split(parts, text, boost::is_any_of(separator));
+}
+
+std::string read_file(const fs::path& path) {
+  return (std::ostringstream() << std::ifstream(path, std::ios::binary).rdbuf()).str();
+}
+
+bool write_file(const fs::path& path, std::string_view contents) {
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  return (std::ofstream(path, std::ios::binary) << contents << std::flush).good();
+}
+
+constexpr int oldest_compiler = 11;
+
+auto lack_of_compiler(const std::string& found) {
+  return failure(fmt::format(
+      "compiling a physics file needs g++ {} or later, and {}. Install one, or load its module, and put it "
+      "first on PATH. On RHEL 8: `dnf install gcc-toolset-12-gcc-c++`, then `source "
+      "/opt/rh/gcc-toolset-12/enable`. Physics in Python needs no compiler",
+      oldest_compiler, found));
+}
+
+Result<fs::path> find_compiler() {
+  const char* folders = std::getenv("PATH");
+  for (const fs::path folder : split(folders ? folders : "/usr/bin", ":")) {
+    if (access((folder / "g++").c_str(), X_OK) == 0) return folder / "g++";
+  }
+  return lack_of_compiler("there is none on PATH");
+}
+
+constexpr char cannot_write[] = "cannot write to the temporary folder; free some space, or set TMPDIR";
+
+constexpr std::string_view prelude = R"(
+#if __GNUC__ < 11
+#error this compiler is too old
+#endif
+template <class T> constexpr T tidewright_hidden(T x) {
+  if (!__builtin_is_constant_evaluated()) asm("" : "+m"(x));
+  return x;
+}
+#include <tidewright/detail/maths.hpp>
+extern "C" {
+TIDEWRIGHT_VECTORISED double exp(double) noexcept asm("tidewright_vector_exp");
+TIDEWRIGHT_VECTORISED double exp2(double) noexcept asm("tidewright_vector_exp2");
+TIDEWRIGHT_VECTORISED double log(double) noexcept asm("tidewright_vector_log");
+TIDEWRIGHT_VECTORISED double sin(double) noexcept asm("tidewright_vector_sin");
+TIDEWRIGHT_VECTORISED double cos(double) noexcept asm("tidewright_vector_cos");
+TIDEWRIGHT_VECTORISED double pow(double, double) noexcept asm("tidewright_vector_pow");
+}
+)";
+constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos", "pow"};
+
+std::vector<std::string> compiling_options() {
+  std::vector<std::string> words = split(
+      "-std=c++20 -O2 -ftree-vectorize -fvect-cost-model=dynamic "
+      "-pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+      // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
+      "-mstringop-strategy=libcall "
+      // A loop over a batch reads and writes many arrays, which only a test at run time can tell apart.
+      "--param=vect-max-version-for-alias-checks=50 "
+      // It is vectorised only if all that it calls is inlined.
+      "--param=max-inline-insns-single=400 --param=max-inline-insns-auto=80 "
+      // The same bits everywhere.
+      "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
+      // A mistake must show itself as a fault, and not be optimised into something else.
+      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
+      "-fPIC -fvisibility=hidden -fno-gnu-unique",
+      " ");
+  // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
+  // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
+  for (const std::string& function : split(kit::inexact_functions, " ")) {
+    words.push_back("-fno-builtin-" + function);
+    words.push_back(
+        std::ranges::count(vectorised_functions, function) > 0
+            ? fmt::format("-D__builtin_{0}(...)=(__builtin_is_constant_evaluated() ? "
+                          "__builtin_{0}(__VA_ARGS__) : ::tidewright::detail::{0}(__VA_ARGS__))",
+                          function)
+            : fmt::format(
+                  "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)",
+                  function));
+  }
+  return words;
+}
+
+// These follow the objects.
+std::vector<std::string> linking_options() {
+  return split(
+      "-shared -s -Wl,--gc-sections,--build-id=none "
+      // Without libm, any maths function that the kit lacks is an undefined symbol.
+      "-nodefaultlibs -Wl,-z,defs -lstdc++ "
+      // The static one comes first, or complex numbers would be divided as each node's own libgcc does it.
+      "-lgcc -lgcc_s -lc",
+      " ");
+}
+
+// A later g++ than ours may call on a later libstdc++ than the one that this program, and each node, has
+// loaded.
+bool needs_later_libstdcxx(const std::string& library) {
+  for (const std::string_view family : {"GLIBCXX_3.", "CXXABI_1."}) {
+    for (std::size_t at = library.find(family); at != library.npos; at = library.find(family, at + 1)) {
+      const char* version = &library[at];  // each version is also a symbol, whose value is 0
+      dlerror();
+      if (!dlvsym(RTLD_DEFAULT, version, version) && dlerror()) return true;
+    }
+  }
+  return false;
+}
+
+// g++ looks for a header here before it looks beside the user's file. So no header has the name of our copy
+// of that file, and the folder lies deep in a private one: "../x.h" must not lead out to where anyone may
+// write.
+constexpr char copy_name[] = "tidewright-copy.cpp";
+constexpr int scratch_depth = 64;
+
+class ScratchFolder {
+ public:
+  ScratchFolder() {
+    std::error_code ignored;
+    std::string pattern = fs::temp_directory_path(ignored) / "tidewright-XXXXXX";
+    if (!mkdtemp(pattern.data())) return;
+    path_ = top_ = pattern;
+    for (int i = 0; i < scratch_depth; ++i) path_ /= "_";
+  }
+  ~ScratchFolder() {
+    std::error_code ignored;
+    if (!top_.empty()) fs::remove_all(top_, ignored);
+  }
+  const fs::path& path() const { return path_; }
+
+ private:
+  fs::path top_, path_;
+};
+
+std::optional<pid_t> spawn(const std::vector<std::string>& command, const fs::path& log) {
+  const std::vector<char*> words = c_strings(command);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  pid_t child = 0;
+  const int status = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  return status == 0 ? std::optional(child) : std::nullopt;
+}
+
+bool succeeds(pid_t child) {
+  int status = 0;
+  return TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child && status == 0;
+}
+
+// The errors themselves, without the compiler's account of how it came to them.
+std::string summary_of(const std::string& log, const std::string& scratch) {
+  constexpr std::string_view assertion = "static assertion failed: ", undefined = "undefined reference to ";
+  std::string summary;
+  std::set<std::string> seen;
+  const auto add = [&](const std::string& line) {
+    if (seen.size() < 9 && seen.insert(line).second) summary += fmt::format("\n  {:.300}", line);
+  };
+  bool quoting = false;  // the lines of the file that an error points at
+  for (const std::string& line : split(log, "\n")) {
+    const bool ours = line.starts_with(scratch);
+    if (const std::size_t at = line.find(assertion); ours && at != line.npos) {
+      add(line.substr(at + assertion.size()));
+      quoting = false;
+    } else if (const std::size_t from = line.find(undefined); from != line.npos) {
+      add(line.substr(from) + " (other libraries, and maths on long double, are not available)");
+    } else if (line.find("error: ") != line.npos && !line.starts_with("collect2")) {
+      add(boost::erase_all_copy(line, scratch + "/"));
+      quoting = !ours;
+    } else if (quoting && line.starts_with(' ') && line.find(" | ") != line.npos) {
+      add(line);
+    } else {
+      quoting = false;
+    }
+  }
+  return summary.empty() ? fmt::format("\n{:.1000}", boost::erase_all_copy(log, scratch + "/")) : summary;
+}
+
+bool write_kit(const fs::path& folder, std::string_view text) {
+  bool written = !folder.empty() && write_file(folder / copy_name, text) &&
+                 write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
+  for (const kit::File& file : kit::files())
+    written = written && write_file(folder / file.name, file.contents);
+  return written;
+}
+
+// All that we bring to a compilation.
+std::string recipe() {
+  std::string all =
+      fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
+  for (const Form& form : forms) all += form.options;
+  for (const kit::File& file : kit::files()) all += hash_of(file.contents);
+  return all;
+}
+
+// It is named after the preprocessor's output, so after every header too, wherever that was found.
+std::optional<std::string> entry_for(const fs::path& compiler, const std::string& preprocessed) {
+  const bool assembler_reads_files =
+      preprocessed.find(".incbin") != preprocessed.npos || preprocessed.find(".include") != preprocessed.npos;
+  if (assembler_reads_files) return std::nullopt;
+  std::error_code ignored;
+  return hash_of(fmt::format("{} {} {}{}", fs::canonical(compiler, ignored).string(),
+                             fs::last_write_time(compiler, ignored).time_since_epoch().count(), recipe(),
+                             hash_of(preprocessed)));
+}
+
+Bytes bytes_in(std::string_view text) {
+  const ByteView bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
+struct Compilation::Run {
+  fs::path compiler;
+  std::string path;
+  ScratchFolder scratch;
+  std::optional<std::string> entry;
+  std::array<pid_t, forms.size()> children{};  // the first also does all that is not compiling a form
+
+  static std::string named(const char* file, std::size_t form) {
+    return form == 0 ? file : fmt::format("{}-{}", form, file);
+  }
+
+  // What the compiler says is left in the folder, as log.
+  Result<> start(const std::vector<std::string>& arguments, std::size_t form = 0) {
+    const fs::path& folder = scratch.path();
+    std::vector<std::string> command = {compiler, "-I", folder, "-iquote", fs::absolute(path).parent_path()};
+    std::ranges::copy(compiling_options(), std::back_inserter(command));
+    std::ranges::copy(arguments, std::back_inserter(command));
+    const std::optional<pid_t> started = spawn(command, folder / named("log", form));
+    if (!started) return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
+    children[form] = *started;
+    return {};
+  }
+
+  Result<> finish() const {
+    if (succeeds(children[0])) return {};
+    return bad_input(fmt::format("{} does not compile; correct this:{}", path,
+                                 summary_of(read_file(scratch.path() / "log"), scratch.path())));
+  }
+
+  Result<std::string> take(const char* output) const {
+    TW_TRY(finish());
+    std::string contents = read_file(scratch.path() / output);
+    if (contents.empty())
+      return unavailable("cannot read what the compiler wrote; see `ulimit -n` and TMPDIR");
+    return contents;
+  }
+
+  // Without the name of the folder, which differs each time.
+  Result<std::string> preprocess() {
+    const fs::path& folder = scratch.path();
+    TW_TRY(start({folder / copy_name, "-E", "-o", folder / "physics.ii"}));
+    Result<std::string> text = take("physics.ii");
+    if (text) return boost::erase_all_copy(*text, folder.string());
+    TW_TRY(check_version());
+    return text;
+  }
+
+  // Asked only after a failure, which an old compiler is sure to have: see the prelude.
+  Result<> check_version() const {
+    const fs::path answer = scratch.path() / "version";
+    const std::optional<pid_t> asked = spawn({compiler, "-dumpversion"}, answer);
+    int version = 0;
+    if (asked && succeeds(*asked) && std::ifstream(answer) >> version && version < oldest_compiler)
+      return lack_of_compiler(fmt::format("{} is version {}", compiler.string(), version));
+    return {};
+  }
+
+  // It leaves each form's physics.so in the folder. The headers are not read again: one may have been saved
+  // since, and no form may see other macros than the rest.
+  Result<> start_compiling(bool with_own_libstdcxx = false) {
+    const fs::path& folder = scratch.path();
+    for (std::size_t form = 0; form < forms.size(); ++form) {
+      std::vector<std::string> arguments = {folder / "physics.ii",
+                                            folder / "formulas.o",
+                                            folder / "maths.o",
+                                            "-o",
+                                            folder / named("physics.so", form),
+                                            "-Wl,--version-script",
+                                            folder / "exports"};
+      if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
+      if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
+      std::ranges::copy(linking_options(), std::back_inserter(arguments));
+      if (const Result<> started = start(arguments, form); !started && form == 0) return started;
+    }
+    return {};
+  }
+
+  // Only the first must have compiled. Any other is a short cut: see unequal_instructions().
+  Result<std::string> take_forms() {
+    std::array<std::string, forms.size()> libraries;
+    for (std::size_t form = 1; form < forms.size(); ++form) {
+      if (const pid_t child = std::exchange(children[form], 0); child != 0 && succeeds(child))
+        libraries[form] = read_file(scratch.path() / named("physics.so", form));
+    }
+    return take("physics.so").map([&](std::string first) {
+      libraries[0] = std::move(first);
+      return joined(libraries);
+    });
+  }
+
+  Result<std::string> take_library() {
+    Result<std::string> library = take_forms();
+    if (library && needs_later_libstdcxx(*library)) {
+      TW_TRY(start_compiling(/*with_own_libstdcxx=*/true));
+      library = take_forms();
+    }
+    return library;
+  }
+};
+
+Compilation::Compilation(const std::string& source, const std::string& path) {
+  const Result<> started = find_compiler().and_then([&](const fs::path& compiler) -> Result<> {
+    std::unique_ptr<Run> run(new Run{compiler, path});
+    const std::string text =
+        (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << fs::path(path) << '\n'
+                              << source << '\n')
+            .str();
+    if (!write_kit(run->scratch.path(), text)) return failure(cannot_write);
+    const Result<std::string> preprocessed = run->preprocess();
+    TW_TRY(preprocessed);
+    run->entry = entry_for(compiler, *preprocessed);
+    if (const std::optional<std::string> library = run->entry ? recall_library(*run->entry) : std::nullopt;
+        library && !needs_later_libstdcxx(*library)) {
+      library_ = bytes_in(*library);
+      return {};
+    }
+    return run->start_compiling().map([&] { run_ = std::move(run); });
+  });
+  if (!started) library_ = tl::unexpected(started.error());
+}
+
+// Even if the job was refused meanwhile: the folder is in use, and the next try will find the library made.
+Compilation::~Compilation() { library(); }
+
+const Result<Bytes>& Compilation::library() {
+  const std::unique_ptr<Run> run = std::move(run_);
+  if (!run) return library_;
+  const Result<std::string> library = run->take_library();
+  if (library && run->entry) keep_library(*run->entry, *library);
+  return library_ = library.map(bytes_in);
+}
+
+}  // namespace tidewright::physics

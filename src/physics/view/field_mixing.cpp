@@ -1,0 +1,260 @@
+// What the FieldView does for the mixing in atmosphere.hpp. Air stays well mixed if a jump is as likely as
+// the jump back, so each follows a great circle, and none crosses a wall.
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include <tidewright/atmosphere.hpp>
+
+#include "field/kernels/in_vectors.hpp"
+#include "job/grids.hpp"
+#include "physics/calls/float_mode.hpp"
+#include "physics/view/field_view.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+namespace maths = field::maths;
+
+// A long walk is taken in hops of at most this many metres, unless that would need too many.
+constexpr double hop_max = 300, hops_max = 256;
+constexpr double wander_max = 100'000;  // metres; it mixes any column through
+
+// If these are metres, the words after them, which say from where they count: "agl" for "m (A.G.L.)". Without
+// any units, metres are all that they could be taken for.
+std::optional<std::string> datum_of_metres(std::string units) {
+  if (units.empty() || job::metres_in(units) == 1) return "";
+  if (units.find_first_of("0123456789/^*") != units.npos) return std::nullopt;
+  boost::to_lower(units, std::locale::classic());
+  boost::erase_all(units, ".");
+  boost::erase_first(units, "geopotential");
+  const auto is_no_letter = [](char c) { return c >= ' ' && (c < 'a' || c > 'z'); };
+  boost::trim_if(units, is_no_letter);
+  if (units == "magl" || units == "masl" || units == "mamsl") return units.substr(1);
+  const auto end = std::ranges::find_if(units, is_no_letter);
+  if (job::metres_in({units.begin(), end}) != 1) return std::nullopt;
+  std::string datum(end, units.end());
+  std::ranges::replace_if(datum, is_no_letter, ' ');
+  // Some words make another unit of them.
+  const auto says = [&](const char* words) { return boost::contains(datum + ' ', words); };
+  if (datum == " s" ||
+      std::ranges::any_of(std::array{" per ", " sec ", " second", " squared", " equiv", " of water", " we "},
+                          says))
+    return std::nullopt;
+  return datum;
+}
+
+bool are_metres_above_ground(const std::string& units) {
+  const std::optional<std::string> datum = datum_of_metres(units);
+  const auto says = [&](const char* word) { return boost::contains(*datum, word); };
+  return datum && (says("ground") ||
+                   std::ranges::none_of(std::array{"sea", "asl", "msl", "geoid", "ellipsoid"}, says));
+}
+
+// Where a jump to z ends that began between the walls.
+double rebound(double z, field::Walls walls, const field::Vertical& vertical) {
+  if (vertical.top_and_bottom != field::Boundary::leave)
+    return field::confined(z, walls, field::Boundary::reflect);
+  return vertical.surface_pressure && z > walls.high ? 2 * walls.high - z : z;
+}
+
+[[gnu::always_inline]] inline void take(LaneMask lanes, int count, const Lanes<double>& from,
+                                        Lanes<double>& to) {
+  for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
+    const double taken = from[i], kept = to[i];
+    to[i] = (lanes >> i & 1) != 0 ? taken : kept;
+  }
+}
+
+// The other lanes' Randoms are left as they were.
+[[gnu::always_inline]] inline void draw_normals(LaneMask lanes, int count, Random* randoms,
+                                                Lanes<double>& numbers) {
+  Lanes<Random> before;
+  const LaneMask idle = field::first_lanes(count) & ~lanes;
+  if (idle != 0) std::copy_n(randoms, count, before.begin());
+#pragma GCC ivdep
+  for (int i = 0; i < count; ++i) numbers[i] = randoms[i].normal();
+  for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
+    randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
+}
+
+}  // namespace
+
+void FieldView::check_axis(int axis) const {
+  if (axes_checked_[axis]) return;
+  const field::Axis& along = field_.axes[axis];
+  if (along.points.size() > 1 && !datum_of_metres(along.units))
+    complaint_.misuse(
+        fmt::format("diffused along an axis in {:.200}, but diffusivities need axes in metres, degrees or a "
+                    "pressure; convert "
+                    "it, or write a random walk of your own",
+                    along.units));
+  axes_checked_[axis] = true;
+}
+
+void FieldView::check_metres(std::string_view variable) const {
+  if (std::ranges::count(variables_checked_, variable) > 0) return;
+  const std::string& units = field_.variables[variable_named(variable)].units;
+  if (!are_metres_above_ground(units))
+    complaint_.misuse(
+        fmt::format("took '{:.200}' for metres above the ground, but it is in {:.200}; name another "
+                    "variable, or give its "
+                    "units under [field.units]",
+                    variable, units));
+  variables_checked_.emplace_back(variable);
+}
+
+field::Walls FieldView::walls_at(const Vec& position, double time) const {
+  const field::Levels& levels = sampler_.levels();
+  return has_ground() ? levels.walls(surface_pressure(position, time))
+                      : field::Walls{levels.z_of(0, 0), levels.z_of(levels.cells, 0)};
+}
+
+double FieldView::top_level(const Vec& position, double time) const {
+  return sampler_.levels().cells == 0 ? 0 : walls_at(position, time).low;  // a single level stands for any z
+}
+
+Vec FieldView::jumped(const Vec& position, double time, double east, double north) const {
+  for (int axis = 0; radius() == 0 && axis < 2; ++axis) check_axis(axis);
+  const Vec to = moved(position, {east, north, 0});
+  if (!has_ground() || sampler_.levels().cells == 0) return to;
+  const field::Walls there = walls_at(to, time);
+  const auto fits = [&](double z) { return !(z < there.low || z > there.high); };
+  // The wind may have carried it beyond a wall, from which the end of the step will bring it back.
+  return fits(position[2]) ||
+                 fits(field::confined(position[2], walls_at(position, time), field_.vertical.top_and_bottom))
+             ? to
+             : position;
+}
+
+double FieldView::rebounded(const Vec& position, double time, double z) const {
+  if (pascals_per_unit() == 0) check_axis(2);
+  if (field_.axes[2].period > 0) return z;
+  const field::Walls walls = walls_at(position, time);
+  if (!(position[2] >= walls.low && position[2] <= walls.high) || !std::isfinite(z)) return z;
+  return rebound(z, walls, field_.vertical);
+}
+
+// It takes the lanes that are between the walls after their horizontal jump, and whose reads the kernels can
+// make. Axes are checked by the first particle that goes alone.
+LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times,
+                                const Lanes<double>& dt, const Lanes<double>& horizontal,
+                                const Lanes<double>& vertical, Random* randoms) const {
+  lanes = in_batch(lanes);
+  if (std::popcount(lanes) < 3 || field_.axes[2].period > 0 || !FloatMode::is_usual()) return lanes;
+  const field::Levels& levels = sampler_.levels();
+  const double pascals = pascals_per_unit();
+  const int count = (std::bit_width(lanes) + 7) & ~7;
+  const bool has_walls = levels.cells > 0;
+  return field::in_vectors(sampler_.set(), [&] {
+    using detail::where;
+    const LaneMask all = field::first_lanes(count);
+    const LaneMask jumping = lanes & where(count, [&](LaneMask i) { return horizontal[i] > 0; });
+    const LaneMask rising =
+        has_walls ? lanes & where(count, [&](LaneMask i) { return vertical[i] != 0; }) : 0;
+    LaneMask done = lanes;
+    if (radius() == 0 && !(axes_checked_[0] && axes_checked_[1])) done &= ~jumping;
+    if (pascals == 0 && !axes_checked_[2]) done &= ~rising;
+
+    alignas(64) Vecs to;
+    copy_lanes(positions, to);
+    alignas(64) Lanes<double> east, north, up, tops, grounds;
+    alignas(64) Lanes<Random> drawn;
+    std::copy_n(randoms, count, drawn.begin());
+    if (jumping != 0) {
+      draw_normals(jumping | (all & ~lanes), count, drawn.data(), east);
+      draw_normals(jumping | (all & ~lanes), count, drawn.data(), north);
+      for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
+        const bool jumps = (jumping >> i & 1) != 0;
+        const double variance = 2 * horizontal[i] * std::abs(dt[i]), metres = std::sqrt(jumps ? variance : 0);
+        const Vec there = moved({to[0][i], to[1][i], to[2][i]}, {metres * east[i], metres * north[i], 0});
+        east[i] = there[0], north[i] = there[1], up[i] = there[2];
+      }
+      take(jumping, count, east, to[0]), take(jumping, count, north, to[1]), take(jumping, count, up, to[2]);
+    }
+
+    if (has_walls && has_ground()) {
+      air_lanes_.grounds(all, to, times, grounds);
+      for (int i = 0; i < count; ++i) tops[i] = levels.walls(grounds[i]).low;
+    } else {
+      tops.fill(levels.z_of(0, 0)), grounds.fill(levels.z_of(levels.cells, 0));
+    }
+    if (has_walls)
+      done &=
+          where(count, [&](LaneMask i) -> bool { return (to[2][i] >= tops[i]) & (to[2][i] <= grounds[i]); });
+
+    if (rising != 0) {
+      draw_normals(rising | (all & ~lanes), count, drawn.data(), up);
+      const auto metres = [&](LaneMask i) { return std::sqrt(2 * vertical[i] * std::abs(dt[i])); };
+      if (pascals == 0) {
+        for (int i = 0; i < count; ++i) up[i] = to[2][i] + metres(i) * up[i];
+      } else {
+        done &= ~rising | where(count, [&](LaneMask i) -> bool {
+          return (metres(i) <= detail::short_jump_max) & (to[2][i] > 0);
+        });
+        alignas(64) Vecs above;
+        copy_lanes(to, above);
+        for (int i = 0; i < count; ++i) above[2][i] *= detail::just_above;
+        Lanes<double>&densities = east, &densities_above = north;
+        air_lanes_.densities(all, to, times, densities);
+        air_lanes_.densities(all, above, times, densities_above);
+        for (int i = 0; i < count; ++i) {
+          up[i] = to[2][i] + detail::jump_along(
+                                 to[2][i], detail::spread_in(dt[i], vertical[i], densities[i], pascals),
+                                 detail::spread_in(dt[i], vertical[i], densities_above[i], pascals), up[i]);
+        }
+      }
+      done &= ~rising |
+              where(count, [&](LaneMask i) { return std::abs(up[i]) <= std::numeric_limits<double>::max(); });
+      LaneMask bouncing = done & rising & where(count, [&](LaneMask i) -> bool {
+                            return (up[i] < tops[i]) | (up[i] > grounds[i]);
+                          });
+      for (; bouncing != 0; bouncing &= bouncing - 1) {
+        const int i = std::countr_zero(bouncing);
+        up[i] = rebound(up[i], {tops[i], grounds[i]}, field_.vertical);
+      }
+      take(rising, count, up, to[2]);
+    }
+
+    for (LaneMask rest = all & ~done; rest != 0; rest &= rest - 1) {
+      const int i = std::countr_zero(rest);
+      set_lane(to, i, lane_of(positions, i));
+      drawn[i] = randoms[i];
+    }
+    copy_lanes(to, positions);
+    std::copy_n(drawn.begin(), count, randoms);
+    return lanes & ~done;
+  });
+}
+
+// It hops along the logarithm of the pressure, in which the air's scale height varies least. Each hop is
+// taken with the chance of Metropolis and Hastings, which keeps well-mixed air exactly so.
+double FieldView::wandered(const Vec& position, double time, double metres, Random& random) const {
+  const field::Walls walls = walls_at(position, time);
+  const field::Boundary rule = field_.vertical.top_and_bottom;
+  const double start = field::confined(position[2], walls, rule);
+  if (!(start > 0 && start >= walls.low && start <= walls.high && walls.low < walls.high)) return position[2];
+  const double low = maths::log(std::max(walls.low, 1e-12 * start)), high = maths::log(walls.high);
+  metres = std::min(metres, wander_max);
+  const double hops = std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max);
+  const double kelvins = metres / std::sqrt(hops) * field::gravity / field::dry_air_constant;
+  const auto spread_at = [&](double level) {
+    return kelvins / air_temperature({position[0], position[1], maths::exp(level)}, time);
+  };
+
+  double here = maths::log(start), spread = spread_at(here);
+  for (int hop = 0; hop < hops; ++hop) {
+    const double forth = random.normal(), to = here + spread * (spread / 2 + forth);
+    if (!std::isfinite(to)) return position[2];  // a fill value, which ends the particle
+    if (rule == field::Boundary::leave && (to < low || (to > high && !has_ground()))) return maths::exp(to);
+    // Beyond a wall lies the column's mirror image, in which the drift is the other way.
+    const double folded = std::remainder(to - low, 2 * (high - low)), there = low + std::abs(folded);
+    const double spread_there = spread_at(there);
+    const double back = (here - to) / spread_there - std::copysign(spread_there / 2, folded);
+    const double odds = spread / spread_there * maths::exp(there - here + (forth * forth - back * back) / 2);
+    if (random.uniform() < odds) here = there, spread = spread_there;
+  }
+  return std::clamp(maths::exp(here), walls.low, walls.high);
+}
+
+}  // namespace tidewright::physics

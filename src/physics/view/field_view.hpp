@@ -1,0 +1,114 @@
+// The field as a physics sees it: arguments are checked, and fill values end particles.
+#pragma once
+
+#include <tidewright/physics.hpp>
+
+#include "field/air.hpp"
+#include "field/air_lanes.hpp"
+#include "physics/calls/complaint.hpp"
+#include "physics/view/lookahead.hpp"
+
+namespace tidewright::physics {
+
+// A read that meets a fill value gives NaN, and notes it in `progress`.
+class FieldView final : public Field {
+ public:
+  FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint,
+            Progress& progress)
+      : Field(field.radius),
+        field_(field),
+        sampler_(sampler),
+        complaint_(complaint),
+        progress_(progress),
+        lookahead_(sampler, cue()),
+        scalars_(field, sampler),
+        air_(field, sampler),
+        air_lanes_(field, sampler) {}
+
+  // What the coming calls are for.
+  void for_batch_steps(const detail::Bunch& bunch);
+  void for_single_steps(const detail::Bunch& bunch, double dt);
+  void for_seeds();
+  // After single steps: whether Entry::step_ahead would have served them as well.
+  bool has_foreseen_only_rk4() const { return lookahead_.has_only_rk4() && scalars_.is_empty(); }
+  void for_records(const detail::Bunch& bunch, LaneMask lanes);
+  void for_records_of_a_batch(
+      const detail::Bunch& bunch);  // by the engine's own code, which may read for all
+  field::AirLanes& air_lanes() { return air_lanes_; }
+  // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
+  void forgive_indices() { forgives_indices_ = true; }
+
+  void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
+  void advect(LaneMask lanes, detail::Question scheme, Vecs& positions, const Lanes<double>& times,
+              double dt) const override;
+  void scalar(LaneMask lanes, std::string_view name, const Vecs& positions, const Lanes<double>& times,
+              Lanes<double>& values) const override;
+  void air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+           Lanes<double>& values) const override;
+  LaneMask try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times, const Lanes<double>& dt,
+                       const Lanes<double>& horizontal, const Lanes<double>& vertical,
+                       Random* randoms) const override;
+  LaneMask missing() const override { return progress_.missing; }
+  double scalar(std::string_view name, const Vec& position, double time) const override;
+  double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
+            std::int64_t snapshot) const override;
+  std::array<int, 3> shape() const override;
+  double coordinate(int axis, std::int64_t index) const override;
+  int snapshots() const override { return static_cast<int>(field_.times.size()); }
+  double snapshot_time(std::int64_t snapshot) const override;
+  double pascals_per_unit() const override { return field_.vertical.pascals_per_unit; }
+  double air_temperature(const Vec& position, double time) const override;
+  double air_density(const Vec& position, double time) const override;
+  bool has_ground() const override { return field_.vertical.surface_pressure.has_value(); }
+  double surface_pressure(const Vec& position, double time) const override;
+  double height(const Vec& position, double time) const override;
+  double z_at_height(const Vec& position, double time, double height) const override;
+  Vec jumped(const Vec& position, double time, double east, double north) const override;
+  double rebounded(const Vec& position, double time, double z) const override;
+  double wandered(const Vec& position, double time, double metres, Random& random) const override;
+  double top_level(const Vec& position, double time) const override;
+  void check_metres(std::string_view variable) const override;
+
+ private:
+  enum class Use { records, single_steps, batch_steps };
+
+  detail::Cue& cue() const { return detail::Engine::cue_of(*this); }
+  Vec work_out(detail::Question question, double x, double y, double z, double time,
+               double dt) const override;
+  double work_out_scalar(std::string_view name, const Vec& position, double time, bool was_guessed) const;
+  Vec read(const Vec& position, double time, auto sample) const;
+  void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
+                   auto keep) const;
+  void check_air(detail::OfAir question) const;
+  double sample_air(detail::OfAir question, const Vec& position, double time, double height) const;
+  void try_air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+               const Lanes<double>& heights, Lanes<double>& values) const;
+  double read_air(detail::OfAir question, const Vec& position, double time, double height = 0) const;
+  double guess_or_read_air(detail::OfAir question, const Vec& position, double time) const;
+  field::Walls walls_at(const Vec& position, double time) const;
+  void check_axis(int axis) const;
+  void note_fill_value() const;
+  LaneMask in_batch(LaneMask lanes) const;
+  std::size_t variable_named(std::string_view name) const;
+  [[noreturn]] void complain_of_variable(std::string_view name) const;
+  std::int32_t checked(std::string_view what, std::int64_t index, std::size_t count) const;
+  std::int32_t ascending(int axis, std::int64_t index) const;
+
+  const field::Description& field_;
+  field::Sampler& sampler_;
+  Complaint& complaint_;
+  Progress& progress_;
+  Use use_ = Use::records;
+  bool forgives_indices_ = false;
+  const detail::Bunch* bunch_ = nullptr;        // if the calls may read for a batch
+  mutable int reads_of_nan_ = 0;                // in this call, for particles that had met a fill value
+  mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
+  mutable std::vector<std::string> variables_checked_;  // likewise
+  mutable Lookahead lookahead_;
+  mutable ScalarLookahead scalars_;
+  const field::Air air_;
+  mutable field::AirLanes air_lanes_;
+  alignas(64) mutable Vecs results_{};
+};
+
+}  // namespace tidewright::physics

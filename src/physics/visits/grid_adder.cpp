@@ -1,0 +1,122 @@
+#include "physics/visits/grid_adder.hpp"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "field/air.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+using field::beyond;
+using AirSum = job::Grid::AirSum;
+
+// The lanes, of these, for which it holds.
+LaneMask where(LaneMask lanes, auto holds) {
+  LaneMask found = 0;
+  for (; lanes != 0; lanes &= lanes - 1) found |= holds(std::countr_zero(lanes)) ? lanes & -lanes : 0;
+  return found;
+}
+
+}  // namespace
+
+GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(runner) {
+  picks_.reserve(3 * job.grids.size());  // so that none moves
+  for (const job::Grid& grid : job.grids) {
+    grids_.push_back({grid, sums::Binner(job, grids_.size()), pick_named(grid.weight),
+                      pick_named(grid.vertical), pick_named(grid.class_column)});
+    needs_heights_ |= !grid.vertical.empty() && !grids_.back().verticals;
+    needs_densities_ |= grid.air_sum != AirSum::none;
+  }
+}
+
+const Lanes<double>* GridAdder::pick_named(std::string_view name) {
+  if (std::ranges::count(job_.physics.columns, name, &job::Column::name) == 0) return nullptr;
+  needs_position_ |= std::ranges::count(std::array{"x", "y", "z", "lon", "lat"}, name) > 0;
+  const auto found = std::ranges::find(picks_, name, &detail::Pick::name);
+  return &(found != picks_.end() ? *found : picks_.emplace_back(detail::Pick{.name = name})).values;
+}
+
+void GridAdder::begin(std::uint32_t member) {
+  for (Plan& plan : grids_) plan.binner.begin(member);
+  sums_.clear();
+}
+
+Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
+  if (!picks_.empty()) TW_TRY(runner_.pick(bunch, lanes, picks_, needs_position_));
+  if (needs_heights_ || needs_densities_) {
+    TW_TRY(runner_.read([&](field::Sampler& sampler) {
+      const field::Air air(job_.field, sampler);
+      const auto finish = [&](Lanes<double>& values, auto sample) {
+        for (LaneMask rest = lanes & beyond(values, std::numeric_limits<double>::max()); rest != 0;
+             rest &= rest - 1) {
+          const int lane = std::countr_zero(rest);
+          values[lane] = (air.*sample)(lane_of(bunch.position, lane), bunch.time[lane]);
+        }
+      };
+      if (needs_heights_) {
+        runner_.air_lanes().heights(lanes, bunch.position, bunch.time, heights_);
+        finish(heights_, &field::Air::height);
+      }
+      if (needs_densities_) {
+        runner_.air_lanes().densities(lanes, bunch.position, bunch.time, densities_);
+        finish(densities_, &field::Air::density);
+      }
+    }));
+  }
+  for (Plan& plan : grids_) TW_TRY(add_to(plan, bunch, lanes));
+  return {};
+}
+
+Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
+  const job::Grid& grid = plan.grid;
+  const auto refuse = [&](LaneMask wrong, const Lanes<double>& values, std::string_view what,
+                          std::string_view rule) {
+    const int lane = std::countr_zero(wrong);
+    const double value = std::isnan(values[lane]) ? std::abs(values[lane]) : values[lane];
+    return tl::unexpected(
+        runner_.blame(bunch, lane, Function::record,
+                      fmt::format("gave {} = {} for the grid \"{}\"; {}", what, value, grid.name, rule)));
+  };
+  const Lanes<double>& z = plan.verticals          ? *plan.verticals
+                           : grid.vertical.empty() ? bunch.position[2]
+                                                   : heights_;
+  if (!grid.vertical.empty()) {
+    // Where the field has a gap, a particle has no height, and so no cell.
+    const LaneMask unknown = lanes & beyond(z, std::numeric_limits<double>::max());
+    if (unknown != 0 && grid.vertical != "height")
+      return refuse(unknown, z, grid.vertical, "it must be finite");
+    lanes &= ~unknown;
+  }
+  if (const LaneMask wrong = plan.weights ? lanes & beyond(*plan.weights, sums::term_max) : 0)
+    return refuse(wrong, *plan.weights, grid.weight,
+                  "a weight must be a number of at most 1e250, or its sum could overflow");
+  const auto is_no_class = [&](int lane) {
+    const double number = (*plan.classes)[lane];
+    return !(number >= 0 && number < grid.classes) || static_cast<std::uint32_t>(number) != number;
+  };
+  if (const LaneMask wrong = where(plan.classes ? lanes : 0, is_no_class))
+    return refuse(wrong, *plan.classes, grid.class_column,
+                  fmt::format("a class must be a whole number from 0 to {}", grid.classes - 1));
+
+  const bool has_air = grid.air_sum != AirSum::none;
+  const auto lacks_air = [&](int lane) {
+    air_weights_[lane] = 0;
+    if (z[lane] < grid.edges[2].front() || z[lane] >= grid.edges[2].back()) return false;
+    const double weight = plan.weights ? (*plan.weights)[lane] : 1, density = densities_[lane];
+    air_weights_[lane] = grid.air_sum == AirSum::times_density ? weight * density : weight / density;
+    return !(std::abs(air_weights_[lane] / 1e10) <= sums::term_max);
+  };
+  if (const LaneMask wrong = where(has_air ? lanes : 0, lacks_air))
+    return refuse(wrong, densities_, "a place with the air's density",
+                  "look for fill values in field.temperature");
+
+  plan.binner.add(lanes,
+                  {bunch.position[0], bunch.position[1], z, bunch.step, plan.classes, plan.weights,
+                   has_air ? &air_weights_ : nullptr},
+                  sums_);
+  return {};
+}
+
+}  // namespace tidewright::physics

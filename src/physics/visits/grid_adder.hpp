@@ -1,0 +1,42 @@
+// Adds each step to the job's grids, with the weights, vertical values and classes that they name.
+#pragma once
+
+#include "physics/calls/runner.hpp"
+#include "sums/binner.hpp"
+
+namespace tidewright::physics {
+
+// For one thread at a time. The job and the runner must outlive it.
+class GridAdder {
+ public:
+  GridAdder(const job::Job& job, Runner& runner);
+
+  // Forgets what was added and not taken.
+  void begin(std::uint32_t member);
+  // These lanes have taken a step and been settled, and their clocks have moved on. Their brick is in focus.
+  Result<> add(const Bunch& bunch, LaneMask lanes) {
+    return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes);
+  }
+  void take(sums::Entries& into) { sums_.take(into); }
+
+ private:
+  struct Plan {
+    const job::Grid& grid;
+    sums::Binner binner;
+    const Lanes<double>*weights, *verticals, *classes;  // among the picks, or null
+  };
+
+  const Lanes<double>* pick_named(std::string_view name);
+  Result<> add_to_all(const Bunch& bunch, LaneMask lanes);
+  Result<> add_to(Plan& plan, const Bunch& bunch, LaneMask lanes);
+
+  const job::Job& job_;
+  Runner& runner_;
+  sums::Accumulator sums_{2 * job_.grids.size()};
+  std::vector<detail::Pick> picks_;
+  std::vector<Plan> grids_;
+  bool needs_position_ = false, needs_heights_ = false, needs_densities_ = false;
+  alignas(64) Lanes<double> heights_{}, densities_{}, air_weights_{};
+};
+
+}  // namespace tidewright::physics
