@@ -15,7 +15,7 @@ void Connection::make_stream(Tcp::socket socket) {
 
 void Connection::dial(const Address& address, const boost::asio::ip::address& source) {
   dialled_ = true;
-  make_stream(Tcp::socket(pump_.io()));
+  make_stream(Tcp::socket(*io_));
   resolve(pump_.loop().core().io, address,
           [weak = weak_from_this(), source](const std::optional<Tcp::endpoint>& to) {
             const auto self = weak.lock();

@@ -33,7 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     closed,
   };
 
-  Connection(Owner& owner, Pump& pump) : owner_(owner), pump_(pump) {}
+  Connection(Owner& owner, Pump& pump, std::shared_ptr<boost::asio::io_context> io)
+      : owner_(owner), pump_(pump), io_(std::move(io)) {}
 
   // One of these starts it. `source` is the local address to dial from, if it matters.
   void dial(const Address& address, const boost::asio::ip::address& source);
@@ -64,6 +65,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Owner& owner_;
   Pump& pump_;
+  std::shared_ptr<boost::asio::io_context> io_;  // the socket's
   std::shared_ptr<Stream> stream_;
   Stage stage_ = Stage::stranger;
   bool dialled_ = false, peer_may_only_read_ = false, heard_goodbye_ = false;

@@ -69,11 +69,12 @@ void Listener::admit() {
   for (int accepts = 0; accepts < accepts_per_event_max; ++accepts) {
     if (!make_room()) return pause();
     ErrorCode error;
-    Tcp::socket socket = acceptor_.accept(pump_.io(), error);
+    const auto io = pump_.choose_io();
+    Tcp::socket socket = acceptor_.accept(*io, error);
     if (error == boost::asio::error::would_block) break;
     if (error) return pause();  // out of descriptors, most likely
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    const auto connection = adopt_();
+    const auto connection = adopt_(io);
     newcomers_.push_back({connection, SteadyClock::now()});
     connection->accept(std::move(socket));
   }

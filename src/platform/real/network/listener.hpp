@@ -13,7 +13,7 @@ namespace tidewright::platform {
 class Listener {
  public:
   using Tcp = boost::asio::ip::tcp;
-  using Adopt = std::function<std::shared_ptr<Connection>()>;
+  using Adopt = std::function<std::shared_ptr<Connection>(std::shared_ptr<boost::asio::io_context>)>;
 
   static constexpr std::size_t strangers_max = 24;  // then the oldest is thrown out
   static constexpr std::size_t greetings_max = 48;  // then newcomers wait in the kernel's queue

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/threads.hpp"
@@ -19,29 +20,33 @@ thread_local Pump::Buffers* threads_buffers = nullptr;
 
 Pump::Pump(EventLoop& loop, const Credentials& credentials, Hello own, std::size_t threads)
     : tls(credentials, threads > 0), hello(std::move(own)), loop_(loop) {
-  if (threads == 0) return;
-  // The first socket makes Asio open descriptors of its own, and later there may be none to be had.
-  const boost::asio::ip::tcp::socket first(io_.emplace(int(threads)));
   while (threads_.size() < threads) {
-    std::jthread thread = try_thread([this, work = boost::asio::make_work_guard(*io_)] {
+    auto io = std::make_shared<boost::asio::io_context>(1);
+    // The first socket makes Asio open descriptors of its own, and later there may be none to be had.
+    const boost::asio::ip::tcp::socket first(*io);
+    std::jthread thread = try_thread([its = io.get(), work = boost::asio::make_work_guard(*io)] {
       ::pthread_setname_np(::pthread_self(), "network");
       Buffers buffers;
       threads_buffers = &buffers;
-      io_->run();
+      its->run();
       threads_buffers = nullptr;
     });
     if (!thread.joinable()) break;
-    threads_.push_back(std::move(thread));
+    threads_.push_back({std::move(io), std::move(thread)});
   }
 }
 
 void Pump::stop() {
-  if (io_) io_->stop();
-  for (std::jthread& thread : threads_)
-    if (thread.joinable()) thread.join();
+  for (Thread& each : threads_) {
+    each.io->stop();
+    if (each.thread.joinable()) each.thread.join();
+  }
 }
 
-boost::asio::io_context& Pump::io() { return has_threads() ? *io_ : loop_.core().io; }
+std::shared_ptr<boost::asio::io_context> Pump::choose_io() {
+  if (!has_threads()) return {std::shared_ptr<void>(), &loop_.core().io};
+  return std::ranges::min_element(threads_, {}, [](const Thread& each) { return each.io.use_count(); })->io;
+}
 
 Pump::Buffers& Pump::buffers() { return threads_buffers != nullptr ? *threads_buffers : loops_buffers_; }
 

@@ -30,7 +30,9 @@ class Pump {
 
   bool has_threads() const { return !threads_.empty(); }
   EventLoop& loop() { return loop_; }
-  boost::asio::io_context& io();  // for sockets
+  // For a new socket: that of the thread with the fewest, which are counted by the copies of this pointer. A
+  // socket keeps to one thread, since two would only queue for its locks, in the kernel and in TLS.
+  std::shared_ptr<boost::asio::io_context> choose_io();
   Buffers& buffers();
   // So much has come in that the loop has yet to take.
   bool is_backed_up() const;
@@ -44,8 +46,11 @@ class Pump {
  private:
   EventLoop& loop_;
   Buffers loops_buffers_;
-  std::optional<boost::asio::io_context> io_;
-  std::vector<std::jthread> threads_;
+  struct Thread {
+    std::shared_ptr<boost::asio::io_context> io;
+    std::jthread thread;
+  };
+  std::vector<Thread> threads_;
 };
 
 }  // namespace tidewright::platform

@@ -40,7 +40,10 @@ void probe_when_silent(Tcp::socket& socket) {
 }  // namespace
 
 Stream::Stream(Pump& pump, Tcp::socket socket, std::function<void()> on_news)
-    : pump_(pump), on_news_(std::move(on_news)), socket_(std::move(socket)) {}
+    : pump_(pump),
+      on_news_(std::move(on_news)),
+      executor_(socket.get_executor()),
+      socket_(std::move(socket)) {}
 
 void Stream::connect(const Tcp::endpoint& to, const boost::asio::ip::address& source) {
   ErrorCode error;
@@ -108,7 +111,7 @@ void Stream::close() {
 }
 
 void Stream::post(Step step) {
-  boost::asio::post(pump_.io(), [self = shared_from_this(), step] { self->resume(step, false); });
+  boost::asio::post(executor_, [self = shared_from_this(), step] { self->resume(step, false); });
 }
 
 void Stream::await(Tcp::socket::wait_type readiness, Step step) {

@@ -1,5 +1,5 @@
-// The bytes of one connection: its socket, its TLS and its framing. All that is done on the pump, where one
-// thread may read while another writes. The event loop makes the public calls, and passes only whole frames.
+// The bytes of one connection: its socket, its TLS and its framing. All that is done on one of the pump's
+// threads, but for the first read. The event loop makes the public calls, and passes only whole frames.
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
@@ -69,6 +69,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   Pump& pump_;
   const std::function<void()> on_news_;
+  const Tcp::socket::executor_type executor_;
   std::atomic<std::size_t> unsent_bytes_ = 0;
   std::atomic<bool> heard_ = false, traffic_ = false, is_of_node_ = false;
 

@@ -80,7 +80,7 @@ class TcpNetwork final : public Network, Connection::Owner {
         clock_(make_clock(loop)),
         ticker_(clock_->alarm([this] { tick(); })),
         pump_(loop, credentials, {settings.version, address}, settings.threads),
-        listener_(pump_, [this] { return adopt(); }),
+        listener_(pump_, std::bind_front(&TcpNetwork::adopt, this)),
         self_(address.empty() ? 0 : peer(address)) {}
 
   ~TcpNetwork() override {
@@ -145,9 +145,9 @@ class TcpNetwork final : public Network, Connection::Owner {
   std::uint64_t bytes_sent() const override { return pump_.bytes_sent; }
 
  private:
-  std::shared_ptr<Connection> adopt() {
+  std::shared_ptr<Connection> adopt(std::shared_ptr<boost::asio::io_context> io) {
     Connection::Owner& owner = *this;
-    auto connection = std::make_shared<Connection>(owner, pump_);
+    auto connection = std::make_shared<Connection>(owner, pump_, std::move(io));
     connections_.insert(connection);
     if (!ticker_->is_set()) ticker_->set(tick_);
     return connection;
@@ -197,7 +197,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   void dial(Peer to, Link& link) {
     const auto address = Address::parse(link.address);
     if (!address) return give_up(to, link, Ending::refused);
-    const auto connection = adopt();
+    const auto connection = adopt(pump_.choose_io());
     connection->peer = to;
     link.connections.push_back(connection.get());
     connection->dial(*address, listener_.ip());
