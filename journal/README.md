@@ -24,6 +24,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Scouts gain nothing over reaction](scouts.md)
 - [What the two tiers buy](two-tiers.md)
 - [Stepping threads run the event loop](no-thread-for-the-loop.md)
+- [Network threads move the bytes, and the loop passes frames](network-threads.md)
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
 - [One-particle physics is answered from a batch](one-particle-steps.md)

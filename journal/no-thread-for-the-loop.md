@@ -1,5 +1,7 @@
 # Stepping threads run the event loop
 
+*Since 0.9.0, nodes of four threads or more have [network threads, and more heaps](network-threads.md).*
+
 **Problem.** A node of one thread has one core. A separate thread for messages would interrupt stepping at every frame, and a task is only
 about a millisecond long.
 

@@ -1,5 +1,7 @@
 # Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links
 
+*Since 0.9.0, larger nodes do this on [threads of their own](network-threads.md), and with a faster cipher.*
+
 **Problem.** Every port needs TLS 1.3, in the benchmarks too. A thousand nodes on one machine hold tens of thousands
 of connections, each node has 64 MiB, and time spent in the network is taken from stepping.
 
