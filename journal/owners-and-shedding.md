@@ -8,3 +8,6 @@ is the smallest run that can. `member` on 102 follows only if that leaves the qu
 
 On 13 machines the nodes were even (stepping took 67 to 84 s of threads on each). That leaves the question of scale: 0.8.0 fell apart only on 102,
 where a plume covers fewer tiles than there are nodes, and every node talks to a hundred others.
+
+On 102 the same load took twice as long, with threads idle for most of it. The second question: is that the bound on a node's lead, too little stealing,
+or the price put on wind? Only those machines have the stalls and unequal speeds that decide it.
