@@ -8,14 +8,42 @@ Air::Air(const Description& field, Sampler& sampler)
       sampler_(sampler),
       levels_to_means_(AirColumn::levels_to_means(field)) {}
 
-// Between the last row and a pole, the columns are those of that row.
-AirColumn Air::column_at(Vec position, double time, double ground) const {
-  if (field_.radius > 0 && std::abs(position[1]) > 90) fold_over_pole(position);
-  const Ruler* const rulers = sampler_.focus().rulers;
-  const std::array places = {rulers[0].locate(position[0]), rulers[1].locate(position[1]), Place{}};
-  return {sampler_.corners_at(*vertical_.temperature, places, time), levels_to_means_, sampler_.levels(),
-          ground};
+// A step often asks several things at one place. What is in the focus stays until the next.
+Air::Spot& Air::spot_at(const Vec& position, double time) const {
+  const std::array place = {position[0], position[1], time};
+  if (spot_.focus == sampler_.focuses() && std::memcmp(&place, &spot_.place, sizeof place) == 0) return spot_;
+  const Focus& focus = sampler_.focus();
+  const float quick = sampler_.try_scalar(focus.ground_variable, position, time) * focus.ground_to_z;
+  const bool is_in_focus = sampler_.levels().can_stand_on(quick);
+  spot_.focus = is_in_focus ? sampler_.focuses() : no_focus;
+  spot_.place = place;
+  spot_.column.reset();
+  spot_.ground = is_in_focus ? quick : sampler_.ground(position, time);
+  return spot_;
 }
+
+// Between the last row and a pole, the columns are those of that row.
+const AirColumn& Air::column_of(Spot& spot) const {
+  if (spot.column) return *spot.column;
+  Vec position = {spot.place[0], spot.place[1], 0};
+  if (field_.radius > 0 && std::abs(position[1]) > 90) fold_over_pole(position);
+  const Focus& focus = sampler_.focus();
+  const Place x = focus.rulers[0].locate(position[0]), y = focus.rulers[1].locate(position[1]);
+  const double time = spot.place[2];
+  std::optional<Corners> corners;
+  if (spot.focus != no_focus)
+    corners = AirColumn::corners_in(focus, *vertical_.temperature, {x, y}, static_cast<float>((time - focus.earlier_time) * focus.per_duration));
+  if (!corners) {
+    spot.focus = no_focus;
+    corners = sampler_.corners_at(*vertical_.temperature, {x, y, Place{}}, time);
+  }
+  const AirColumn& column = spot.column.emplace(*corners, levels_to_means_, sampler_.levels(), spot.ground);
+  spot.last = column.find(spot.ground);
+  spot.altitude = column.altitude_in(spot.last.layer, spot.ground);
+  return column;
+}
+
+double Air::ground(const Vec& position, double time) const { return spot_at(position, time).ground; }
 
 double Air::temperature(const Vec& position, double time) const {
   if (!vertical_.temperature) return standard::temperature(position[2] * vertical_.pascals_per_unit);
@@ -28,21 +56,25 @@ double Air::density(const Vec& position, double time) const {
 }
 
 [[gnu::flatten]] double Air::height(const Vec& position, double time) const {
-  const double ground = sampler_.ground(position, time), z = positive(position[2]),
-               pascals = vertical_.pascals_per_unit;
-  if (std::isnan(ground)) return ground;
-  if (!vertical_.temperature) return standard::height(z * pascals, ground * pascals);
-  const AirColumn column = column_at(position, time, ground);
-  return column.altitude_at(z) - column.altitude_at(ground);
+  Spot& spot = spot_at(position, time);
+  const double z = positive(position[2]), pascals = vertical_.pascals_per_unit;
+  if (std::isnan(spot.ground)) return spot.ground;
+  if (!vertical_.temperature) return standard::height(z * pascals, spot.ground * pascals);
+  const AirColumn& column = column_of(spot);
+  spot.last = column.find(z);
+  return column.altitude_in(spot.last.layer, z) - spot.altitude;
 }
 
 [[gnu::flatten]] double Air::z_at_height(const Vec& position, double time, double height) const {
-  const double ground = sampler_.ground(position, time), pascals = vertical_.pascals_per_unit;
-  if (std::isnan(ground) || height == 0) return ground;
-  if (!vertical_.temperature) return standard::pressure_at(height, ground * pascals) / pascals;
-  const AirColumn column = column_at(position, time, ground);
-  const double altitude = column.altitude_at(ground) + height;
-  return std::isnan(altitude) ? altitude : column.z_at(altitude, height);
+  Spot& spot = spot_at(position, time);
+  const double pascals = vertical_.pascals_per_unit;
+  if (std::isnan(spot.ground) || height == 0) return spot.ground;
+  if (!vertical_.temperature) return standard::pressure_at(height, spot.ground * pascals) / pascals;
+  const AirColumn& column = column_of(spot);
+  const double altitude = spot.altitude + height;
+  if (std::isnan(altitude)) return altitude;
+  column.reach(altitude, height, spot.last);
+  return column.z_in(spot.last.layer, altitude);
 }
 
 }  // namespace tidewright::field

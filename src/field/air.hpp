@@ -18,16 +18,30 @@ class Air {
   double temperature(const Vec& position, double time) const;  // K
   double density(const Vec& position, double time) const;      // kg/m3
   // These need a ground. Heights are in metres, and negative under it. Each undoes the other.
+  double ground(const Vec& position, double time) const;  // as the Sampler's
   double height(const Vec& position, double time) const;
   double z_at_height(const Vec& position, double time, double height) const;
 
  private:
-  AirColumn column_at(Vec position, double time, double ground) const;
+  static constexpr std::uint64_t no_focus = ~std::uint64_t{0};
+  // What is known of the last place and time.
+  struct Spot {
+    std::uint64_t focus = no_focus;  // in which all of it was read; if there is none, it serves only once
+    std::array<double, 3> place{};   // x, y and time
+    double ground = 0;
+    std::optional<AirColumn> column;
+    double altitude = 0;  // of the ground
+    AirColumn::Found last{};
+  };
+
+  Spot& spot_at(const Vec& position, double time) const;
+  const AirColumn& column_of(Spot& spot) const;
 
   const Description& field_;
   const Vertical& vertical_;
   Sampler& sampler_;
   const std::ptrdiff_t levels_to_means_;
+  mutable Spot spot_;
 };
 
 }  // namespace tidewright::field

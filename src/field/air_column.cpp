@@ -10,15 +10,16 @@ std::ptrdiff_t AirColumn::levels_to_means(const Description& field) {
   return levels;
 }
 
-// It begins where air of a usual temperature would have that height, which is within a layer or two.
-std::int32_t AirColumn::reaching(double altitude, double height) const {
-  const double ascent = std::max(height, 0.0) / (metres_per_kelvin * 260);
-  std::int32_t number = holding(ground_ / (1 + ascent * (1 + ascent / 2 * (1 + ascent / 3))));
-  Layer found = layer(number);
-  while (number < levels_.cells && !(found.low < altitude)) found = layer(++number);
-  while (number >= first_level_ && altitude > (number == levels_.cells ? found.low : found.high))
-    found = layer(--number);
-  return number;
+// Altitudes rise from level to level, and are NaN above a gap, so it does not matter where this begins.
+void AirColumn::reach(double altitude, double height, Found& found) const {
+  if (!(std::abs(altitude - found.layer.low) < 2 * (found.layer.high - found.layer.low)) || (found.number == levels_.cells && altitude > found.layer.low)) {
+    // Air of a usual temperature has that height within a layer or two.
+    const double ascent = std::max(height, 0.0) / (metres_per_kelvin * 260);
+    found = find(ground_ / (1 + ascent * (1 + ascent / 2 * (1 + ascent / 3))));
+  }
+  auto& [number, here] = found;
+  while (number < levels_.cells && !(here.low < altitude)) here = layer(++number);
+  while (number >= first_level_ && altitude > (number == levels_.cells ? here.low : here.high)) here = layer(--number);
 }
 
 AirColumn::Floats AirColumn::beside_fill_values(Ends ends) const {
@@ -27,9 +28,12 @@ AirColumn::Floats AirColumn::beside_fill_values(Ends ends) const {
     load(corners, ends, [&](int n, float value) { values[n] = value; });
     return blend({&values[8], &values[24], {1, 2, 4}, corners.parts, corners.later_weight}, 0, 4, -8);
   };
-  const Floats values = of(corners_);
-  return std::isnan(values[0] + values[1] + values[2] + values[3]) ? of(without_weightless(corners_))
-                                                                   : values;
+  Floats values = of(corners_);
+  if (!std::isnan(values[0] + values[1] + values[2] + values[3])) return values;
+  // One by one, so that a level has the same values in both of its layers.
+  const Floats others = of(without_weightless(corners_));
+  for (int i = 0; i < 4; ++i) values[i] = std::isnan(values[i]) ? others[i] : values[i];
+  return values;
 }
 
 }  // namespace tidewright::field

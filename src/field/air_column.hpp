@@ -21,6 +21,20 @@ class AirColumn {
   // In a brick, from the temperatures to their means.
   static std::ptrdiff_t levels_to_means(const Description& field);
 
+  // Of the temperature at the first level, if the brick in focus has these cells along x and y.
+  [[gnu::always_inline]] static std::optional<Corners> corners_in(const Focus& focus, std::size_t temperature, std::array<Place, 2> places, float later_weight) {
+    std::size_t first = focus.slots[temperature].start;
+#pragma GCC unroll 2
+    for (int a = 0; a < 2; ++a) {
+      const Ruler& ruler = focus.rulers[a];
+      std::int32_t cell = places[a].cell - focus.first[a];
+      if (ruler.periodic) cell += cell < 0 ? ruler.cells : cell >= focus.cells[a] ? -ruler.cells : 0;
+      if (cell < 0 || cell >= focus.cells[a]) return std::nullopt;
+      first += static_cast<std::size_t>(cell) * focus.scalar_strides[a];
+    }
+    return Corners{focus.earlier + first, focus.later + first, focus.scalar_strides, {places[0].part, places[1].part, 0}, later_weight};
+  }
+
   // The corners are those of the temperature at the first level.
   AirColumn(const Corners& corners, std::ptrdiff_t levels_to_means, const Levels& levels, double ground)
       : corners_(corners),
@@ -37,8 +51,13 @@ class AirColumn {
     while (z >= z_of(number + 1)) ++number;
     return std::max(number, first_level_ - 1);
   }
-  // The one whose top is at or above this altitude, which is `height` above the ground.
-  std::int32_t reaching(double altitude, double height) const;
+  // Goes from a layer to the one whose top is at or above this altitude, and whose base is below it. The altitude
+  // is `height` above the ground.
+  struct Found {
+    std::int32_t number;
+    Layer layer;
+  };
+  void reach(double altitude, double height, Found& found) const;
 
   struct Ends {
     std::int32_t upper, lower;  // levels; the same, if it has only one
@@ -58,12 +77,12 @@ class AirColumn {
     return Layer::of(levels_.ascent(ends.upper, ground_), levels_.ascent(ends.lower, ground_),
                      {values[0], values[1], values[2], values[3]});
   }
-  [[gnu::always_inline]] double altitude_at(double z) const {
-    return layer(holding(z)).altitude_at(detail::log(z_of(levels_.cells) / z));
+  [[gnu::always_inline]] Found find(double z) const {
+    const std::int32_t number = holding(z);
+    return {number, layer(number)};
   }
-  double z_at(double altitude, double height) const {
-    return z_of(levels_.cells) * detail::exp(-layer(reaching(altitude, height)).ascent_at(altitude));
-  }
+  [[gnu::always_inline]] double altitude_in(const Layer& layer, double z) const { return layer.altitude_at(detail::log(z_of(levels_.cells) / z)); }
+  double z_in(const Layer& layer, double altitude) const { return z_of(levels_.cells) * detail::exp(-layer.ascent_at(altitude)); }
 
   // Calls put(n, value) for a layer's 32 corners: x fastest, then y and level, then means before
   // temperatures, and then time. One that has a mean but no temperature is under the ground, and takes

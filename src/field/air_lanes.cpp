@@ -101,24 +101,11 @@ inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>
 
 // Nothing, if the lane is outside the brick. It is then left undone.
 inline std::optional<AirColumn> AirLanes::column_of(int lane) {
-  const Focus& focus = sampler_.focus();
-  std::size_t first = focus.slots[*vertical_.temperature].start;
-  for (int a = 0; a < 2; ++a) {
-    const Ruler& ruler = focus.rulers[a];
-    std::int32_t cell = static_cast<std::int32_t>(columns_[lane] >> 32 * a) - focus.first[a];
-    if (ruler.periodic) cell += cell < 0 ? ruler.cells : cell >= focus.cells[a] ? -ruler.cells : 0;
-    if (cell < 0 || cell >= focus.cells[a]) {
-      live_ &= ~(LaneMask{1} << lane);
-      return std::nullopt;
-    }
-    first += static_cast<std::size_t>(cell) * focus.scalar_strides[a];
-  }
-  const Corners corners = {focus.earlier + first,
-                           focus.later + first,
-                           focus.scalar_strides,
-                           {parts_[0][lane], parts_[1][lane], 0},
-                           later_weights_[lane]};
-  return AirColumn(corners, levels_to_means_, sampler_.levels(), grounds_[lane]);
+  const auto place = [&](int a) { return Place{static_cast<std::int32_t>(columns_[lane] >> 32 * a), parts_[a][lane]}; };
+  const std::optional<Corners> corners = AirColumn::corners_in(sampler_.focus(), *vertical_.temperature, {place(0), place(1)}, later_weights_[lane]);
+  if (corners) return AirColumn(*corners, levels_to_means_, sampler_.levels(), grounds_[lane]);
+  live_ &= ~(LaneMask{1} << lane);
+  return std::nullopt;
 }
 
 inline void AirLanes::load(Layers& layers, int lane, const AirColumn& column, std::int32_t number) {
@@ -150,9 +137,10 @@ inline void AirLanes::blend(Layers& layers) const {
     const double top = layers.z_of(0, i, grounds_[i]), base = layers.z_of(1, i, grounds_[i]);
     const double upper = lowest_[i] / (top > -far ? top : base),
                  lower = lowest_[i] / (base < far ? base : top);
-    layers.ascents[0][i] = detail::log(if_live(live, i, upper));
-    layers.ascents[1][i] = detail::log(if_live(live, i, lower));
+    layers.ascents[0][i] = if_live(live, i, upper);
+    layers.ascents[1][i] = if_live(live, i, lower);
   });
+  for (Lanes<double>& ascents : layers.ascents) each(count_, [&](std::size_t i) { ascents[i] = detail::log(ascents[i]); });
 }
 
 inline void AirLanes::find_altitudes(Layers& layers, const Lanes<double>& zs, Lanes<double>& altitudes) {
@@ -186,8 +174,11 @@ inline void AirLanes::find_zs(const Lanes<double>& altitudes, const Lanes<double
   });
   if ((live_ & ~kept) != 0) {
     each_of(live_ & ~kept, [&](int lane) {
-      if (const std::optional<AirColumn> column = column_of(lane))
-        load(layers, lane, *column, column->reaching(altitudes[lane], heights[lane]));
+      const std::optional<AirColumn> column = column_of(lane);
+      if (!column) return;
+      AirColumn::Found found{layers.numbers[lane], layers.at(lane)};
+      column->reach(altitudes[lane], heights[lane], found);
+      load(layers, lane, *column, found.number);
     });
     blend(layers);
   }

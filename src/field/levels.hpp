@@ -37,9 +37,14 @@ struct Levels {
            : fixed_       ? ascents_[level]
                           : detail::log(z_of(cells, ground) / z_of(level, ground));
   }
-  // As locate(), on a ground that they can stand on.
+  // The cell of z, give or take one by rounding, on a ground that they can stand on.
   [[gnu::always_inline]] std::int32_t cell_of(double z, double ground) const {
-    return fixed_ ? fixed_->locate(z).cell : locate_hybrid(z, static_cast<float>(ground), 0).cell;
+    if (fixed_) return fixed_->locate(z).cell;
+    const auto here = static_cast<float>(ground), wanted = static_cast<float>(z);
+    std::int32_t above = 0;
+    for (std::size_t first = 0; first < ap.size(); first += padded_to)
+      for (std::size_t k = first; k < first + padded_to; ++k) above += ap[k] + b[k] * here <= wanted ? 1 : 0;
+    return std::clamp(above - 1, 0, cells - 1);
   }
   // False for a fill value, and for a pressure so odd that levels would cross.
   [[gnu::always_inline]] bool can_stand_on(double ground) const {
