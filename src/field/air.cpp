@@ -11,11 +11,12 @@ Air::Air(const Description& field, Sampler& sampler)
 // A step often asks several things at one place. What is in the focus stays until the next.
 Air::Spot& Air::spot_at(const Vec& position, double time) const {
   const std::array place = {position[0], position[1], time};
-  if (spot_.focus == sampler_.focuses() && std::memcmp(&place, &spot_.place, sizeof place) == 0) return spot_;
+  if (spot_.focus == sampler_.focus_serial() && std::memcmp(&place, &spot_.place, sizeof place) == 0)
+    return spot_;
   const Focus& focus = sampler_.focus();
   const float quick = sampler_.try_scalar(focus.ground_variable, position, time) * focus.ground_to_z;
   const bool is_in_focus = sampler_.levels().can_stand_on(quick);
-  spot_.focus = is_in_focus ? sampler_.focuses() : no_focus;
+  spot_.focus = is_in_focus ? sampler_.focus_serial() : no_focus;
   spot_.place = place;
   spot_.column.reset();
   spot_.ground = is_in_focus ? quick : sampler_.ground(position, time);
@@ -32,7 +33,8 @@ const AirColumn& Air::column_of(Spot& spot) const {
   const double time = spot.place[2];
   std::optional<Corners> corners;
   if (spot.focus != no_focus)
-    corners = AirColumn::corners_in(focus, *vertical_.temperature, {x, y}, static_cast<float>((time - focus.earlier_time) * focus.per_duration));
+    corners = AirColumn::corners_in(focus, *vertical_.temperature, {x, y},
+                                    static_cast<float>((time - focus.earlier_time) * focus.per_duration));
   if (!corners) {
     spot.focus = no_focus;
     corners = sampler_.corners_at(*vertical_.temperature, {x, y, Place{}}, time);

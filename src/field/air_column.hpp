@@ -22,7 +22,9 @@ class AirColumn {
   static std::ptrdiff_t levels_to_means(const Description& field);
 
   // Of the temperature at the first level, if the brick in focus has these cells along x and y.
-  [[gnu::always_inline]] static std::optional<Corners> corners_in(const Focus& focus, std::size_t temperature, std::array<Place, 2> places, float later_weight) {
+  [[gnu::always_inline]] static std::optional<Corners> corners_in(const Focus& focus, std::size_t temperature,
+                                                                  std::array<Place, 2> places,
+                                                                  float later_weight) {
     std::size_t first = focus.slots[temperature].start;
 #pragma GCC unroll 2
     for (int a = 0; a < 2; ++a) {
@@ -32,7 +34,11 @@ class AirColumn {
       if (cell < 0 || cell >= focus.cells[a]) return std::nullopt;
       first += static_cast<std::size_t>(cell) * focus.scalar_strides[a];
     }
-    return Corners{focus.earlier + first, focus.later + first, focus.scalar_strides, {places[0].part, places[1].part, 0}, later_weight};
+    return Corners{focus.earlier + first,
+                   focus.later + first,
+                   focus.scalar_strides,
+                   {places[0].part, places[1].part, 0},
+                   later_weight};
   }
 
   // The corners are those of the temperature at the first level.
@@ -51,8 +57,8 @@ class AirColumn {
     while (z >= z_of(number + 1)) ++number;
     return std::max(number, first_level_ - 1);
   }
-  // Goes from a layer to the one whose top is at or above this altitude, and whose base is below it. The altitude
-  // is `height` above the ground.
+  // Goes from a layer to the one whose top is at or above this altitude, and whose base is below it. The
+  // altitude is `height` above the ground.
   struct Found {
     std::int32_t number;
     Layer layer;
@@ -81,22 +87,37 @@ class AirColumn {
     const std::int32_t number = holding(z);
     return {number, layer(number)};
   }
-  [[gnu::always_inline]] double altitude_in(const Layer& layer, double z) const { return layer.altitude_at(detail::log(z_of(levels_.cells) / z)); }
-  double z_in(const Layer& layer, double altitude) const { return z_of(levels_.cells) * detail::exp(-layer.ascent_at(altitude)); }
+  [[gnu::always_inline]] double altitude_in(const Layer& layer, double z) const {
+    return layer.altitude_at(detail::log(z_of(levels_.cells) / z));
+  }
+  double z_in(const Layer& layer, double altitude) const {
+    return z_of(levels_.cells) * detail::exp(-layer.ascent_at(altitude));
+  }
 
   // Calls put(n, value) for a layer's 32 corners: x fastest, then y and level, then means before
   // temperatures, and then time. One that has a mean but no temperature is under the ground, and takes
   // the temperature above it, as its mean did.
   [[gnu::always_inline]] void load(const Corners& from, Ends ends, auto put) const {
     const std::ptrdiff_t dz = corners_.strides[2];
+    const auto column_of = [&](int corner) {
+      return (corner < 8 ? from.earlier : from.later) + (corner & 1) * from.strides[0] +
+             (corner >> 1 & 1) * from.strides[1];
+    };
+    const auto level_of = [&](int corner) { return (corner & 4 ? ends.lower : ends.upper) * dz; };
+    std::array<float, 2> sums{};
 #pragma GCC unroll 16
     for (int corner = 0; corner < 16; ++corner) {
-      const float* const column = (corner < 8 ? from.earlier : from.later) + (corner & 1) * from.strides[0] +
-                                  (corner >> 1 & 1) * from.strides[1];
-      std::ptrdiff_t at = (corner & 4 ? ends.lower : ends.upper) * dz;
-      const float mean = column[to_means_ + at];
-      while (std::isnan(column[at]) && !std::isnan(mean) && at > 0) [[unlikely]] at -= dz;
+      const float* const at = column_of(corner) + level_of(corner);
+      const float mean = at[to_means_], temperature = *at;
+      sums[corner / 8] += temperature;
       put(corner + (corner & 8), mean);
+      put(corner + (corner & 8) + 8, temperature);
+    }
+    for (int corner = 0; std::isnan(sums[0] + sums[1]) && corner < 16; ++corner) {
+      const float* const column = column_of(corner);
+      std::ptrdiff_t at = level_of(corner);
+      if (std::isnan(column[to_means_ + at])) continue;
+      while (std::isnan(column[at]) && at > 0) at -= dz;
       put(corner + (corner & 8) + 8, column[at]);
     }
   }

@@ -85,7 +85,7 @@ inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>
   each(count_, [&](std::size_t i) { grounds_[i] = grounds_[i] > 0 ? grounds_[i] : usual; });
   if (!vertical_.temperature) return;
 
-  if (std::exchange(focus_, sampler_.focuses()) != sampler_.focuses())
+  if (std::exchange(focus_, sampler_.focus_serial()) != sampler_.focus_serial())
     for (Layers* layers : {&at_ground_, &at_z_, &at_height_}) layers->columns.fill(nowhere);
   each(count_,
        [&, from = sampler_.focus().earlier_time, rate = sampler_.focus().per_duration](std::size_t i) {
@@ -101,8 +101,11 @@ inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>
 
 // Nothing, if the lane is outside the brick. It is then left undone.
 inline std::optional<AirColumn> AirLanes::column_of(int lane) {
-  const auto place = [&](int a) { return Place{static_cast<std::int32_t>(columns_[lane] >> 32 * a), parts_[a][lane]}; };
-  const std::optional<Corners> corners = AirColumn::corners_in(sampler_.focus(), *vertical_.temperature, {place(0), place(1)}, later_weights_[lane]);
+  const auto place = [&](int a) {
+    return Place{static_cast<std::int32_t>(columns_[lane] >> 32 * a), parts_[a][lane]};
+  };
+  const std::optional<Corners> corners = AirColumn::corners_in(sampler_.focus(), *vertical_.temperature,
+                                                               {place(0), place(1)}, later_weights_[lane]);
   if (corners) return AirColumn(*corners, levels_to_means_, sampler_.levels(), grounds_[lane]);
   live_ &= ~(LaneMask{1} << lane);
   return std::nullopt;
@@ -124,7 +127,9 @@ inline void AirLanes::load(Layers& layers, int lane, const AirColumn& column, st
 }
 
 inline void AirLanes::blend(Layers& layers) const {
-  for (std::size_t value = 0; value < 4; ++value) {
+  // Under the lowest level, where the ground of hybrid ones is, all four values are that level's.
+  const bool are_lowest = (live_ & where(count_, [&](std::size_t i) { return layers.ap[1][i] < far; })) == 0;
+  for (std::size_t value = 0; value < (are_lowest ? 1 : 4); ++value) {
     const Lanes<float>* const corners = &layers.corners[4 * value];
     each(count_, [&](std::size_t i) {
       const auto now = [&](int n) { return between(corners[n][i], corners[n + 16][i], later_weights_[i]); };
@@ -132,7 +137,13 @@ inline void AirLanes::blend(Layers& layers) const {
           between(between(now(0), now(2), parts_[1][i]), between(now(1), now(3), parts_[1][i]), parts_[0][i]);
     });
   }
-  if (!vertical_.is_hybrid()) return;
+  if (are_lowest) {
+    each(count_, [&](std::size_t i) {
+      layers.blended[1][i] = layers.blended[2][i] = layers.blended[3][i] = layers.blended[0][i];
+    });
+    if (vertical_.is_hybrid()) layers.ascents = {};
+  }
+  if (are_lowest || !vertical_.is_hybrid()) return;
   each(count_, [&, live = live_](std::size_t i) {
     const double top = layers.z_of(0, i, grounds_[i]), base = layers.z_of(1, i, grounds_[i]);
     const double upper = lowest_[i] / (top > -far ? top : base),
@@ -140,7 +151,8 @@ inline void AirLanes::blend(Layers& layers) const {
     layers.ascents[0][i] = if_live(live, i, upper);
     layers.ascents[1][i] = if_live(live, i, lower);
   });
-  for (Lanes<double>& ascents : layers.ascents) each(count_, [&](std::size_t i) { ascents[i] = detail::log(ascents[i]); });
+  for (Lanes<double>& ascents : layers.ascents)
+    each(count_, [&](std::size_t i) { ascents[i] = detail::log(ascents[i]); });
 }
 
 inline void AirLanes::find_altitudes(Layers& layers, const Lanes<double>& zs, Lanes<double>& altitudes) {
@@ -172,18 +184,16 @@ inline void AirLanes::find_zs(const Lanes<double>& altitudes, const Lanes<double
     const Layer layer = layers.at(i);
     return (layer.low < altitudes[i]) & (altitudes[i] <= layer.high) & (layers.ap[1][i] < far);
   });
-  if ((live_ & ~kept) != 0) {
-    each_of(live_ & ~kept, [&](int lane) {
-      const std::optional<AirColumn> column = column_of(lane);
-      if (!column) return;
-      AirColumn::Found found{layers.numbers[lane], layers.at(lane)};
-      column->reach(altitudes[lane], heights[lane], found);
-      load(layers, lane, *column, found.number);
-    });
-    blend(layers);
-  }
-  each(count_, [&, live = live_](std::size_t i) {
+  each(count_, [&, live = live_ & kept](std::size_t i) {
     zs[i] = lowest_[i] * detail::exp(if_live(live, i, -layers.at(i).ascent_at(altitudes[i])));
+  });
+  each_of(live_ & ~kept, [&](int lane) {
+    const std::optional<AirColumn> column = column_of(lane);
+    if (!column) return;
+    AirColumn::Found found{layers.numbers[lane], layers.at(lane)};
+    column->reach(altitudes[lane], heights[lane], found);
+    zs[lane] = column->z_in(found.layer, altitudes[lane]);
+    load(layers, lane, *column, found.number);
   });
 }
 

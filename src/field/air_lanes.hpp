@@ -17,8 +17,6 @@ class AirLanes {
  public:
   AirLanes(const Description& field, Sampler& sampler);
 
-  void forget() { focus_ = 0; }  // for a sampler that has been made anew
-
   void temperatures(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values);
   void densities(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values);
   void grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values);

@@ -1,6 +1,7 @@
 #include "field/sampler.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -101,7 +102,8 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
 
 void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots) {
   let_go();
-  ++focuses_;
+  static std::atomic<std::uint64_t> serial = 0;
+  focus_serial_ = ++serial;
   member_ = member;
   brick_ = brick;
   box_ = bricks_.box(brick);

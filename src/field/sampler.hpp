@@ -42,7 +42,7 @@ class Sampler {
   double ground(const Vec& position, double time);
   const Bricks& bricks() const { return bricks_; }
   InstructionSet set() const { return set_; }
-  std::uint64_t focuses() const { return focuses_; }  // the calls of focus_on() so far
+  std::uint64_t focus_serial() const { return focus_serial_; }  // no other focus of any Sampler has it
   const Grid& grid() const { return grid_; }
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
@@ -155,7 +155,7 @@ class Sampler {
   std::array<std::uint32_t, 2> snapshots_{};  // ascending
   std::array<BrickValues, 2> focused_;
   std::array<Held, 4> others_;  // the least recently used makes room
-  std::uint64_t uses_ = 0, focuses_ = 0;
+  std::uint64_t uses_ = 0, focus_serial_ = 0;
   const float* last_expected_ = nullptr;  // only compared
 };
 

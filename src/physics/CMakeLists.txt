@@ -5,7 +5,7 @@ target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-st
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
 set_source_files_properties(view/field_view.cpp visits/batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 # The interpreter's loops over lanes must each become a few vector instructions, and never a call to memcpy.
-set_source_files_properties(program/machine.cpp program/functions.cpp view/field_mixing.cpp builtin/atmosphere.cpp PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(program/machine.cpp program/functions.cpp visits/grid_adder.cpp view/field_mixing.cpp builtin/atmosphere.cpp PROPERTIES COMPILE_OPTIONS
   "-fno-math-errno;-fno-trapping-math;-mprefer-vector-width=512;$<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>")
 if(TIDEWRIGHT_SANITIZE)
   # In a signal's handler, a sanitizer would open a file, which a worker may not.

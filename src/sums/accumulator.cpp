@@ -61,7 +61,10 @@ void Accumulator::add_to_table(LaneMask lanes, const LaneSums& sums) {
     const int lane = std::countr_zero(lanes);
     const std::uint64_t key = sums.keys[lane];
     // Whether a slot is free or has this key cannot be foreseen, so no branch depends on which.
-    std::size_t at = std::rotr(key, top_bits) * 0x9e3779b97f4a7c15 >> (64 - slot_bits);
+    // Two neighbours along x share a line of the cache.
+    std::size_t at =
+        (std::rotr(key & ~(1ULL << top_bits), top_bits) * 0x9e3779b97f4a7c15 >> (64 - slot_bits)) ^
+        (key >> top_bits & 1);
     while (std::min(slots[at].key, slots[at].key ^ key) != 0) [[unlikely]] at = (at + 1) % slot_count;
     *used = static_cast<std::uint16_t>(at);
     used += std::exchange(slots[at].key, key) == 0;

@@ -69,7 +69,6 @@ Runner::~Runner() {
 }
 
 void Runner::use(const field::Bricks& bricks) {
-  field_.air_lanes().forget();
   sampler_.emplace(bricks, set_, [this](field::BrickKey key) {
     has_strayed_ |= key.brick != brick_;
     Result<field::BrickValues> values = provider_->get(key);

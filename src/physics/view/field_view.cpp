@@ -214,7 +214,7 @@ void FieldView::check_air(OfAir question) const {
     case OfAir::density: return air_.density(position, time);
     case OfAir::height: return air_.height(position, time);
     case OfAir::z_at_height: return air_.z_at_height(position, time, height);
-    default: return sampler_.ground(position, time);
+    default: return air_.ground(position, time);
   }
 }
 

@@ -12,11 +12,41 @@ namespace {
 using field::beyond;
 using AirSum = job::Grid::AirSum;
 
-// The lanes, of these, for which it holds.
-LaneMask where(LaneMask lanes, auto holds) {
-  LaneMask found = 0;
-  for (; lanes != 0; lanes &= lanes - 1) found |= holds(std::countr_zero(lanes)) ? lanes & -lanes : 0;
-  return found;
+// The lanes whose numbers are not whole, from 0 and below `classes`.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask without_class(
+    const Lanes<double>& numbers, double classes) {
+  LaneMask lanes = 0;
+  for (LaneMask i = 0; i < field::lanes_max; ++i) {
+    const bool is_class =
+        (numbers[i] >= 0) & (numbers[i] < classes) & (field::nearest_whole(numbers[i]) == numbers[i]);
+    lanes |= LaneMask{!is_class} << i;
+  }
+  return lanes;
+}
+
+// Gives each lane's term for the grid's air sums, or 0 outside its layers. Returns those that have none.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask weigh_air(const job::Grid& grid,
+                                                                               const Lanes<double>& z,
+                                                                               const Lanes<double>* weights,
+                                                                               const Lanes<double>& densities,
+                                                                               Lanes<double>& terms) {
+  static constexpr Lanes<double> ones = [] {
+    Lanes<double> all{};
+    all.fill(1);
+    return all;
+  }();
+  const double low = grid.edges[2].front(),
+               high = grid.edges[2].back(), *const given = (weights ? *weights : ones).data();
+  const bool multiplies = grid.air_sum == AirSum::times_density;
+  LaneMask lanes = 0;
+#pragma GCC ivdep
+  for (LaneMask i = 0; i < field::lanes_max; ++i) {
+    const double product = given[i] * densities[i], quotient = given[i] / densities[i];
+    const double term = (z[i] < low) | (z[i] >= high) ? 0 : multiplies ? product : quotient;
+    terms[i] = term;
+    lanes |= LaneMask{!(std::abs(term) <= 1e10 * sums::term_max)} << i;
+  }
+  return lanes;
 }
 
 }  // namespace
@@ -92,23 +122,12 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
   if (const LaneMask wrong = plan.weights ? lanes & beyond(*plan.weights, sums::term_max) : 0)
     return refuse(wrong, *plan.weights, grid.weight,
                   "a weight must be a number of at most 1e250, or its sum could overflow");
-  const auto is_no_class = [&](int lane) {
-    const double number = (*plan.classes)[lane];
-    return !(number >= 0 && number < grid.classes) || static_cast<std::uint32_t>(number) != number;
-  };
-  if (const LaneMask wrong = where(plan.classes ? lanes : 0, is_no_class))
+  if (const LaneMask wrong = plan.classes ? lanes & without_class(*plan.classes, grid.classes) : 0)
     return refuse(wrong, *plan.classes, grid.class_column,
                   fmt::format("a class must be a whole number from 0 to {}", grid.classes - 1));
 
   const bool has_air = grid.air_sum != AirSum::none;
-  const auto lacks_air = [&](int lane) {
-    air_weights_[lane] = 0;
-    if (z[lane] < grid.edges[2].front() || z[lane] >= grid.edges[2].back()) return false;
-    const double weight = plan.weights ? (*plan.weights)[lane] : 1, density = densities_[lane];
-    air_weights_[lane] = grid.air_sum == AirSum::times_density ? weight * density : weight / density;
-    return !(std::abs(air_weights_[lane] / 1e10) <= sums::term_max);
-  };
-  if (const LaneMask wrong = where(has_air ? lanes : 0, lacks_air))
+  if (const LaneMask wrong = has_air ? lanes & weigh_air(grid, z, plan.weights, densities_, air_weights_) : 0)
     return refuse(wrong, densities_, "a place with the air's density",
                   "look for fill values in field.temperature");
 
