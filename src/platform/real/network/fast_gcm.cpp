@@ -172,19 +172,17 @@ bool has_vector_aes() {
          __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("bmi2");
 }
 
-bool install() {
-  if (!has_vector_aes()) return false;
+OSSL_PROVIDER* install() {
   TW_CHECK(EVP_set_default_properties(nullptr, "provider!=ipsec-mb") &&
-           OSSL_PROVIDER_add_builtin(nullptr, "ipsec-mb", open_provider) &&
-           OSSL_PROVIDER_try_load(nullptr, "ipsec-mb", 1));
-  return true;
+           OSSL_PROVIDER_add_builtin(nullptr, "ipsec-mb", open_provider));
+  return OSSL_PROVIDER_try_load(nullptr, "ipsec-mb", 1);
 }
 
 }  // namespace
 
 const char* prefer_fast_gcm() {
-  static const bool is_installed = install();
-  return is_installed ? "?provider=ipsec-mb" : nullptr;
+  static const OSSL_PROVIDER* const provider = has_vector_aes() ? install() : nullptr;  // for good
+  return provider != nullptr ? "?provider=ipsec-mb" : nullptr;
 }
 
 }  // namespace tidewright::platform
