@@ -28,7 +28,7 @@ bool FrameReader::advance(std::size_t count, std::vector<Arrival>& whole, std::s
   }
   size_ = std::min(left_, kept_bytes_max);
   left_ -= size_;
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays): it takes no memory until the bytes come
+  // It takes no memory until the bytes come
   if (size_ > 0) body_ = std::make_shared_for_overwrite<std::byte[]>(size_);
   return true;
 }

@@ -54,7 +54,7 @@ class FrameReader {
 
  private:
   std::array<std::byte, sizeof(FrameHeader)> header_{};
-  std::shared_ptr<std::byte[]> body_;  // NOLINT(modernize-avoid-c-arrays): null while a header comes
+  std::shared_ptr<std::byte[]> body_;  // null while a header comes
   std::size_t size_ = 0, filled_ = 0;
   std::size_t left_ = 0;  // of the frame, beyond `body_`
   bool is_skipping_ = false;
