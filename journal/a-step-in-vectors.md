@@ -12,7 +12,8 @@ and `Random` refilled behind a branch. The gain had to reach physics that users 
 - **`exp`, `exp2`, `log`, `pow`, `sin`, `cos`** are series with fused products, within an ulp. Arguments that are not usual go to musl.
 - **`moved`** is the same second-order formula as before, with series for its sine and cosine.
 - **Stages** are float offsets from the first cell along even axes, float pressures on hybrid levels, and doubles along uneven axes. Slopes are summed as differences from the first, so a steady wind is still exact.
-  Interpolation, the polar plane and meshes keep their bits.
+  Interpolation keeps its bits, and so do meshes away from the poles.
+- **The polar plane** uses those sines and a series for the arctangent, so that its loops are vectorised.
 
 ## Vector functions, and not inline ones
 
@@ -51,5 +52,4 @@ FIGURES
 
 - Records, boarding and the hand-over are now half of a step. `record` is called for one particle at a time, in Python too, and the owner copies each particle three times.
 - A stage waits on its own chain: aim, load, blend. Two half batches in turn would overlap those. That could not be judged on a busy machine.
-- The polar plane is still scalar, with musl's arctangent: 300 ns a step.
 - A one-particle step that reads the field after a random jump still reads alone.

@@ -44,5 +44,6 @@ set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
 set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/c_kernels.cpp grids/c_step.cpp grids/curvilinear.cpp
-                            grids/locator.cpp grids/locator_tables.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
+                            grids/locator.cpp grids/locator_tables.cpp polar.cpp
+                            PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
 set_source_files_properties(air.cpp air_column.cpp air_lanes.cpp altitudes.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")

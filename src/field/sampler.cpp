@@ -17,8 +17,6 @@ namespace {
 
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
 
-bool is_finite(const Vec& v) { return std::isfinite(v[0] + v[1] + v[2]); }
-
 Index strides_of(const Box& box, std::int32_t floats_per_point) {
   Index strides = {floats_per_point, floats_per_point * box.size[0],
                    floats_per_point * box.size[0] * box.size[1]};
@@ -304,7 +302,7 @@ Vec Sampler::follow(const Scheme& scheme, const Vec& from, double time, double d
   });
   if (plain) return *plain;
 
-  const PolarPlane plane(northern, field_.radius);
+  const PolarPlane plane(northern ? 1 : -1, field_.radius);
   const auto slope_at = [&](const Vec& point, double when) {
     return std::optional(plane.slope(point, wind(plane.to_sphere(point), when)));
   };
@@ -339,56 +337,6 @@ Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double d
 Vec Sampler::advect_along(const std::function<Vec(const Vec&, double)>& wind, const Scheme& scheme,
                           const Vec& from, double time, double dt) const {
   return follow(scheme, from, time, dt, wind);
-}
-
-// As advect(), for the lanes that begin near a pole. One step is a long chain of arctangents and samples,
-// so they go stage by stage: then the chains overlap, and the kernels can do the sampling.
-LaneMask Sampler::advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
-                                    const Lanes<double>& times, double dt) {
-  struct Path {
-    int lane;
-    Vec from, probe, sum;  // on the plane
-  };
-  Lanes<Path> paths;
-  const auto plane_of = [&](const Path& path) {
-    return PolarPlane(positions[1][path.lane] > 0, field_.radius);
-  };
-  int count = 0;
-  for (LaneMask rest = undone; rest != 0; rest &= rest - 1) {
-    const int lane = std::countr_zero(rest);
-    const Vec position = {positions[0][lane], positions[1][lane], positions[2][lane]};
-    if (is_plain(position[1]) || !is_finite(position)) continue;
-    Path& path = paths[count++];
-    path.lane = lane;
-    path.from = path.probe = plane_of(path).from_sphere(position);
-  }
-  if (count == 0) return undone;
-
-  alignas(64) Vecs at{}, winds;
-  alignas(64) Lanes<double> when{};
-  LaneMask astray = 0;
-  for (int stage = 0; stage < scheme.stages; ++stage) {
-    for (int i = 0; i < count; ++i) {
-      const Vec place = plane_of(paths[i]).to_sphere(paths[i].probe);
-      for (int a = 0; a < 3; ++a) at[a][i] = place[a];
-      when[i] = times[paths[i].lane] + dt * scheme.when[stage];
-    }
-    astray |= try_wind(count, at, when, winds);
-    if (astray == first_lanes(count)) return undone;
-    for (int i = 0; i < count; ++i) {
-      Path& path = paths[i];
-      const Vec slope = plane_of(path).slope(path.probe, {winds[0][i], winds[1][i], winds[2][i]});
-      path.probe = take_stage(scheme, stage, dt, path.from, slope, path.sum);
-    }
-  }
-  for (int i = 0; i < count; ++i) {
-    const Path& path = paths[i];
-    if ((astray >> i & 1) != 0 || !is_finite(path.probe)) continue;
-    const Vec to = plane_of(path).to_sphere(path.probe);
-    for (int a = 0; a < 3; ++a) positions[a][path.lane] = to[a];
-    undone ^= LaneMask{1} << path.lane;
-  }
-  return undone;
 }
 
 }  // namespace tidewright::field

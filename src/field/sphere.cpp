@@ -28,28 +28,4 @@ bool fold_over_pole(Vec& position) {
   return true;
 }
 
-Vec PolarPlane::from_sphere(const Vec& position) const {
-  const double half_colatitude = (90 - sign_ * position[1]) * maths::degree / 2;
-  // Never quite at the pole, so that the longitude still says which way north is.
-  double distance = maths::sin(half_colatitude) / maths::cos(half_colatitude);
-  if (distance == 0) distance = 1e-100;
-  const double longitude = position[0] * maths::degree;
-  return {distance * maths::cos(longitude), distance * maths::sin(longitude), position[2]};
-}
-
-Vec PolarPlane::to_sphere(const Vec& point) const {
-  const double distance = std::sqrt(point[0] * point[0] + point[1] * point[1]);
-  return {maths::atan2(point[1], point[0]) / maths::degree,
-          sign_ * (90 - 2 * maths::atan2(distance, 1) / maths::degree), point[2]};
-}
-
-Vec PolarPlane::slope(const Vec& point, const Vec& wind) const {
-  const double square = point[0] * point[0] + point[1] * point[1], distance = std::sqrt(square);
-  const double cos_lon = distance > 0 ? point[0] / distance : maths::cos(maths::atan2(point[1], point[0]));
-  const double sin_lon = distance > 0 ? point[1] / distance : 0;
-  const double scale = (1 + square) / (2 * radius_);
-  const double outward = -sign_ * wind[1] * scale, around = wind[0] * scale;
-  return {outward * cos_lon - around * sin_lon, outward * sin_lon + around * cos_lon, wind[2]};
-}
-
 }  // namespace tidewright::field

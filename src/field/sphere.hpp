@@ -1,6 +1,9 @@
 // Longitude and latitude, in degrees, and what happens at the poles.
 #pragma once
 
+#include <cmath>
+#include <tidewright/detail/maths.hpp>
+
 #include "field/description.hpp"
 #include "field/maths.hpp"
 
@@ -38,11 +41,29 @@ bool fold_over_pole(Vec& position);
 // The stereographic plane of one pole, on which paths across it are smooth. z is left as it is.
 class PolarPlane {
  public:
-  PolarPlane(bool northern, double radius) : sign_(northern ? 1 : -1), radius_(radius) {}
+  PolarPlane(double sign, double radius) : sign_(sign), radius_(radius) {}  // 1 for the north, or -1
 
-  Vec from_sphere(const Vec& position) const;
-  Vec to_sphere(const Vec& point) const;
-  Vec slope(const Vec& point, const Vec& wind) const;  // of a point in the plane, from m/s east and north
+  [[gnu::always_inline]] Vec from_sphere(const Vec& position) const {
+    const double half_colatitude = (90 - sign_ * position[1]) * maths::degree / 2;
+    const double tangent = detail::sin(half_colatitude) / detail::cos(half_colatitude);
+    // Never quite at the pole, so that the longitude still says which way north is.
+    const double distance = tangent == 0 ? 1e-100 : tangent, longitude = position[0] * maths::degree;
+    return {distance * detail::cos(longitude), distance * detail::sin(longitude), position[2]};
+  }
+  [[gnu::always_inline]] Vec to_sphere(const Vec& point) const {
+    const double distance = std::sqrt(point[0] * point[0] + point[1] * point[1]);
+    return {detail::angle_of(point[1], point[0]) / maths::degree,
+            sign_ * (90 - 2 * detail::angle_of(distance, 1) / maths::degree), point[2]};
+  }
+  // Of a point in the plane, from m/s east and north.
+  [[gnu::always_inline]] Vec slope(const Vec& point, const Vec& wind) const {
+    const double square = point[0] * point[0] + point[1] * point[1], per_distance = 1 / std::sqrt(square);
+    const double cos_lon = square > 0 ? point[0] * per_distance : std::copysign(1.0, point[0]);
+    const double sin_lon = square > 0 ? point[1] * per_distance : 0;
+    const double scale = (1 + square) * (0.5 / radius_);
+    const double outward = -sign_ * wind[1] * scale, around = wind[0] * scale;
+    return {outward * cos_lon - around * sin_lon, outward * sin_lon + around * cos_lon, wind[2]};
+  }
 
  private:
   double sign_, radius_;

@@ -13,7 +13,7 @@ DIGESTS = {
     "jet": "722f18c9f5e669681ff559fbab200f16",
     "plume": "bff09f38f2eac5fa5771c43c12f5ea94",
     "vortices": "61a81b92252102c530c775f59aeafded",
-    "sphere": "d4de4ea570840640923e7251a08d1353",
+    "sphere": "6ec6c253bec6e02d2631a0e40f351e0b",
 }
 
 DECAY = """

@@ -157,7 +157,7 @@ namespace tw = tidewright;
 struct Plain { void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {} };
 static void forge(const void*, tw::detail::Bunch&, tw::detail::Cursor& progress, const tw::Field&, double) {
   const std::uint32_t done[] = {WORDS};
-  std::memcpy(reinterpret_cast<char*>(&progress) + 1408, done, sizeof done);  // Desk::message
+  std::memcpy(reinterpret_cast<char*>(&progress) + 1856, done, sizeof done);  // Desk::message
   const std::uint64_t notice[] = {0, BYTES, 0};
   sendto(3, notice, sizeof notice, 0, nullptr, 0);
   pause();

@@ -18,6 +18,9 @@ TIDEWRIGHT_VECTORISED double sin(double x) noexcept asm("tidewright_vector_sin")
 TIDEWRIGHT_VECTORISED double cos(double x) noexcept asm("tidewright_vector_cos");
 TIDEWRIGHT_VECTORISED double pow(double x, double y) noexcept asm("tidewright_vector_pow");
 
+// As atan2, but within three ulps, so it is for the engine alone.
+TIDEWRIGHT_VECTORISED double angle_of(double y, double x) noexcept asm("tidewright_vector_angle");
+
 // A normal number, from the 64 random bits of `word`.
 TIDEWRIGHT_VECTORISED double normal_of(double word) noexcept asm("tidewright_vector_normal");
 

@@ -12,6 +12,7 @@ using Word = std::uint64_t __attribute__((vector_size(64)));
 using Truth = decltype(Real{} < Real{});
 
 Real fused(Real a, Real b, Real c) { return _mm512_fmadd_pd(a, b, c); }
+Real square_root(Real x) { return _mm512_sqrt_pd(x); }
 Word product_of_halves(Word a, std::uint64_t b) {
   return Word(_mm512_mul_epu32(__m512i(a), __m512i(b + Word{})));
 }

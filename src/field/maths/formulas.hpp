@@ -4,7 +4,7 @@
 // the others one at a time. The file that includes this has defined, and keeps to itself:
 //
 //   Real, Word, Truth: one double, its bits and a comparison's result; or a register of each
-//   fused(), look_up()
+//   fused(), square_root(), look_up(), all_hold(), mended()
 #pragma once
 
 #include <array>
@@ -152,6 +152,34 @@ FORMULA Real turned_sine(Real x, int quarters, Truth& usual) {
 FORMULA Real sin_formula(Truth& usual, Real x) { return turned_sine(x, 0, usual); }
 FORMULA Real cos_formula(Truth& usual, Real x) { return turned_sine(x, 1, usual); }
 
+consteval std::array<double, 19> arctangent_series() {
+  std::array<double, 19> terms{};
+  for (int i = 0; i < 19; ++i) terms[i] = (i % 2 == 0 ? -1.0 : 1.0) / (2 * i + 3);
+  return terms;
+}
+
+// The angle is brought to within a sixteenth of a turn of an axis or a diagonal.
+FORMULA Real angle_formula(Truth& usual, Real y, Real x) {
+  constexpr double eighth = std::numbers::pi / 4;
+  const Real a = size_of(y), b = size_of(x), small = a > b ? b : a, large = a > b ? a : b;
+  usual = (a + b > 0x1p-900) & (a + b < 0x1p900);
+  const Truth is_diagonal = small > large * (std::numbers::sqrt2 - 1);
+  const Real t = (is_diagonal ? small - large : small) / (is_diagonal ? small + large : large);
+  Real angle =
+      fused(t * t * t, polynomial<arctangent_series()>(t * t), t) + (is_diagonal ? all(eighth) : Real{});
+  angle = a > b ? 2 * eighth - angle : angle;
+  angle = x < 0 ? 4 * eighth - angle : angle;
+  return real_of(bits_of(angle) | bits_of(y) >> 63 << 63);
+}
+
+// The whole of a function.
+template <auto formula, auto rare, class... Arguments>
+FORMULA Real complete(Arguments... arguments) {
+  Truth usual{};
+  const Real results = formula(usual, arguments...);
+  return all_hold(usual) ? results : mended<rare>(results, usual, arguments...);
+}
+
 // The ziggurat of Marsaglia and Tsang (2000), with Boost's 128 layers. It takes 97 words in 100 at once.
 // A word's lowest seven bits are the layer, the next is the sign, and the top 52 are the place in the layer.
 using Ziggurat = boost::random::detail::normal_table<double>;
@@ -177,25 +205,58 @@ struct Arc {
   Real east, north, secant, bend;
 };
 
+FORMULA Real whole_exp(Real x) { return complete<exp_formula, rare::exp>(x); }
+FORMULA Real whole_exp2(Real x) { return complete<exp2_formula, rare::exp2>(x); }
+FORMULA Real whole_log(Real x) { return complete<log_formula, rare::log>(x); }
+FORMULA Real whole_sin(Real x) { return complete<sin_formula, rare::sin>(x); }
+FORMULA Real whole_cos(Real x) { return complete<cos_formula, rare::cos>(x); }
+FORMULA Real whole_normal(Real word) { return complete<normal_formula, rare::normal>(word); }
+FORMULA Real whole_pow(Real x, Real y) { return complete<pow_formula, rare::pow>(x, y); }
+FORMULA Real whole_angle(Real y, Real x) { return complete<angle_formula, rare::angle>(y, x); }
+
+// Any way along it. The end is on the unit sphere, with x through the meridian of the start.
+struct LongArc {
+  FORMULA LongArc(Real latitude, const Arc& arc) {
+    const Real east = arc.east * degree, north = arc.north * degree;
+    const Real length = square_root(east * east + north * north);
+    const Real cosine = whole_cos(latitude * degree), sine = whole_sin(latitude * degree);
+    const Real out = whole_cos(length), across = whole_sin(length),
+               along = length > 0 ? across / length : all(1);
+    x = out * cosine - along * north * sine, y = along * east, z = out * sine + along * north * cosine;
+  }
+
+  Real x, y, z;
+};
+
 // A single number has no need to go through the formula.
-template <class Answer>
-FORMULA bool is_surely_flat(Real degrees_per_metre, Answer& usual) {
-  usual = degrees_per_metre == 0;
-  if constexpr (std::is_same_v<Answer, bool>) return usual;
-  return false;
+FORMULA bool is_surely_flat(Real degrees_per_metre) {
+  return sizeof(Real) == sizeof(double) && all_hold(degrees_per_metre == 0);
 }
 
-FORMULA Real moved_x_formula(Truth& usual, Real x, Real y, Real east, Real north, Real degrees_per_metre) {
-  if (is_surely_flat(degrees_per_metre, usual)) return x + east;
-  const Arc arc(y, east, north, degrees_per_metre, usual);
+FORMULA Real whole_moved_x(Real x, Real y, Real east, Real north, Real degrees_per_metre) {
+  if (is_surely_flat(degrees_per_metre)) return x + east;
+  Truth is_short{};
+  const Arc arc(y, east, north, degrees_per_metre, is_short);
   const Real along = arc.east * arc.secant;
-  return x + (degrees_per_metre == 0 ? east : fused(along, arc.north * arc.bend, along));
+  const Real near = x + (degrees_per_metre == 0 ? east : fused(along, arc.north * arc.bend, along));
+  if (all_hold(is_short)) [[likely]]
+    return near;
+  const LongArc end(y, arc);
+  const Real far = x + whole_angle(end.y, end.x) / degree;
+  return is_short ? near : far;
 }
 
-FORMULA Real moved_y_formula(Truth& usual, Real y, Real east, Real north, Real degrees_per_metre) {
-  if (is_surely_flat(degrees_per_metre, usual)) return y + north;
-  const Arc arc(y, east, north, degrees_per_metre, usual);
-  return y + (degrees_per_metre == 0 ? north : fused(arc.east * arc.east * -0.5, arc.bend, arc.north));
+FORMULA Real whole_moved_y(Real y, Real east, Real north, Real degrees_per_metre) {
+  if (is_surely_flat(degrees_per_metre)) return y + north;
+  Truth is_short{};
+  const Arc arc(y, east, north, degrees_per_metre, is_short);
+  const Real near =
+      y + (degrees_per_metre == 0 ? north : fused(arc.east * arc.east * -0.5, arc.bend, arc.north));
+  if (all_hold(is_short)) [[likely]]
+    return near;
+  const LongArc end(y, arc);
+  const Real far = whole_angle(end.z, square_root(end.x * end.x + end.y * end.y)) / degree;
+  return is_short ? near : far;
 }
 
 }  // namespace
@@ -210,5 +271,6 @@ FORMULA Real moved_y_formula(Truth& usual, Real y, Real east, Real north, Real d
   EACH(cos, v, (T x), x)                                         \
   EACH(normal, v, (T x), x)                                      \
   EACH(pow, vv, (T x, T y), x, y)                                \
+  EACH(angle, vv, (T y, T x), y, x)                              \
   EACH(moved_x, vvvvv, (T x, T y, T e, T n, T k), x, y, e, n, k) \
   EACH(moved_y, vvvv, (T y, T e, T n, T k), y, e, n, k)

@@ -8,7 +8,6 @@ namespace tidewright::field::maths::rare {
 using maths::cos, maths::exp, maths::exp2, maths::log, maths::pow, maths::sin;
 
 double normal(double word);
-double moved_x(double x, double y, double east, double north, double degrees_per_metre);
-double moved_y(double y, double east, double north, double degrees_per_metre);
+inline double angle(double y, double x) { return atan2(y, x); }
 
 }  // namespace tidewright::field::maths::rare

@@ -16,6 +16,12 @@ using Truth = bool;
 // A correctly rounded fma has one answer, whether the processor or the C library gives it.
 [[gnu::always_inline]] inline Real fused(Real a, Real b, Real c) { return __builtin_fma(a, b, c); }
 [[gnu::always_inline]] inline Real look_up(const double* table, Word index) { return table[index]; }
+[[gnu::always_inline]] inline Real square_root(Real x) { return __builtin_sqrt(x); }
+[[gnu::always_inline]] inline bool all_hold(Truth truth) { return truth; }
+template <auto rare>
+[[gnu::always_inline]] inline Real mended(Real, Truth, auto... arguments) {
+  return rare(arguments...);
+}
 
 }  // namespace
 }  // namespace tidewright::field::maths
@@ -34,16 +40,6 @@ Random::Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when) {
 
 namespace field::maths {
 namespace {
-
-// On the unit sphere, with x through the meridian of the start.
-std::array<double, 3> end_of_arc(double latitude, double east, double north, double degrees_per_metre) {
-  east *= degrees_per_metre * degree;
-  north *= degrees_per_metre * degree;
-  const double cosine = cos(latitude * degree), sine = sin(latitude * degree);
-  const double arc = __builtin_sqrt(east * east + north * north);
-  const double out = cos(arc), along = arc > 0 ? sin(arc) / arc : 1;
-  return {out * cosine - along * north * sine, along * east, out * sine + along * north * cosine};
-}
 
 using Two = double __attribute__((vector_size(16)));
 using Four = double __attribute__((vector_size(32)));
@@ -69,21 +65,9 @@ double rare::normal(double word) {
   }
 }
 
-double rare::moved_x(double x, double y, double east, double north, double degrees_per_metre) {
-  const auto end = end_of_arc(y, east, north, degrees_per_metre);
-  return x + atan2(end[1], end[0]) / degree;
-}
-
-double rare::moved_y(double y, double east, double north, double degrees_per_metre) {
-  const auto end = end_of_arc(y, east, north, degrees_per_metre);
-  return atan2(end[2], __builtin_sqrt(end[0] * end[0] + end[1] * end[1])) / degree;
-}
-
 #define DEFINE(name, arity, parameters, ...)                                                       \
   extern "C" [[gnu::target_clones("fma", "default")]] double tidewright_vector_##name parameters { \
-    bool usual = false;                                                                            \
-    const double result = name##_formula(usual, __VA_ARGS__);                                      \
-    return usual ? result : rare::name(__VA_ARGS__);                                               \
+    return whole_##name(__VA_ARGS__);                                                              \
   }
 TIDEWRIGHT_FORMULAS(DEFINE, double)
 

@@ -1,10 +1,12 @@
 // The formulas for a whole register, under the names that x86's vector ABI gives them. avx2.cpp and
-// avx512.cpp each include this once, after defining VECTOR_NAME and what formulas.hpp needs, and:
+// avx512.cpp each include this once, after defining VECTOR_NAME, its types, and:
 //
-//   lanes_without(), product_of_halves(), upper_half(), widened(), interleaved()
+//   fused(), square_root(), look_up(), lanes_without(), product_of_halves(), upper_half(), widened(),
+//   interleaved()
 #pragma once
 
-#include "field/maths/formulas.hpp"
+#include <cstddef>
+
 #include "field/maths/randoms.hpp"
 
 namespace tidewright::field::maths {
@@ -12,9 +14,11 @@ namespace {
 
 constexpr int width = sizeof(Real) / sizeof(double);
 
+bool all_hold(Truth truth) { return lanes_without(truth) == 0; }
+
 template <auto rare, class... Arguments>
-[[gnu::noinline]] Real mended(Real results, unsigned lanes, Arguments... arguments) {
-  for (; lanes != 0; lanes &= lanes - 1) {
+[[gnu::noinline]] Real mended(Real results, Truth usual, Arguments... arguments) {
+  for (unsigned lanes = lanes_without(usual); lanes != 0; lanes &= lanes - 1) {
     const int lane = __builtin_ctz(lanes);
     results[lane] = rare(arguments[lane]...);
   }
@@ -56,14 +60,14 @@ template <int chains>
 }
 
 }  // namespace
+}  // namespace tidewright::field::maths
 
-#define DEFINE(name, arity, parameters, ...)                                       \
-  extern "C" Real VECTOR_NAME(name, arity) parameters {                            \
-    Truth usual;                                                                   \
-    const Real results = name##_formula(usual, __VA_ARGS__);                       \
-    const unsigned lanes = lanes_without(usual);                                   \
-    return lanes == 0 ? results : mended<rare::name>(results, lanes, __VA_ARGS__); \
-  }
+#include "field/maths/formulas.hpp"
+
+namespace tidewright::field::maths {
+
+#define DEFINE(name, arity, parameters, ...) \
+  extern "C" Real VECTOR_NAME(name, arity) parameters { return whole_##name(__VA_ARGS__); }
 TIDEWRIGHT_FORMULAS(DEFINE, Real)
 
 }  // namespace tidewright::field::maths

@@ -80,6 +80,7 @@ FORMS(sin, v);
 FORMS(cos, v);
 FORMS(normal, v);
 FORMS(pow, vv);
+FORMS(angle, vv);
 FORMS(moved_x, vvvvv);
 FORMS(moved_y, vvvv);
 
@@ -123,6 +124,17 @@ TEST(Maths, PowersAreWithinAnUlpAndExactWhereTheyCanBe) {
       ASSERT_EQ(detail::pow(base, n), power);
   }
   for (int n = -1074; n < 1024; ++n) ASSERT_EQ(detail::exp2(n), std::ldexp(1, n));
+}
+
+TEST(Maths, AnglesAreWithinThreeUlpsInEveryForm) {
+  const Numbers y = between(-3, 3), x = between(-3, 3, 2),
+                angles = in_every_form(detail::angle_of, angle_forms, y, x);
+  for (std::size_t i = 0; i < count; ++i) {
+    const long double wanted = atan2l(y[i], x[i]);
+    if (std::isnan(wanted)) continue;
+    const double size = std::abs(static_cast<double>(wanted));
+    ASSERT_LE(std::abs(angles[i] - wanted), 3 * (std::nextafter(size, 4) - size)) << y[i] << ' ' << x[i];
+  }
 }
 
 TEST(Maths, MovesFollowAGreatCircleInEveryForm) {
