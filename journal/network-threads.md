@@ -61,7 +61,7 @@ OpenSSL uses the vector AES instructions only from 3.1, and Debian 12 has 3.0. I
 |---|---|---|
 | One glibc heap | 0.26, 0.24 | An eighth of the node's time, behind one lock |
 | **A heap for each thread** | 0.16 | The jet peaks at 247 MiB, not 220 |
-| One heap, with freed blocks kept by size | 0.16, 0.17 | 70 lines of our own: "Try keeping freed blocks by size" |
+| One heap, with freed blocks kept by size | 0.16, 0.17 | 70 lines of our own: f8d9312 |
 | jemalloc, preloaded | about 0.12 | A quarter more page faults |
 | mimalloc, preloaded | | Twice the page faults |
 
@@ -76,6 +76,8 @@ The loop also spent 6% of its time waking readers, one system call for each. Now
 - **A connection for each direction,** between nodes that have threads, would double what one peer can get. It needs a new rule for which connection is believed after a break.
 - **Letters are still copied once,** into their batch: 2.5% of the loop's time, with the allocation. Giving up a task's bin instead would cost an allocation too, and on many nodes letters are small.
 - **The baton** cost the loop about 2%, for waking idle threads, and was left alone. What filled the loop was the scheduler.
+  Its holder leaves for a task even if an idle thread has been woken for that, so the loop changes cores needlessly. Staying while `ready_.size() <= idle_threads_` showed no gain on 4 cores, and deserves a run on 16.
 - **First touches** of the brick arena and of slabs were over a fifth of a short job's time in the nodes. The caches grow to their limit before they reuse anything.
 - **Sockets on 1,000 nodes** were not reduced. `Routes` bounds whom a node sends to directly, at 152 beyond its 62 neighbours, but not who sends to it, and a link that it drops stays open for two or three seconds.
+  News of load on such a link also answers news, and may keep it open. Sending it only after letters gave peaks of 177 and 196 descriptors on 256 nodes, with it and without, in one run each: no evidence, so we left it out.
 - The network threads' time is in none of the columns of `status`, and the simulator still charges bytes to the loop.
