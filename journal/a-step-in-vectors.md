@@ -38,7 +38,27 @@ Fibers, which would batch any read, were not built: a switch costs about what a 
 
 ## Measurements
 
-FIGURES
+`bench/kernel/steps`, in processor ns a step, on a Zen 5 virtual machine with a load of 40 to 150 on 32 cores. [The manual](../docs/performance.md#a-step) has the whole table.
+The same run moved by a third from minute to minute, so each change is given beside the rival that ran next to it. Compare only within a row.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Random, `moved` and 64 lanes, with the SSE2 form alone | `co2.cpp` | 93 | 59 |
+| The same, with the AVX-512 form | `co2.cpp` | 50 | 29 |
+| Those, and kept cells with float stages | `co2.cpp` | 44 | 20 |
+| Kept cells with float stages, and 64 lanes | `rk4` | 36 | 19 |
+| No reading of the rounding mode | One particle, its own code | 26 | 21 |
+| All changes but the answer in the `Particle` | One particle | 76 | 50 |
+| With it | One particle | 60 | 22 |
+| The polar plane and long moves in vectors | `co2.cpp` beyond 80°N | 288 | 87 |
+| All changes, with heights kept by brick | One particle on hybrid levels: three substeps, a height, `exp`, `pow` and a normal jump | 750 | 187 |
+| No sorting of a visit (not kept) | `co2.cpp`, dense and sparse | 27.8, 22.5 | 27.1, 23.0 |
+| Rare tests as branches and not masks (not kept) | `rk4` | 17.5 | 17.3 |
+
+The gain of kept cells for scalars was not measured by itself.
+
+**The roofline** is 3.6 ns, by the prototype's count of 51 vector operations and 26 loads. The best tenth of our best run took 16, which is 4.5 times that.
+RK4 is about 45% of a step, the user's loop 14%, Philox 6%, and boarding, records and the hand-over the rest. The aim was four times 0.8.0's speed; on this busy machine it is 2.6 to 2.9.
 
 ## Wrong guesses and failures
 
@@ -46,10 +66,11 @@ FIGURES
 - `(count + 7) & 56` in the mesh kernels made a full batch of 64 a batch of none. The unit tests have no meshes, so it was wrong for some minutes, until `test_ocean_bits.py` ran.
 - Arrays of 64 doubles are copied by `rep movs` under generic tuning, which showed as 1.7 ns a step in a function that only notes which particles are being stepped.
 - Prefetching along each lane's path was dropped with the old cells. Visits of 36 particles on cold bricks were 7% slower afterwards, within the noise.
+- For one number, our `exp`, `log` and `sin` take 6 to 7 ns where musl takes 4 to 5, and `pow` 19 against 17. They have no tables, which would need gathers in a vector.
 - A scheme for a single particle, from a place that nothing foresaw, is about 15% slower than in 0.8.0 on a busy core. It now runs the definition's own code, which has more instructions than the old four-wide form.
 
 ## Leads
 
-- Records, boarding and the hand-over are now half of a step. `record` is called for one particle at a time, in Python too, and the owner copies each particle three times.
+- Records, boarding and the hand-over are now a third of a step. `record` is called for one particle at a time, and the owner copies each particle three times.
 - A stage waits on its own chain: aim, load, blend. Two half batches in turn would overlap those. That could not be judged on a busy machine.
 - A one-particle step that reads the field after a random jump still reads alone.

@@ -185,6 +185,15 @@ TEST(Bits, OfAHandWrittenRk4AreTheBuiltInsButForRounding) {
     for (int a = 0; a < 3; ++a) EXPECT_NEAR(by_hand.row(n, 1)[a], built_in.row(n, 1)[a], 1e-7);
 }
 
+TEST(Bits, OfSubstepsWhoseNumberDiffers) {
+  Case test = awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19));
+  test.use_physics(R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
+    for (int count = p.id % 9 == 0 ? 2 : 3, k = 0; k < count; ++k, p.time += dt / count) tw::rk4(p, field, dt / count);
+    p.position[2] += field.wind(p.position, p.time)[0] / 100;
+  })");
+  expect_same_bits_however_traced(test);
+}
+
 TEST(Bits, OfAStepThatNoBatchCouldForesee) {
   Case flat = awkward_sphere(even_axis(-180, 10, 36, 360), even_axis(-85, 10, 18));
   flat.job().field.wind_components = 2;
