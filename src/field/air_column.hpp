@@ -77,7 +77,10 @@ class AirColumn {
   [[gnu::always_inline]] Layer layer(std::int32_t number) const {
     const Ends ends = ends_of(number);
     const std::ptrdiff_t dz = corners_.strides[2];
-    Floats values = blend(corners_, ends.upper * dz, (ends.lower - ends.upper) * dz, to_means_);
+    // The lowest level's temperature is its own mean.
+    Floats values = ends.has_base
+                        ? blend(corners_, ends.upper * dz, (ends.lower - ends.upper) * dz, to_means_)
+                        : blend(corners_, ends.upper * dz + to_means_, 0, 0);
     if (std::isnan((values[0] + values[1]) + (values[2] + values[3]))) [[unlikely]]
       values = beside_fill_values(ends);
     return Layer::of(levels_.ascent(ends.upper, ground_), levels_.ascent(ends.lower, ground_),

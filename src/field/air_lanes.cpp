@@ -75,18 +75,36 @@ inline void AirLanes::locate_along(int axis, const Lanes<double>& coordinates) {
   });
 }
 
+// A step asks several things over one place, with only z changing between them.
+inline void AirLanes::find_grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times) {
+  count_ = whole_registers(lanes);
+  if (std::exchange(focus_, sampler_.focus_serial()) != sampler_.focus_serial()) {
+    for (Layers* layers : {&at_ground_, &at_z_, &at_height_}) layers->columns.fill(nowhere);
+    last_.count = 0;
+  }
+  const auto differs = [](double a, double b) {
+    return std::bit_cast<std::uint64_t>(a) ^ std::bit_cast<std::uint64_t>(b);
+  };
+  const auto has_moved = [&](std::size_t i) {
+    return (differs(at[0][i], last_.x[i]) | differs(at[1][i], last_.y[i]) |
+            differs(times[i], last_.times[i])) != 0;
+  };
+  if (count_ <= last_.count && (lanes & where(count_, has_moved)) == 0) return;
+  sampler_.try_ground(static_cast<int>(count_), at, times, last_.grounds);
+  each(count_,
+       [&](std::size_t i) { last_.x[i] = at[0][i], last_.y[i] = at[1][i], last_.times[i] = times[i]; });
+  last_.count = count_;
+}
+
 // The kernels find the ground only in the focus's window, and away from the poles. Lanes that are not live
 // get a usual ground, since maths is slow on NaN.
 inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>& times) {
-  count_ = whole_registers(lanes);
-  sampler_.try_ground(std::bit_width(lanes), at, times, grounds_);
-  live_ = lanes & where(count_, [&](std::size_t i) { return std::abs(grounds_[i] + at[2][i]) < far; });
+  find_grounds(lanes, at, times);
+  live_ = lanes & where(count_, [&](std::size_t i) { return std::abs(last_.grounds[i] + at[2][i]) < far; });
   const double usual = Vertical::standard_surface_pressure / vertical_.pascals_per_unit;
-  each(count_, [&](std::size_t i) { grounds_[i] = grounds_[i] > 0 ? grounds_[i] : usual; });
+  each(count_, [&](std::size_t i) { grounds_[i] = last_.grounds[i] > 0 ? last_.grounds[i] : usual; });
   if (!vertical_.temperature) return;
 
-  if (std::exchange(focus_, sampler_.focus_serial()) != sampler_.focus_serial())
-    for (Layers* layers : {&at_ground_, &at_z_, &at_height_}) layers->columns.fill(nowhere);
   each(count_,
        [&, from = sampler_.focus().earlier_time, rate = sampler_.focus().per_duration](std::size_t i) {
          later_weights_[i] = static_cast<float>((times[i] - from) * rate);
@@ -221,9 +239,10 @@ void AirLanes::densities(LaneMask lanes, const Vecs& at, const Lanes<double>& ti
 }
 
 void AirLanes::grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) {
-  sampler_.try_ground(std::bit_width(lanes), at, times, values);
-  in_vectors(sampler_.set(),
-             [&] { each(whole_registers(lanes), [&](std::size_t i) { values[i] += 0 * at[2][i]; }); });
+  in_vectors(sampler_.set(), [&] {
+    find_grounds(lanes, at, times);
+    each(count_, [&](std::size_t i) { values[i] = last_.grounds[i] + 0 * at[2][i]; });
+  });
 }
 
 void AirLanes::heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) {

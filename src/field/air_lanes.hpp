@@ -45,6 +45,7 @@ class AirLanes {
     }
   };
 
+  void find_grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times);
   void locate(LaneMask lanes, const Vecs& at, const Lanes<double>& times);
   void locate_along(int axis, const Lanes<double>& coordinates);
   std::optional<AirColumn> column_of(int lane);
@@ -58,6 +59,11 @@ class AirLanes {
   Sampler& sampler_;
   const std::ptrdiff_t levels_to_means_;
   std::uint64_t focus_ = 0;
+
+  struct alignas(64) {
+    Lanes<double> x{}, y{}, times{}, grounds{};
+    std::size_t count = 0;
+  } last_;  // of the grounds that were found last
 
   // Of the call in hand.
   std::size_t count_ = 0;                           // whole registers

@@ -232,7 +232,9 @@ void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, c
 [[gnu::always_inline]] inline double FieldView::read_air(OfAir question, const Vec& position, double time,
                                                          double height) const {
   const auto work = [&] {
-    return read(position, time, [&] { return Vec{sample_air(question, position, time, height)}; })[0];
+    const bool is_sound = is_finite(position) && std::isfinite(time);
+    const double value = is_sound ? sample_air(question, position, time, height) : nan;
+    return std::isfinite(value) ? value : read(position, time, [&] { return Vec{value}; })[0];
   };
   check_air(question);
   return FloatMode::is_usual() ? work() : in_usual_mode(work);
@@ -241,11 +243,14 @@ void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, c
 [[gnu::always_inline]] inline double FieldView::guess_or_read_air(OfAir question, const Vec& position,
                                                                   double time) const {
   const double* guessed = scalars_.find(question, position, time);
-  if (!guessed && scalars_.may_guess(time) && FloatMode::is_usual()) {
-    check_air(question);
+  if (!guessed) {
     guessed = scalars_.consider(
         question, position, time, lookahead_.last_given(), [&](LaneMask lanes, detail::Answers& answers) {
-          try_air(question, lanes, answers.position, answers.time, {}, answers.values[0]);
+          const auto work = [&] {
+            try_air(question, lanes, answers.position, answers.time, {}, answers.values[0]);
+          };
+          check_air(question);
+          FloatMode::is_usual() ? work() : in_usual_mode(work);
         });
   }
   return guessed && std::isfinite(*guessed) ? *guessed : read_air(question, position, time);
