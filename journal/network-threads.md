@@ -78,6 +78,7 @@ The loop also spent 6% of its time waking readers, one system call for each. Now
 - **The baton** cost the loop about 2%, for waking idle threads, and was left alone. What filled the loop was the scheduler.
   Its holder leaves for a task even if an idle thread has been woken for that, so the loop changes cores needlessly. Staying while `ready_.size() <= idle_threads_` showed no gain on 4 cores, and deserves a run on 16.
 - **First touches** of the brick arena and of slabs were over a fifth of a short job's time in the nodes. The caches grow to their limit before they reuse anything.
+  Huge pages for slabs halved the faults, but took the kernel 10 and 13 s for 7, [as once before](one-supply-for-all-jobs.md).
 - **Sockets on 1,000 nodes** were not reduced. `Routes` bounds whom a node sends to directly, at 152 beyond its 62 neighbours, but not who sends to it, and a link that it drops stays open for two or three seconds.
   News of load on such a link also answers news, and may keep it open. Sending it only after letters gave peaks of 177 and 196 descriptors on 256 nodes, with it and without, in one run each: no evidence, so we left it out.
 - The network threads' time is in none of the columns of `status`, and the simulator still charges bytes to the loop.
