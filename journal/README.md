@@ -27,6 +27,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Network threads move the bytes, and the loop passes frames](network-threads.md)
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
+- [A step in vectors: 64 lanes, float stages, and a user's own loop](a-step-in-vectors.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [One-particle physics is answered from a batch](one-particle-steps.md)
 - [What a user's physics pays beyond the built-in](what-users-physics-pays.md)
