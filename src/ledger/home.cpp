@@ -95,11 +95,12 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
 Result<> Home::take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one) {
   const std::size_t size = item_bytes(job_, bundle.head.kind);
   const auto first_id = static_cast<ParticleId>(range_.first % job_.seeding.count);
-  for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size)) {
-    if (rest.size() > prefetched_items * size)
-      prefetch(load<ParticleId>(&rest[prefetched_items * size]) - first_id);
-    const std::size_t i = load<ParticleId>(rest.data()) - first_id;
-    if (take_one(i, rest.first(size).subspan(sizeof(ParticleId))) == Leg::Verdict::differs)
+  const ByteView items = bundle.items.view();
+  for (std::size_t at = 0, ahead = 0; at < items.size(); at += size) {
+    for (; ahead < std::min(at + prefetched_items * size, items.size()); ahead += size)
+      prefetch(load<ParticleId>(&items[ahead]) - first_id);
+    const std::size_t i = load<ParticleId>(&items[at]) - first_id;
+    if (take_one(i, items.subspan(at, size).subspan(sizeof(ParticleId))) == Leg::Verdict::differs)
       return tl::unexpected(differing_results(job_, range_.first + i, job_.leg_end(bundle.head.leg)));
   }
   return {};

@@ -33,9 +33,13 @@ class Splitter {
     for_each_item(alike, size, [this, slots](std::uint32_t shard, const std::byte*) {
       if (slots[shard].items++ == 0) shards_.push_back(shard);
     });
-    std::vector<Bytes> parts;
-    for (const std::uint32_t shard : shards_)
-      slots_[shard].next = parts.emplace_back(slots_[shard].items * size).data();
+    std::vector<SharedView> parts;
+    for (const std::uint32_t shard : shards_) {
+      const std::size_t bytes = slots[shard].items * size;
+      auto part = std::make_shared_for_overwrite<std::byte[]>(bytes);
+      slots[shard].next = part.get();
+      parts.emplace_back(std::move(part), ByteView(slots[shard].next, bytes));
+    }
     for_each_item(alike, size, [slots, size](std::uint32_t shard, const std::byte* item) {
       copy_small({item, size}, std::exchange(slots[shard].next, slots[shard].next + size));
     });
