@@ -35,8 +35,9 @@ struct Cut {
     // If bricks have owners: the span of those, and the only bricks that the tree divides, in order.
     NodeSpan owners;
     std::vector<field::BrickIndex> shed;
+    std::vector<field::BrickIndex> recalled;  // those whose crowds are to go back to their owners, in order
 
-    void serialize(auto& archive) { archive(nodes, planes, owners, shed); }
+    void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled); }
   };
 
   std::uint32_t version = 0;            // it only rises; 0 before the first
@@ -61,11 +62,14 @@ struct MemberWork {
   std::vector<Brick> bricks;
   Brick rest;
   float loading_s = 0;  // to get one brick from another node, at every snapshot that is left
+  float step_ns = 0;    // the usual cost here, by which `left_s` was reckoned
   float particles = 0;
   float steps = 0, hops = 0;  // lately
   bool unplaced = false;      // the node's cut has no blocks for this member
 
-  void serialize(auto& archive) { archive(bricks, rest, loading_s, particles, steps, hops, unplaced); }
+  void serialize(auto& archive) {
+    archive(bricks, rest, loading_s, step_ns, particles, steps, hops, unplaced);
+  }
 };
 
 struct Workload {

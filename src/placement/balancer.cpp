@@ -261,7 +261,7 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
   double stepping_s = 0, moving_s = 0;
   for (const auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
-    cutter.add(id, node.workload, node.speed);
+    cutter.add(id, node.workload);
     moving_s += sane(node.workload.moving_s);
     if (node.workload.cut >= cut_.version) stepping_s += sane(node.workload.stepping_s);
   }

@@ -47,7 +47,8 @@ class Router {
   bool is_left_out(std::uint32_t member) const;
 
   // Divides a batch among its brick's owners. The answer lasts until the next call.
-  std::span<const Part> deal(const Batch& batch);
+  // `is_displaced` if it was waiting here when the cut came.
+  std::span<const Part> deal(const Batch& batch, bool is_displaced = false);
   // For a batch that has just been stepped here.
   NodeId choose(const Batch& batch, const Here& here);
   // Other nodes have sent these.
@@ -70,6 +71,7 @@ class Router {
   };
 
   std::span<const NodeId> nodes_of(std::uint32_t member) const;
+  bool is_unforeseen_crowd(const Batch& batch) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
   NodeId stand_in_for(NodeId lost, std::uint32_t member);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "placement/members.hpp"
 #include "placement/owners.hpp"
@@ -15,17 +16,33 @@ constexpr double reading_share = 0.25, sending_share = 0.5;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
+double median_of(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
 }  // namespace
 
-void TileCutter::add(NodeId node, const job::Workload& workload, double speed) {
+void TileCutter::add(NodeId node, const job::Workload& workload) {
   for (const auto& [member, work] : workload.members) {
     if (!(work.particles > 0) || member >= members_) continue;
     Member& its = work_[member];
+    const double step_ns = its.steps_ns.emplace_back(std::max(sane(work.step_ns), 1e-3));
     for (const job::MemberWork::Brick& brick : work.bricks)
-      its.holdings.push_back({brick.brick, node, speed * sane(brick.left_s)});
-    its.unlisted[node] = speed * sane(work.rest.left_s);
-    its.loading = std::max({its.loading, speed * sane(work.loading_s), 1e-12});
+      its.holdings.push_back({brick.brick, node, sane(brick.left_s) / step_ns});
+    its.unlisted[node] = sane(work.rest.left_s) / step_ns;
+    its.loadings.push_back(std::max(sane(work.loading_s), 1e-12));
   }
+}
+
+// All a member's steps get one price. A node that has stepped only stragglers finds them many times as dear.
+void TileCutter::price(Member& member) {
+  const double step_ns = median_of(member.steps_ns);
+  for (Holding& holding : member.holdings) holding.stepping *= step_ns;
+  for (auto& [node, stepping] : member.unlisted) stepping *= step_ns;
+  member.loading = median_of(member.loadings);
+  std::ranges::stable_sort(member.holdings, {}, &Holding::brick);
 }
 
 std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before,
@@ -98,7 +115,7 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
 
 std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, bool may_move_members) {
   if (work_.empty()) return std::nullopt;
-  for (auto& [member, its] : work_) std::ranges::stable_sort(its.holdings, {}, &Holding::brick);
+  for (auto& [member, its] : work_) price(its);
   Proposal next;
   std::vector<OwnedBrick> bricks;
   std::map<NodeId, double> unlisted, costs_now;
@@ -108,8 +125,14 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
     list_bricks(member, span, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;
   }
-  const Shedding shedding = plan_shedding(std::move(bricks), shares_, unlisted);
+  const Shedding shedding = plan_shedding(bricks, shares_, unlisted);
   divide(shedding, before, next.cut);
+  // An owner that sheds nothing has room for the crowds that were counted in its bricks.
+  std::set<NodeId> crowded;
+  for (const OwnedBrick& brick : shedding.shed) crowded.insert(brick.owner);
+  for (const OwnedBrick& brick : bricks)
+    if (brick.stepping > 2 * brick.sending && !crowded.contains(brick.owner))
+      next.cut.trees.at(brick.member).recalled.push_back(brick.brick);
   next.cost_s = shedding.level;
   for (const auto [node, threads] : shares_)
     next.cost_now_s = std::max(next.cost_now_s, (costs_now[node] + unlisted[node]) / threads);

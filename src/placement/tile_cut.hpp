@@ -15,8 +15,7 @@ class TileCutter {
              std::span<const Share> shares)
       : plan_(plan), members_(members), view_(view), shares_(shares) {}
 
-  // `speed` is that of one of the node's threads, against the mean.
-  void add(NodeId node, const job::Workload& workload, double speed);
+  void add(NodeId node, const job::Workload& workload);
 
   // Costs are those of the busiest node, for each thread.
   struct Proposal {
@@ -35,10 +34,12 @@ class TileCutter {
   };
   struct Member {
     std::vector<Holding> holdings;
-    std::map<NodeId, double> unlisted;  // the stepping that reports did not give by brick
-    double loading = 0;                 // as in job::MemberWork
+    std::map<NodeId, double> unlisted;       // the stepping that reports did not give by brick
+    std::vector<double> steps_ns, loadings;  // as in job::MemberWork, from each node
+    double loading = 0;                      // the median
   };
 
+  static void price(Member& member);
   std::map<std::uint32_t, job::NodeSpan> place_members(const job::Cut& before, bool may_move) const;
   // Also adds to `costs_now` what the nodes would spend if the particles stayed where they are.
   void list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,

@@ -69,9 +69,20 @@ Costs::Cost Costs::Totals::cost() const {
           std::max(static_cast<float>(ns / steps), 1e-3F)};
 }
 
-float Costs::lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const {
+float Costs::usual_step_ns(std::uint32_t member) const {
   const auto all = members_.find(member);
-  const float usual = all == members_.end() ? Member{}.usual.step_ns : all->second.usual.step_ns;
+  return all == members_.end() ? Member{}.usual.step_ns : all->second.usual.step_ns;
+}
+
+float Costs::proven_step_ns(std::uint32_t member, field::BrickIndex brick) const {
+  const float usual = usual_step_ns(member);
+  const auto found = bricks_.find(key_of(member, brick));
+  const bool is_proven = found != bricks_.end() && found->second.all_ns >= 4 * brick_memory_ns;
+  return is_proven && found->second.cost.step_ns > chance_ratio * usual ? found->second.cost.step_ns : usual;
+}
+
+float Costs::lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const {
+  const float usual = usual_step_ns(member);
   const float own = of(member, brick).step_ns;
   return own > chance_ratio * usual || usual > chance_ratio * own ? own : usual;
 }
@@ -91,6 +102,7 @@ void Costs::note_visit(std::uint32_t member, field::BrickIndex brick, double par
     known.lasting = {visits_ns, visits_ns / known.cost.step_ns, particles_assumed};
   }
   known.lately_ns += ns;
+  known.all_ns += ns;
   known.lasting.add({ns, steps, particles}, brick_memory_ns);
   known.cost = known.lasting.cost();
 }

@@ -19,6 +19,9 @@ class Costs {
   Cost of(std::uint32_t member, field::BrickIndex brick) const;
   // For the long run. A brick counts as usual unless it differs by more than chance would explain.
   float lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const;
+  float usual_step_ns(std::uint32_t member) const;
+  // The same, unless long experience shows the brick to be far dearer. A few stragglers are always dear.
+  float proven_step_ns(std::uint32_t member, field::BrickIndex brick) const;
   // Zeros, if it has none of its own.
   Cost measured(std::uint32_t member, field::BrickIndex brick) const;
   // Another node's measure serves until this one has its own.
@@ -49,7 +52,7 @@ class Costs {
   struct Brick {
     Cost cost;  // as last known
     Totals lasting;
-    double lately_ns = 0;
+    double lately_ns = 0, all_ns = 0;
   };
   struct Member {
     Cost usual{20'000, 50};  // the first guess is high, since a short first task is harmless

@@ -186,7 +186,7 @@ void Dispatcher::place_from(Queues& pool, bool are_hops) {
     const auto queue = whole || !router_.has_blocks(key.member) ? next++ : next;
     if (!router_.has_blocks(key.member)) continue;
     Pile pile = pool.take(queue, placed_bytes_max - (whole ? 0 : placed_bytes_max % kit_.particle_bytes));
-    const auto parts = router_.deal(batch_of(key, pile.bytes()));
+    const auto parts = router_.deal(batch_of(key, pile.bytes()), are_hops);
     if (parts.front().node == self_) {
       scheduler_.queues().adopt(key, std::move(pile));
       continue;
@@ -298,7 +298,10 @@ job::Workload Dispatcher::workload() const {
     work.particles += count;
     work.loading_s = std::max(work.loading_s, loading_s(key.window));
     work.unplaced = !router_.has_blocks(key.member);
-    work.bricks.push_back({key.brick, count * steps * costs_.lasting_step_ns(key.member, key.brick) / 1e9F});
+    work.step_ns = costs_.usual_step_ns(key.member);
+    const float step_ns = kit_.from_files() ? costs_.proven_step_ns(key.member, key.brick)
+                                            : costs_.lasting_step_ns(key.member, key.brick);
+    work.bricks.push_back({key.brick, count * steps * step_ns / 1e9F});
     workload.moving_s += count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns *
                                                     costs_.crowding() / 1e9);
   };

@@ -14,14 +14,14 @@ struct FourOwners : testing::Test {
   void hold(NodeId node, field::BrickIndex brick, float left_s, std::uint32_t member = 0) {
     job::MemberWork& work = reports[node].members[member];
     work.bricks.push_back({brick, left_s});
-    work.particles = work.loading_s = 1;
+    work.particles = work.loading_s = work.step_ns = 1;
   }
   void hold_all_at_owners(float left_s) {
     for (field::BrickIndex brick = 0; brick < 32; ++brick) hold(brick / 8, brick, left_s);
   }
   TileCutter::Proposal propose(std::uint32_t members = 1, const job::Cut& before = {}) {
     TileCutter cutter(plan, members, view, shares);
-    for (const auto& [node, workload] : reports) cutter.add(node, workload, 1);
+    for (const auto& [node, workload] : reports) cutter.add(node, workload);
     return cutter.propose(before, true).value();
   }
   std::map<NodeId, double> parts_of(const job::Cut::Tree& tree, field::BrickIndex brick) const {
@@ -66,6 +66,21 @@ TEST_F(FourOwners, AnOwnerOfMuchWindGetsLessStepping) {
   hold(1, 10, 40);
   auto parts = parts_of(propose().cut.trees.at(0), 10);
   EXPECT_LT(parts[0], 0.75 * parts[2]);
+}
+
+TEST_F(FourOwners, ANodeThatHasTimedOnlyStragglersDoesNotSkewTheCut) {
+  hold_all_at_owners(10);
+  job::MemberWork& work = reports[3].members[0];
+  work.step_ns *= 20;
+  for (job::MemberWork::Brick& brick : work.bricks) brick.left_s *= 20;
+  EXPECT_TRUE(propose().cut.trees.at(0).shed.empty());
+}
+
+TEST_F(FourOwners, CrowdsGoBackOnlyToOwnersThatShedNothing) {
+  hold(1, 0, 10);
+  hold(1, 9, 10);
+  hold(1, 10, 1000);
+  EXPECT_EQ(propose().cut.trees.at(0).recalled, std::vector<field::BrickIndex>{0});
 }
 
 TEST_F(FourOwners, ASlowNodeShedsWhatItCannotStep) {
