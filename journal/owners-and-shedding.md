@@ -11,3 +11,5 @@ where a plume covers fewer tiles than there are nodes, and every node talks to a
 
 On 102 the same load took twice as long, with threads idle for most of it. The second question: is that the bound on a node's lead, too little stealing,
 or the price put on wind? Only those machines have the stalls and unequal speeds that decide it.
+
+It was none of the three: reports were wrong by up to fifteen times. The third question: does one price for a member's steps mend that, and what does a lost machine cost?
