@@ -1,5 +1,7 @@
 # Blocks follow the work
 
+*For wind files, [owners and shedding](owners-and-shedding.md) have replaced the placement and the choice of readers described here.*
+
 ## The problem
 
 On 102 machines 0.3.0 stepped for 8 seconds of 40, and sent 334 GB to make 13.6 GB of records. Its blocks were fixed, and a hot brick was copied to whichever nodes

@@ -1,5 +1,7 @@
 # Reading each wind file once
 
+*For wind files, [owners and shedding](owners-and-shedding.md) have replaced the placement and the choice of readers described here.*
+
 *Most of this was replaced in 0.4.0: see [one supply for all jobs](one-supply-for-all-jobs.md) and [one path for every format](one-path-for-every-format.md). One node still reads each slab.*
 
 At the target, reading is the floor. Bricks are small boxes, and files come in levels or compressed chunks, so many nodes

@@ -77,7 +77,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);
     TW_TRY(pin);
     if (!pin->empty()) contents.file.pins[name] = std::move(*pin);
-    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_url(path));
+    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_s3(path));
     variable = {std::move(*found), layout};
   }
   if (!contents.file.pins.empty()) {

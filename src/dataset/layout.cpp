@@ -8,9 +8,11 @@ namespace tidewright::dataset {
 namespace {
 
 // Below these sizes, a request costs more than its bytes. A slab is a few requests. Larger ones would read
-// much that no particle is near, and the requests of neighbours that are wanted together are joined anyway.
+// much that no particle is near.
 constexpr std::uint64_t request_bytes = 64 * KiB, slab_bytes = 256 * KiB;
-constexpr std::uint64_t remote_pieces_max = 16;  // in a slab, since each may take a request
+// A bucket charges for each request, and serves only a few thousand a second.
+constexpr std::uint64_t bucket_request_bytes = 2 * MiB;
+constexpr std::uint64_t bucket_pieces_max = 16;  // in a slab, since each may take a request
 // A blosc block on the border between two parts is read for both, so a part should hold many.
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
 // A larger piece is cut into bands, so that a small cache can keep just what the particles are near.
@@ -48,7 +50,7 @@ Shape cut(Shape shape, const Shape& lengths, std::uint64_t values_max) {
 
 }  // namespace
 
-field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_remote) {
+field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_in_bucket) {
   Shape lengths = array.shape(), piece = array.piece;
   for (std::size_t d = 0; d < piece.size(); ++d) {
     lengths[d] = std::max<std::uint64_t>(lengths[d], 1);
@@ -61,14 +63,14 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   Shape unit = piece;
   if (array.access == Access::ranges) {
     for (std::size_t d = 0; d < unit.size() && !is_space(d); ++d) unit[d] = 1;
-    unit = cut(unit, lengths, request_bytes / value_bytes);
+    unit = cut(unit, lengths, (is_in_bucket ? bucket_request_bytes : request_bytes) / value_bytes);
   } else if (array.access == Access::blocks && values_in(piece) * value_bytes > 2 * blocks_part_bytes) {
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
   const std::uint64_t values_wanted =
-      is_remote ? std::min(slab_bytes / value_bytes, remote_pieces_max * values_in(unit))
-                : slab_bytes / value_bytes;
+      is_in_bucket ? std::min(bucket_request_bytes / value_bytes, bucket_pieces_max * values_in(unit))
+                   : slab_bytes / value_bytes;
   const std::size_t slowest =
       std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
   for (std::size_t d = unit.size(); d-- > 0;) {

@@ -8,6 +8,6 @@
 namespace tidewright::dataset {
 
 // `dimension` is as in Layout.
-field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_remote);
+field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_in_bucket);
 
 }  // namespace tidewright::dataset

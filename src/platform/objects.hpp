@@ -39,6 +39,8 @@ struct Globbed {
   std::vector<std::string> missing;  // the alternatives of its braces that match nothing
 };
 
+inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
+
 inline bool is_url(std::string_view path) {
   return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
 }

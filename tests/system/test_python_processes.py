@@ -158,7 +158,9 @@ def test_no_command_outlives_a_python_that_is_killed(cluster, tmp_path):
 def test_an_interrupt_just_as_the_job_has_become_durable_cancels_it(start_cluster, monkeypatch):
     cluster = start_cluster(2)
 
-    def interrupted(process, *arguments, **options):
+    def interrupted(process, *arguments, communicate=subprocess.Popen.communicate, **options):
+        if "submit" not in process.args:
+            return communicate(process, *arguments, **options)
         monkeypatch.undo()
         process.wait()
         raise KeyboardInterrupt

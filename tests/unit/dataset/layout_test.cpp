@@ -12,10 +12,10 @@ namespace {
 using field::Index;
 
 // Shapes are of (member, time, z, y, x).
-field::Layout layout_of(const Shape& shape, const Shape& piece, Access access, bool is_remote = false) {
+field::Layout layout_of(const Shape& shape, const Shape& piece, Access access, bool is_in_bucket = false) {
   Array array{.type = Type::f32, .piece = piece, .access = access};
   for (const std::uint64_t length : shape) array.dimensions.push_back({"", length});
-  return choose_layout(array, {4, 3, 2, 1, 0}, is_remote);
+  return choose_layout(array, {4, 3, 2, 1, 0}, is_in_bucket);
 }
 
 field::Description field_of(const Shape& shape, const field::Layout& layout) {
@@ -27,11 +27,11 @@ field::Description field_of(const Shape& shape, const field::Layout& layout) {
   return field;
 }
 
-TEST(Layout, PlainValuesGoInBandsOfRowsWorthARequest) {
+TEST(Layout, APlainFileGoesInBandsOfRowsAndABucketsInRangesWorthARequest) {
   const Shape shape{1, 24, 48, 361, 720};
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 4}));
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
-  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 22, 4}));
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
 }
 
 TEST(Layout, SmallChunksAreJoinedAndNeverCut) {

@@ -42,7 +42,6 @@ class WebStore final : public Objects {
   Restorations restorations_;
 };
 
-inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
 // Of an s3:// URL.
 std::pair<std::string, std::string> bucket_and_key(const std::string& path);
 std::int64_t stamp_of(std::string_view etag_or_date);
