@@ -63,7 +63,7 @@ Each cluster was started for one question. The machines have 8 cores, differ in 
 
 ## Wrong guesses
 
-- We expected the bookkeeping of parts to fill the loop, and planned to fetch whole strips. It took a tenth. Walking the queues took 43%, so surveys now stop early.
+- We expected the bookkeeping of parts to fill the loop, and planned to fetch whole strips. It took about a fifth. Walking the queues took 43%, so surveys now stop early.
 - We expected a longer lead to ride out stalls. It let cuts see a skewed picture, and doubled the even day.
 - The first router kept particles whenever a link lacked credit. Results fill those links, so it fetched 4,800 foreign bricks in a short job.
 - We assumed that requests of neighbouring slabs would be joined. An independent review counted 21 times as many as 0.8.0's on an even job. Buckets therefore keep 2 MiB, and their readers are mostly hashed.
@@ -75,7 +75,7 @@ The rival with one compact block for each owner; standing requests; halos only w
 ## Leads
 
 - `member` reads 87 to 88 GB, for a limit of 85. Thinner slabs at the plume's top and bottom would do it.
-- Processor time alone would allow about 17 s for `member`, by the nodes' own counts. Results are 260 of the 366 GB between nodes.
+- Processor time alone would allow about 17 s for `member`, by the nodes' own counts. Results are about 260 of the 366 GB between nodes.
 - The even day is bound by owners with many occupied tiles or slow processors. Its bricks are barely worth shedding, and reading cannot be shed. Finer tiles, or tiles dealt by speed, would help.
 - Two to five healthy machines were called slow in most runs, mostly as a job began. Once that moved their homes, and repeated 0.3% of the steps.
 - After a power loss, lost particles were found only 4 to 10 s later, since stragglers kept their steps occupied.
