@@ -12,14 +12,16 @@ std::ptrdiff_t AirColumn::levels_to_means(const Description& field) {
 
 // Altitudes rise from level to level, and are NaN above a gap, so it does not matter where this begins.
 void AirColumn::reach(double altitude, double height, Found& found) const {
-  if (!(std::abs(altitude - found.layer.low) < 2 * (found.layer.high - found.layer.low)) || (found.number == levels_.cells && altitude > found.layer.low)) {
+  if (!(std::abs(altitude - found.layer.low) < 2 * (found.layer.high - found.layer.low)) ||
+      (found.number == levels_.cells && altitude > found.layer.low)) {
     // Air of a usual temperature has that height within a layer or two.
     const double ascent = std::max(height, 0.0) / (metres_per_kelvin * 260);
     found = find(ground_ / (1 + ascent * (1 + ascent / 2 * (1 + ascent / 3))));
   }
   auto& [number, here] = found;
   while (number < levels_.cells && !(here.low < altitude)) here = layer(++number);
-  while (number >= first_level_ && altitude > (number == levels_.cells ? here.low : here.high)) here = layer(--number);
+  while (number >= first_level_ && altitude > (number == levels_.cells ? here.low : here.high))
+    here = layer(--number);
 }
 
 AirColumn::Floats AirColumn::beside_fill_values(Ends ends) const {
