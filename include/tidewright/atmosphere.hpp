@@ -263,6 +263,7 @@ struct Atmosphere {
   struct State {
     double mass;          // kg
     std::int32_t source;  // its place among the job's [[release]] tables
+    std::int32_t zero;    // in place of padding, whose bytes could be any
   };
   Diffusion diffusion;
   BoundaryLayer boundary_layer;
@@ -273,7 +274,7 @@ struct Atmosphere {
       : diffusion(parameters), boundary_layer(parameters), convection(parameters), decay(parameters) {}
 
   void seed(Particle<State>& p, Random&, const Parameters& start) const {
-    p.state = {start.number("mass", 1), static_cast<std::int32_t>(start.number("source", 0))};
+    p.state = {start.number("mass", 1), static_cast<std::int32_t>(start.number("source", 0)), 0};
   }
 
   void step(Batch<State>& batch, const Field& field, double dt) const {

@@ -62,10 +62,10 @@ std::string from_recipe(FuzzedDataProvider input) {
 // Says whether it got to the end.
 bool step(const Program& program, Machine& machine, Bunch& bunch, int first, int count) {
   bunch.size = count;
-  bunch.has_randoms = false;
   for (int lane = 0; lane < count; ++lane) {
     bunch.id[lane] = first + lane;
     bunch.stopped[lane] = false;
+    bunch.randoms[lane] = Random(bunch.seed, bunch.id[lane], bunch.step[lane]);
     set_lane(bunch.position, lane, {0.5 * (first + lane), 1, 2});
     std::memset(bunch.state(lane), (first + lane) % 2, bunch.state_size());
   }

@@ -35,8 +35,10 @@ using AirSum = job::Grid::AirSum;
     all.fill(1);
     return all;
   }();
-  const double low = grid.edges[2].front(),
-               high = grid.edges[2].back(), *const given = (weights ? *weights : ones).data();
+  // Clang cannot link the iterators of front() and back() into a cloned function.
+  const std::vector<double>& edges = grid.edges[2];
+  const double low = edges[0],
+               high = edges[edges.size() - 1], *const given = (weights ? *weights : ones).data();
   const bool multiplies = grid.air_sum == AirSum::times_density;
   LaneMask lanes = 0;
 #pragma GCC ivdep
