@@ -181,8 +181,11 @@ TEST(Bits, OfAHandWrittenRk4AreTheBuiltInsButForRounding) {
   })");
   expect_same_bits_however_traced(test);
   const Outcome by_hand = trace(test);
+  // The flow stretches a difference, so the tolerance doubles from record to record.
   for (std::size_t n = 0; n < by_hand.tracks.size(); ++n)
-    for (int a = 0; a < 3; ++a) EXPECT_NEAR(by_hand.row(n, 1)[a], built_in.row(n, 1)[a], 1e-7);
+    for (std::size_t record = 0; record < built_in.tracks[n].steps.size(); ++record)
+      for (int a = 0; a < 3; ++a)
+        EXPECT_NEAR(by_hand.row(n, record)[a], built_in.row(n, record)[a], std::ldexp(5e-8, record));
 }
 
 TEST(Bits, OfSubstepsWhoseNumberDiffers) {
