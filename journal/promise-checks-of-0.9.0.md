@@ -60,8 +60,4 @@ All are as strict as before, given the new design, but for these:
 
 Four more runs, on 37539a5 (two), 6c77b4d and 9aac37c, took 967 jobs through 137 faults and broke no promise. The check drew at most three threads, and so never started a network thread; it now draws eight too.
 
-Left open, and costing only time:
-- A grid with `leg_steps = 3` and 4 MiB of particle memory was recounted about 170 times with no fault: in both runs with 8 threads, and in neither with 0.8.0, which did it with 2 threads. The cause is not known; it may be core-50's.
-- One fault often repeats all of a grid job's steps, against at most 30% without a grid.
-
-Two tests are weaker than they were. `OneShard` in `ledger_test.cpp` imitates the guard against chasing, which is now in `Traversal::hear`. `test_free_text_is_read_rightly_or_not_at_all` would pass if a phrase with no direction were taken as downward.
+The hand-written RK4 is again compared at every record. One fault often repeats all of a grid job's steps, against at most 30% without a grid.
