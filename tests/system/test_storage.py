@@ -89,7 +89,8 @@ def test_delete_frees_the_disks(start_cluster, job):
     cluster("read", job_id, expect=2)
 
 
-def test_a_full_disk_pauses_the_job_until_there_is_room(start_cluster, job):
+def test_a_full_disk_pauses_the_job_until_there_is_room(start_cluster, tmp_path):
+    job = write_job(tmp_path, particles={"count": 4000})  # 2 MB of results, where 0.9 MB are free
     cluster = start_cluster(2)
     cluster.down()
     data = cluster.node_folder(1) / "data"
