@@ -20,13 +20,24 @@ double ns_since(std::chrono::nanoseconds then) {
 }
 
 struct Queues final : physics::Outlet {
-  void record(std::span<const physics::RecordKey>, ByteView) override {}
-  void arrive(ByteView) override {}
+  void record(std::span<const physics::RecordKey> keys, ByteView values) override {
+    if (digest) add_to_digest(values, values.size() / keys.size());
+  }
+  void arrive(ByteView particles) override {
+    if (digest) add_to_digest(particles, particle_bytes);
+  }
   void add(std::span<const sums::Entry>) override {}
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
     append(waiting[window % 2][brick], particles);
   }
+  void add_to_digest(ByteView all, std::size_t each) {
+    for (std::size_t at = 0; at < all.size(); at += each)
+      *digest += std::hash<std::string_view>()({reinterpret_cast<const char*>(&all[at]), each});
+  }
+
   std::array<std::vector<Bytes>, 2> waiting;  // for this window and the next, by brick
+  std::size_t particle_bytes = 0;
+  std::optional<std::size_t> digest;  // of records and arrivals, in any order
 };
 
 // On a busy machine the mean says little, so the run is cut into laps of a millisecond or so.
@@ -66,7 +77,7 @@ double ns_to_make_a_point(const field::Bricks& bricks) {
   return ns_since(began) / points;
 }
 
-Result<> measure(job::Submission submission, field::InstructionSet set, bool warm) {
+Result<> measure(job::Submission submission, field::InstructionSet set, bool warm, bool digests) {
   job::Plan& plan = submission.job.plan;
   plan.leg_steps = submission.job.timeline.steps;
   if (plan.bricks.cells[0] == 0) return bad_input("give tuning.brick and tuning.halo");
@@ -80,6 +91,8 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
 
   Queues queues;
   queues.waiting.fill(std::vector<Bytes>(bricks.count()));
+  queues.particle_bytes = job->particle_bytes();
+  if (digests) queues.digest = 0;
   Bytes particles;
   TW_TRY(stepper->seed({0, job->seeding.count}, submission.seeds, provider, particles));
   for (std::size_t at = 0; at < particles.size(); at += job->particle_bytes()) {
@@ -125,6 +138,7 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
       "make a point\n",
       laps.ns_a_step(0.5), laps.all_ns() / steps, laps.ns_a_step(0.1), stays / visits, steps / stays,
       ns_to_make_a_point(bricks));
+  if (queues.digest) fmt::print("digest {:016x}\n", *queues.digest);
   return {};
 }
 
@@ -138,17 +152,18 @@ int main(int argc, char** argv) {
       {"plain", InstructionSet::plain}, {"avx2", InstructionSet::avx2}, {"avx512", InstructionSet::avx512}};
   std::string file, set;
   std::vector<std::string> settings;
-  bool warm = false;
+  bool warm = false, digests = false;
   CLI::App app("Times the stepper on one core. bench/kernel/run has the usual cases.");
   app.add_option("JOB", file)->required();
   app.add_option("--set", settings, "section.key=TOML_VALUE")->allow_extra_args(false);
   app.add_option("--instructions", set)->check(CLI::IsMember(sets));
   app.add_flag("--warm", warm, "Read each brick into the cache before its visit is timed");
+  app.add_flag("--digest", digests, "Print a digest of the results, which adds to the time");
   CLI11_PARSE(app, argc, argv);
   const Result<> result =
       physics::read_and_prepare(file, settings, {}).and_then([&](job::Submission submission) {
         return measure(std::move(submission), set.empty() ? field::best_instruction_set() : sets.at(set),
-                       warm);
+                       warm, digests);
       });
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
   return result ? 0 : 1;
