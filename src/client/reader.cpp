@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/wire.hpp"
+
 namespace tidewright::client {
 namespace {
 
@@ -12,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t batch_bytes_wanted = 2 * MiB;
 constexpr std::size_t window_bytes_max = 32 * MiB;
+constexpr std::size_t sifted_row_bytes = 32;  // beside its records
 constexpr std::size_t pieces_at_once = 4;
 constexpr std::uint32_t shards_located_at_once = 512;
 
@@ -28,6 +31,18 @@ constexpr std::uint32_t relocate_ticks = 5;
 constexpr std::uint32_t no_progress_ticks_max = 1200;
 
 bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
+
+void add_sifted(ByteView sifted, std::span<job::Track> tracks) {
+  if (sifted.empty()) return;
+  const auto parts = wire::decode<std::vector<job::Track>>(sifted);
+  TW_CHECK(parts.has_value());
+  for (const job::Track& part : *parts) {
+    job::Track& track = tracks[part.trajectory - tracks.front().trajectory];
+    track.ending = part.ending;
+    track.steps.insert(track.steps.end(), part.steps.begin(), part.steps.end());
+    append(track.values, part.values);
+  }
+}
 
 }  // namespace
 
@@ -52,6 +67,11 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
       format_.trajectories * (records * job.record_bytes() + job.legs() * sizeof(job::ParticleHeader));
   batch_slices_ = std::max<std::size_t>(1, batch_bytes_wanted / slice_bytes);
   batches_max_ = std::clamp<std::size_t>(window_bytes_max / (batch_slices_ * slice_bytes), 1, 16);
+  if (slice_bytes > window_bytes_max && format_.trajectories > 1) {
+    const std::size_t track_bytes = 2 * records * (job.record_bytes() + sizeof(Step)) +
+                                    std::min<std::size_t>(records, job.legs()) * sifted_row_bytes;
+    sifted_trajectories_ = std::max<std::size_t>(window_bytes_max / track_bytes, 1);
+  }
   alarm_->set(tick_interval);
 }
 
@@ -61,6 +81,7 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
   range_ = {0, pieces.size()};
   pieces_ = std::move(pieces);
   batches_max_ = pieces_at_once;
+  sifted_trajectories_ = 0;
 }
 
 std::optional<Reader::Shards> Reader::wanted() const {
@@ -133,7 +154,12 @@ Result<std::span<const job::Track>> Reader::take() {
     const std::span<job::Track> rest = std::span(tracks_).subspan(std::size_t{i} * format_.trajectories);
     for (std::uint32_t leg = 0; leg < batch.legs.size(); ++leg) {
       const store::Slices::Leg& slices = *batch.legs[leg].slices;
-      if (!store::read_slice({id_, batch.shard, leg}, batch.first_slice + i,
+      if (batch.legs[leg].is_sifted) {
+        add_sifted(slices.bytes, tracks_);
+        continue;
+      }
+      if (sifted_trajectories_ > 0 ||
+          !store::read_slice({id_, batch.shard, leg}, batch.first_slice + i,
                              ByteView(slices.bytes).subspan(offsets[leg], slices.sizes[i]), format_,
                              rest.first(std::min<std::size_t>(rest.size(), format_.trajectories)))) {
         return failure(fmt::format("leg {} of shard {} does not fit its job", leg, batch.shard));
@@ -190,6 +216,8 @@ void Reader::open_batches() {
     batch.end_slice = std::min<std::uint64_t>(batch.first_slice + batch_slices_,
                                               slice_of(std::min(shard.end, range_.end) - 1) + 1);
     batch.range = {first_of(batch.first_slice), first_of(batch.end_slice)};
+    if (sifted_trajectories_ > 0)
+      batch.range = {next_, std::min({batch.range.end, range_.end, next_ + sifted_trajectories_})};
     batch.legs.resize(job_.legs());
     if (confirmed_ != nullptr && !confirmed_->empty()) batch.outcome = (*confirmed_)[batch.shard];
     next_ = std::min(batch.range.end, range_.end);
@@ -300,6 +328,7 @@ void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
     if (leg.leg >= batch.legs.size() || batch.legs[leg.leg].slices || !intact(batch, leg)) continue;
     Leg& place = batch.legs[added.emplace_back(leg.leg)];
     place.from = call.node;
+    place.is_sifted = sifted_trajectories_ > 0 && sift(batch, leg);
     place.slices = std::move(leg);
   }
   if (extent_ == Extent::whole) prove(batch);
@@ -310,6 +339,24 @@ void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
   for (std::size_t leg = call.first_leg; leg < answered; ++leg) {
     if (!batch.legs[leg].slices) batch.legs[leg].denied_by.push_back(call.node);
   }
+}
+
+// Replaces the batch's one slice by what it adds to the batch's tracks. False if it does not fit the job.
+bool Reader::sift(const Batch& batch, store::Slices::Leg& slice) const {
+  const job::TrajectoryRange shard = job_.trajectories_of(batch.shard);
+  Trajectory trajectory = shard.first + std::uint64_t{batch.first_slice} * format_.trajectories;
+  std::vector<job::Track> parts(std::min<std::uint64_t>(format_.trajectories, shard.end - trajectory));
+  for (job::Track& part : parts) part.trajectory = trajectory++;
+  if (!store::read_slice({id_, batch.shard, slice.leg}, batch.first_slice, slice.bytes, format_, parts))
+    return false;
+  std::erase_if(parts, [&](const job::Track& part) {
+    return part.trajectory - batch.range.first >= batch.range.size() ||
+           (part.steps.empty() && part.ending == job::Ending::not_yet);
+  });
+  slice.sizes = decltype(slice.sizes)();
+  slice.bytes = parts.empty() ? Bytes() : wire::encode(parts);
+  slice.bytes.shrink_to_fit();
+  return true;
 }
 
 // A leg that does not lead to those after it is from a run that differed, and is sought elsewhere.

@@ -51,6 +51,7 @@ class Reader : private StoreChannel {
     std::optional<store::Slices::Leg> slices;
     std::vector<NodeId> denied_by;
     NodeId from = no_node;
+    bool is_sifted = false;  // its bytes are encoded parts of tracks
   };
   // The same slices of every leg of one shard.
   struct Batch {
@@ -84,6 +85,7 @@ class Reader : private StoreChannel {
   void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer peer) override;
   void accept(Batch& batch, const Call& call, store::Slices slices);
+  bool sift(const Batch& batch, store::Slices::Leg& slice) const;
   static void prove(Batch& batch);
   bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
 
@@ -111,6 +113,9 @@ class Reader : private StoreChannel {
   const store::SliceFormat format_;
   std::uint32_t batch_slices_ = 1;
   std::size_t batches_max_ = 1;
+  // If one slice of every leg is too much to hold, a batch keeps only the records of this many trajectories.
+  // The next batch may then fetch the same slices again.
+  std::uint64_t sifted_trajectories_ = 0;
 
   Shards located_;
   std::vector<Copy> copies_;

@@ -95,7 +95,6 @@ def test_shards_that_have_not_begun_take_no_memory(start_cluster, tmp_path):
     assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="core-43")
 def test_a_reader_of_very_many_legs_keeps_to_its_bound(start_cluster, tmp_path):
     cluster = start_cluster(2)
     steps = {"end": 100.0, "step": 0.01, "record_every": 10.0}

@@ -98,6 +98,12 @@ TEST_F(Reading, GivesAnyRangeInOrder) {
   }
 }
 
+TEST_F(Reading, GivesAFewTrajectoriesAtATimeIfOneSliceOfEveryLegIsTooMuch) {
+  fill(sample::make_job(150, 150, 5000));
+  EXPECT_TRUE(read({3, 149}, Extent::whole, 100s) == expected({3, 149}));
+  EXPECT_TRUE(read({7, 8}, Extent::prefixes, 100s) == expected({7, 8}));
+}
+
 TEST_F(Reading, TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails) {
   cluster.job = sample::make_job(8, 8, 5);
   const std::vector<SharedBytes> truth = sample::run(cluster.job, 0);
