@@ -75,9 +75,7 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message, std::size_t
     ++account->openings;
     account->opening_marks += marks;
   }
-  // Nodes learn late that the limit has fallen, so sums from beyond it are taken too. What is further ahead
-  // will be counted again.
-  if (message.tag != account->tag || leg - next_.leg >= 2 * legs_with_room()) return {};
+  if (message.tag != account->tag || !has_room_for(leg)) return {};
   const std::optional<sums::Entries> entries =
       message.entries.empty() ? sums::Entries() : sums::decode(message.entries);
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
@@ -87,6 +85,15 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message, std::size_t
   cells_most_ = std::max(cells_most_, account->table.cells());
   if (cells_most_ > cells_max) return too_large();
   return {};
+}
+
+// Nodes learn late that the limit has fallen, so sums from a little beyond it are always taken. Shards that
+// take turns know no limit, and the first runs through every leg. What is turned away will be counted again.
+bool SumHome::has_room_for(std::uint32_t leg) const {
+  if (leg - next_.leg < 2 * legs_with_room()) return true;
+  std::size_t cells = 0;
+  for (const auto& [number, account] : legs_) cells += account.table.cells();
+  return cells < cells_max / 2;
 }
 
 void SumHome::keep_within_memory(std::size_t homes) {

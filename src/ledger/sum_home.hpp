@@ -51,6 +51,7 @@ class SumHome {
   };
 
   Account* open(std::uint32_t leg);
+  bool has_room_for(std::uint32_t leg) const;
   void keep_within_memory(std::size_t homes);
   bool is_balanced(std::uint32_t leg) const;
   std::uint32_t legs_with_room() const;

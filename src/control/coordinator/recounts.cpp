@@ -117,6 +117,13 @@ bool Recounts::has_wave_passed(std::uint32_t member, const Census& census, const
   return std::min(census.now - state.wave_at, survey.still) >= job::stillness_borne(0);
 }
 
+bool Recounts::awaits_short_wave(const Census& census) const {
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    const Member& state = entry.second;
+    return state.orders_left > 0 && state.wave_left == 0 && census.now - state.wave_at < census.pace.beat();
+  });
+}
+
 void Recounts::reconcile(const Catalog& catalog, const Census& census, const Survey& survey,
                          const SeedSource& seeds, OrdersByNode& orders) {
   const std::map<std::uint32_t, HomesByPart> summed = living_homes(census.view);

@@ -21,6 +21,8 @@ class Recounts {
   // The orders must leave in the next pulse.
   void reconcile(const Catalog& catalog, const Census& census, const Survey& survey, const SeedSource& seeds,
                  OrdersByNode& orders);
+  // A wave has just left, and may be through long before the next beat.
+  bool awaits_short_wave(const Census& census) const;
   // For the members that have a living home of sums.
   std::map<std::uint32_t, job::Summing> summing(const Catalog& catalog, const membership::View& view) const;
 

@@ -35,5 +35,32 @@ TEST(SumHome, RecountsSeveralLegsAtOnceAndKeepsThoseThatBalance) {
   EXPECT_EQ(home.leg_limit(), 5U);
 }
 
+// Returns how many legs balance.
+std::uint32_t sum_shards_in_turn(std::uint32_t legs, std::uint32_t cells) {
+  job::Job job = job_of_one_shard();
+  job.timeline.steps = legs * job.plan.leg_steps;
+  job.seeding.count = 2;
+  job::Grid& grid = job.grids.emplace_back();
+  for (int edge = 0; edge <= 300; ++edge) grid.edges[0].push_back(edge);
+  grid.edges[1] = grid.edges[0];
+  sums::Entries entries(cells);
+  for (std::uint32_t cell = 0; cell < cells; ++cell) entries[cell].cell = cell;
+  const Bytes encoded = sums::encode(entries);
+  SumHome home(job, {1, job.sum_shard(0, 0), 0}, legs);
+  for (const std::uint32_t shard : {0, 1})
+    for (std::uint32_t leg = 0; leg < legs; ++leg) {
+      SumMessage message{.openings = {{shard, opening}}, .marks = -opening};
+      if (shard == 0) message.entries = encoded;
+      EXPECT_TRUE(home.take(leg, message));
+    }
+  return home.progress().leg;
+}
+
+TEST(SumHome, KeepsTheSumsOfAShardThatRunsThroughAllLegsBeforeTheNextBegins) {
+  EXPECT_EQ(sum_shards_in_turn(400, 100), 400U);
+}
+
+TEST(SumHome, KeepsThemOnlyWhileItHasRoom) { EXPECT_EQ(sum_shards_in_turn(100, 60'000), 32U); }
+
 }  // namespace
 }  // namespace tidewright::ledger
