@@ -18,12 +18,14 @@ from .command import BadInput, StrPath, TidewrightError, run
 from .exports import load_dataset
 from .job_file import JobSpec, job_file
 
+BAR_FORMAT = "{l_bar}{bar}| {elapsed}<{remaining}{postfix}"
+
 
 def progress_bar(**options: Any) -> Any:
     with warnings.catch_warnings(action="ignore"):  # that a notebook without widgets gets a plain one
         from tqdm.auto import tqdm
 
-        return tqdm(total=1, bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}", **options)
+        return tqdm(total=1, bar_format=BAR_FORMAT, **options)
 
 
 def _options(**given: object) -> list[str]:
@@ -139,6 +141,8 @@ class Job:
                 with contextlib.suppress(TidewrightError):  # `wait` outlasts an outage, and so must this
                     status = self.status()
                     bar.n = status["share_stepped"]
+                    left = status["seconds_left"]  # the bar's own guess knows of no queue, pause or earlier start
+                    bar.bar_format = BAR_FORMAT.replace("{remaining}", bar.format_interval(left) if left else "?")
                     bar.set_postfix_str(": ".join(filter(None, (status["state"], status["reason"]))))
 
             run(*command, meanwhile=show)

@@ -50,4 +50,11 @@ Frontier Occupancy::frontier() const {
   return oldest;
 }
 
+Frontier Occupancy::foremost() const {
+  Frontier newest;
+  for (const auto& [member, ranges] : ranges_)
+    if (!ranges.empty()) newest[member] = ranges.back().last;
+  return newest;
+}
+
 }  // namespace tidewright::job

@@ -34,6 +34,7 @@ class Occupancy {
 
   bool overlaps(std::uint32_t member, Range range) const;
   Frontier frontier() const;
+  Frontier foremost() const;  // the newest steps instead
 
   void serialize(auto& archive) { archive(ranges_); }
 

@@ -8,6 +8,17 @@ namespace {
 
 constexpr Duration standstill_told_after = 30s;
 
+// A member with no particles has got as far as it is stored.
+double share_reached(const job::Job& job, const Catalog& catalog, const job::Frontier& foremost) {
+  double steps = 0;
+  for (std::uint32_t member = 0; member < job.field.members; ++member) {
+    const std::uint32_t legs = catalog.cover(member * job.shards_per_member()).reached;
+    steps += std::max(legs == 0 ? 0 : job.leg_end(legs - 1),
+                      foremost.contains(member) ? foremost.at(member) + 1 : 0);
+  }
+  return std::min(steps / job.field.members / std::max<Step>(job.timeline.steps, 1), 1.0);
+}
+
 }  // namespace
 
 bool Supervisor::can_be_traced() const {
@@ -48,8 +59,9 @@ void Supervisor::note_headway(const Census& census, const Leave& leave) {
   const bool is_running = traced_ && reason_to_pause(census, leave).empty();
   headway_.note(signs, is_running, census.now);
   if (is_open() && leave.informed)
-    forecast_.note({signs.counts.steps, catalog_.totals().steps, steps_left_at_most()}, is_running,
-                   census.now);
+    forecast_.note({signs.counts.steps, catalog_.totals().steps, steps_left_at_most(),
+                    share_reached(outline_, catalog_, occupancy(census.view).foremost())},
+                   is_running, census.now);
 }
 
 // A net under all the particular reasons. It names what the job seems to be waiting for.

@@ -45,8 +45,16 @@ TEST(Forecast, NeitherRepeatsNorEarlyEndingsTakeItBeyondTheWhole) {
   forecast.note({300, 200, 200}, true, 2s);
   EXPECT_EQ(forecast.share_stepped(), 0.75);
   forecast.note({900, 200, 200}, true, 3s);
-  EXPECT_EQ(forecast.share_stepped(), 1);
-  EXPECT_EQ(forecast.seconds_left(), 0);
+  EXPECT_EQ(forecast.share_stepped(), 0.99);
+  EXPECT_FALSE(forecast.seconds_left());
+}
+
+TEST(Forecast, StepsThatAreAllTakenTwiceCountOnce) {
+  Forecast forecast;
+  for (std::uint64_t second = 1; second <= 32; ++second)
+    forecast.note({16 * second, 0, 1024, static_cast<double>(second) / 128}, true, second * 1s);
+  EXPECT_EQ(forecast.share_stepped(), 0.25);
+  EXPECT_DOUBLE_EQ(forecast.seconds_left().value(), 96);
 }
 
 }  // namespace
