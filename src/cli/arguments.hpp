@@ -40,9 +40,9 @@ void add_memory_option(CLI::App& command, const char* name, auto& bytes, const c
 void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
   command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));
   add_memory_option(command, "--field-memory", settings.field_memory_bytes,
-                    "A node's cache of the field (default 256MiB)");
+                    "A node's cache of the field (default: by the machine)");
   add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
-                    "A node's room for particles and their results (default 256MiB a thread)");
+                    "A node's room for particles and their results (default: by the machine)");
   // Later jobs on the same wind need not read it again: in one run on 16 nodes, from a source of 50 MB/s, a
   // second job took 1.4 s and the first 24.2. Off, since it takes room on the disk that holds the results,
   // and a single job gains nothing. Turn it on for several jobs on wind from a slow source. See

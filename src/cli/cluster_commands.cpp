@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "client/results.hpp"
@@ -53,6 +55,7 @@ constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file
 struct NodeOptions {
   std::string cluster_file, data, log;
   node::Settings settings{.threads = std::uint16_t(deploy::usable_cores())};
+  unsigned nodes_here = 1;
   bool trust_etcd_disk = false;
 };
 
@@ -247,6 +250,9 @@ void add_node(CLI::App& app, Action& action) {
       ->required()
       ->type_name("HOST:PORT");
   add_resource_options(node, options->settings, "Stepping threads (default: one for each core)");
+  node.add_option("--nodes-here", options->nodes_here,
+                  "How many nodes share its cores and memory (default 1)")
+      ->check(CLI::PositiveNumber.description(""));
   node.add_option("--host", options->settings.host,
                   "Nodes with the same host may fail together (default: HOST)");
   node.add_option("--log", options->log, "Log to this file, of bounded size, and not to standard error")
@@ -258,8 +264,13 @@ void add_node(CLI::App& app, Action& action) {
       "--trust-etcd-disk", options->trust_etcd_disk,
       "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");
   when_chosen(node, action, [&node, options] {
-    if (node.count("--particle-memory") == 0)
-      options->settings.particle_memory_bytes *= options->settings.threads;
+    node::Settings& settings = options->settings;
+    const deploy::NodeMemory usual =
+        deploy::default_memory(deploy::Machine::here(), options->nodes_here, settings.threads);
+    if (node.count("--field-memory") == 0) settings.field_memory_bytes = usual.field_bytes;
+    if (node.count("--particle-memory") == 0) settings.particle_memory_bytes = usual.particle_bytes;
+    // Nodes that are started one by one may each be pinned to other cores.
+    settings.cores = options->nodes_here > 1 ? deploy::usable_cores() : std::thread::hardware_concurrency();
     return run_node(*options);
   });
 }

@@ -135,7 +135,7 @@ class LocalNodes {
     Process::Command command{
         .arguments = {own_program(), "node", "--cluster", cluster_file_, "--data", node.process.data(),
                       "--listen", node.address, "--log", node.process.log(), "--threads",
-                      std::to_string(settings_.threads)},
+                      std::to_string(settings_.threads), "--nodes-here", std::to_string(nodes_.size())},
         .ends_with_caller = ends_with_caller_};
     for (const auto& [option, bytes] : {std::pair("--field-memory", settings_.field_memory_bytes),
                                         std::pair("--particle-memory", settings_.particle_memory_bytes),

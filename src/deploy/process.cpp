@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -223,11 +222,5 @@ std::vector<std::string> Process::inherited_environment() {
 }
 
 fs::path own_program() { return fs::read_symlink("/proc/self/exe"); }
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
-                                                           : std::thread::hardware_concurrency();
-}
 
 }  // namespace tidewright::deploy

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "deploy/machine.hpp"
 
 namespace tidewright::deploy {
 
@@ -62,6 +63,5 @@ class Process {
 };
 
 std::filesystem::path own_program();
-unsigned usable_cores();
 
 }  // namespace tidewright::deploy

@@ -4,8 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
-#include <thread>
-
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -65,7 +63,6 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
     loop.stop();
   };
   settings.cluster_id = cluster.credentials.cluster_id();
-  settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
   platform::Overlay overlay(*clock, **network, settings.address, 0);
   Threads threads(loop, *clock);
