@@ -255,6 +255,15 @@ void add_node(CLI::App& app, Action& action) {
       ->check(CLI::PositiveNumber.description(""));
   node.add_option("--host", options->settings.host,
                   "Nodes with the same host may fail together (default: HOST)");
+  node.add_option("--zone", options->settings.zone,
+                  "Its rack, or other hosts that may fail together. Copies go to different zones")
+      ->type_name("NAME")
+      ->check([](const std::string& zone) {
+        const bool is_plain = std::ranges::none_of(zone, [](unsigned char each) { return each <= ' '; });
+        return is_plain && !zone.empty() && zone.size() <= 64
+                   ? ""
+                   : "give a name of 1 to 64 bytes, with no spaces";
+      });
   node.add_option("--log", options->log, "Log to this file, of bounded size, and not to standard error")
       ->type_name("FILE");
   // Lets etcd come back from a stop of all though a member's machine is gone. Off, since a disk that is an

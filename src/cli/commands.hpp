@@ -20,6 +20,8 @@ void add_down(CLI::App& app, Action& action);
 void add_init(CLI::App& app, Action& action);
 void add_share(CLI::App& app, Action& action);
 void add_node(CLI::App& app, Action& action);
+void add_drain(CLI::App& app, Action& action);
+void add_forget(CLI::App& app, Action& action);
 void add_crashed(CLI::App& app, Action& action);
 void add_fingerprint(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);

@@ -63,8 +63,17 @@ Result<> export_job(const Options& options) {
 
   exports::Request request{.out = options.out, .range = *range, .partial = !results->complete()};
   if (range->size() == results->job().trajectories()) request.digest = results->status().digest;
+  if (options.partial && results->complete()) {
+    request.on_losses = [&](std::uint64_t prefixes) {
+      fmt::print(stderr,
+                 "tidewright: results are lost, so the export is partial: {} of {} trajectories are cut "
+                 "short or empty\n",
+                 prefixes, range->size());
+    };
+  }
+  const job::TrackSource source = options.partial ? results->survivors() : results->source();
   TW_TRY(options.parallel ? by_the_nodes(**client, *results, request)
-                          : exports::write(results->job(), results->source(), request));
+                          : exports::write(results->job(), source, request));
   return {};
 }
 
@@ -78,9 +87,10 @@ void add_export(CLI::App& app, Action& action) {
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn
-  // it on to look at a running job, or to save what a failed one stored. No gain was measured. See
-  // journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
-  command.add_flag("--partial", options->partial, "Accept an unfinished job, and write its prefixes");
+  // it on to look at a running job, or to save what a failed one stored, or what survives a loss. No gain was
+  // measured. See journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
+  command.add_flag("--partial", options->partial,
+                   "Accept a job that is unfinished or has lost results, and write its prefixes");
   // Takes the work off the client: for 773 MB from 8 local nodes it used 0.1 CPU seconds and not about 5, and
   // the export took 2.2 to 5.5 s and not 4.7 to 10.1. How far it scales was not measured. Off, since it needs
   // a folder that all nodes share, and a job that is done. Turn it on for a store too large for one client.

@@ -24,6 +24,7 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
                                   {"status", add_status},     {"cancel", add_cancel},
                                   {"delete", add_delete},     {"export", add_export},
                                   {"plot", add_plot},         {"share", add_share},
+                                  {"drain", add_drain},       {"forget", add_forget},
                                   {"describe", add_describe}, {"headers", add_headers},
                                   {"crashed", add_crashed},   {"fingerprint", add_fingerprint}};
   const bool known = std::ranges::count(commands, named, &Command::first) > 0;

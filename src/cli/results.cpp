@@ -54,10 +54,17 @@ Result<> verify(const Options& options, const client::Results& results) {
         fmt::format("job {} is {}, not done", options.id, control::name_of(results.status().state)));
   }
   if (found->sound()) return {};
-  return unavailable(fmt::format(
-      "{} chunks are intact on only one disk or host, and {} on none; the cluster makes them again by "
-      "itself, so verify later",
-      found->chunks_on_one_disk, found->chunks_missing));
+  if (found->chunks_on_one_disk + found->chunks_missing == 0) {
+    return unavailable(
+        fmt::format("{} chunks lack the third copy that the job asks for; the cluster makes it by itself, so "
+                    "verify later",
+                    found->chunks_without_third));
+  }
+  return unavailable(
+      fmt::format("{} chunks are intact on only one disk or host, or in one zone, and {} on none; the "
+                  "cluster makes them again by "
+                  "itself, so verify later",
+                  found->chunks_on_one_disk, found->chunks_missing));
 }
 
 Result<> with_results(const Options& options, ResultsAction act) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/amounts.hpp"
+#include "control/health.hpp"
 #include "field/calendar.hpp"
 
 namespace tidewright::cli {
@@ -36,6 +37,20 @@ std::vector<std::pair<const char*, std::uint64_t>> counts_of(const JobStatus& jo
           {"field_bytes_loaded", job.counts.field_bytes_loaded}};
 }
 
+void add_shortage(Json& json, const std::optional<control::Shortage>& shortage) {
+  json["chunks_missing"] = shortage ? Json(shortage->missing) : Json();
+  json["chunks_under_replicated"] = shortage ? Json(shortage->under_replicated) : Json();
+}
+
+bool is_draining(const membership::Member& member) { return member.service == membership::Service::draining; }
+
+std::vector<NodeId> nodes_shown(const ClusterStatus& cluster) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (cluster.view.members[node].service != membership::Service::forgotten) nodes.push_back(node);
+  return nodes;
+}
+
 Json json_of(const JobStatus& job) {
   Json json{{"id", control::job_id_text(job.id)},   {"name", job.name},
             {"state", control::name_of(job.state)}, {"reason", job.reason},
@@ -45,6 +60,7 @@ Json json_of(const JobStatus& job) {
   for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
   json["share_stepped"] = job.share_stepped_or_done();
   json["seconds_left"] = job.seconds_left ? Json(*job.seconds_left) : Json();
+  add_shortage(json, job.shortage);
   json["digest"] = job.digest ? Json(job.digest->hex()) : Json();
   return json;
 }
@@ -92,12 +108,17 @@ std::string time_text(double time, const std::string& calendar_name) {
 std::string table_of_nodes(const ClusterStatus& cluster) {
   std::vector<Row> rows{{"NODE", "ADDRESS", "STANDING", "HOMES", "HELD", "FREE", "STEPPING", "LOADING",
                          "MESSAGING", "STORING", "IDLE", ""}};
+  const bool any_zone =
+      std::ranges::any_of(cluster.view.members, [](const auto& each) { return !each.zone.empty(); });
+  if (any_zone) rows[0].insert(rows[0].begin() + 2, "ZONE");
   job::TimeSpent all;
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+  for (const NodeId node : nodes_shown(cluster)) {
     const membership::Member& member = cluster.view.members[node];
     const control::NodeStatus& status = cluster.nodes[node];
-    Row& row =
-        rows.emplace_back(Row{std::to_string(node), member.address, std::string(name_of(member.standing))});
+    Row& row = rows.emplace_back(Row{std::to_string(node), member.address});
+    if (any_zone) row.push_back(member.zone.empty() ? "-" : member.zone);
+    row.emplace_back(cluster.view.alive(node) && is_draining(member) ? name_of(member.service)
+                                                                     : name_of(member.standing));
     if (!cluster.view.alive(node) || !status.ready) continue;
     row.insert(row.end(),
                {std::to_string(status.homes), bytes_text(static_cast<double>(status.disk.held_bytes)),
@@ -144,6 +165,12 @@ class Metrics {
     samples_[name] +=
         fmt::format("tidewright_{}{} {}\n", name, labels.empty() ? "" : "{" + labels + "}", value);
   }
+  void add(const std::string& of, const std::string& labels,
+           const std::optional<control::Shortage>& shortage) {
+    if (!shortage) return;
+    add(of + "_chunks_missing", labels, static_cast<double>(shortage->missing));
+    add(of + "_chunks_under_replicated", labels, static_cast<double>(shortage->under_replicated));
+  }
   std::string text() const {
     std::string text;
     for (const auto& [name, samples] : samples_) {
@@ -167,17 +194,23 @@ std::string as_json(const JobStatus& job) {
 
 std::string as_json(const ClusterStatus& cluster) {
   const NodeId coordinator = cluster.view.coordinator;
+  const auto health = control::Health::of(cluster);
   Json json{{"coordinator", coordinator == no_node ? Json() : Json(coordinator)},
+            {"healthy", health.is_healthy},
             {"trouble", cluster.trouble},
+            {"warnings", health.warnings},
             {"evenness", evenness(cluster)},
             {"nodes", Json::array()},
             {"jobs", Json::array()}};
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+  add_shortage(json, health.shortage);
+  for (const NodeId node : nodes_shown(cluster)) {
     const membership::Member& member = cluster.view.members[node];
     const control::NodeStatus& status = cluster.nodes[node];
     Json entry{{"id", node},
                {"address", member.address},
                {"host", member.host},
+               {"zone", member.zone},
+               {"draining", is_draining(member)},
                {"standing", name_of(member.standing)},
                {"ready", status.ready && cluster.view.alive(node)},
                {"threads", member.threads},
@@ -227,21 +260,29 @@ std::string as_text(const JobStatus& job) {
 }
 
 std::string as_text(const ClusterStatus& cluster) {
-  const std::string trouble = cluster.trouble.empty() ? "" : "\nTrouble: " + cluster.trouble + "\n";
-  return table_of_nodes(cluster) + "\n" + table_of_jobs(cluster) + trouble;
+  std::string notes = cluster.trouble.empty() ? "" : "Trouble: " + cluster.trouble + "\n";
+  for (const std::string& warning : control::Health::of(cluster).warnings)
+    notes += "Warning: " + warning + "\n";
+  return table_of_nodes(cluster) + "\n" + table_of_jobs(cluster) + (notes.empty() ? "" : "\n" + notes);
 }
 
 std::string as_metrics(const ClusterStatus& cluster) {
   Metrics metrics;
-  metrics.add("cluster_healthy", "", cluster.trouble.empty() ? 1 : 0);
+  const auto health = control::Health::of(cluster);
+  metrics.add("cluster_healthy", "", health.is_healthy ? 1 : 0);
+  metrics.add("cluster", "", health.shortage);
+  if (cluster.view.coordinator != no_node)
+    metrics.add("cluster_etcd_members_lacking", "", static_cast<double>(cluster.etcd_lacks.size()));
   metrics.add("cluster_evenness", "", evenness(cluster));
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+  for (const NodeId node : nodes_shown(cluster)) {
     const control::NodeStatus& status = cluster.nodes[node];
     const std::string labels =
         fmt::format(R"(node="{}",address="{}")", node, cluster.view.members[node].address);
     metrics.add("node_up", labels, cluster.view.alive(node) ? 1 : 0);
     if (!cluster.view.alive(node)) continue;
-    metrics.add("node_slow", labels, cluster.view.present(node) ? 0 : 1);
+    const bool draining = is_draining(cluster.view.members[node]);
+    metrics.add("node_slow", labels, cluster.view.present(node) || draining ? 0 : 1);
+    metrics.add("node_draining", labels, draining ? 1 : 0);
     metrics.add("node_etcd_fault", labels, status.etcd_fault.empty() ? 0 : 1);
     metrics.add("node_homes", labels, status.homes);
     metrics.add("node_control_messages_total", labels, static_cast<double>(status.control_messages));
@@ -257,6 +298,7 @@ std::string as_metrics(const ClusterStatus& cluster) {
     metrics.add("job_share_done", labels, job.share_done);
     metrics.add("job_share_stepped", labels, job.share_stepped_or_done());
     if (job.seconds_left) metrics.add("job_seconds_left", labels, *job.seconds_left);
+    metrics.add("job", labels, job.shortage);
     metrics.add("job_elapsed_seconds", labels, job.elapsed_s);
     for (const auto& [key, count] : counts_of(job)) {
       metrics.add(std::string("job_") + key, labels, static_cast<double>(count));

@@ -79,6 +79,8 @@ Client::~Client() = default;
 Result<JobId> Client::submit(job::Submission submission) {
   const auto shape = answer_in<job::ClusterShape>(enquirer_->ask(ask::Shape{}));
   TW_TRY(shape);
+  if (shape->nodes < submission.job.copies)
+    return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
   TW_TRY(job::complete_plan(submission.job, *shape));
   if (control::encode_definition(submission.job).size() > control::definition_bytes_max) {
@@ -142,11 +144,12 @@ void Client::recount(std::span<JobStatus> jobs, std::vector<std::string> address
   const platform::Instant until = connection_->clock().now() + recount_time_max;
   for (JobStatus& job : jobs | std::views::reverse) {
     if (job.state != JobState::done) continue;
-    const auto twice = connection_->clock().now() < until ? roll_call.is_stored_twice(job.id) : std::nullopt;
-    if (twice.value_or(false)) continue;
+    const auto enough = connection_->clock().now() < until ? roll_call.has_its_copies(job.id) : std::nullopt;
+    if (enough.value_or(false)) continue;
     job.state = JobState::repairing;
-    job.reason = (twice ? "some results are on fewer than two of the nodes that answer, and "
-                        : "it has been done, but its copies could not be counted, and ") +
+    job.reason = (enough ? "some results are on fewer than two of the nodes that answer (or three, if it "
+                           "asks for that), and "
+                         : "it has been done, but its copies could not be counted, and ") +
                  why;
   }
 }
@@ -209,8 +212,6 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   TW_TRY(addresses);
   control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
-  for (const auto& [node, member] : all.nodes)
-    all.several_hosts |= member.host != all.nodes.begin()->second.host;
   return all;
 }
 
@@ -303,6 +304,14 @@ Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
 
 Result<> Client::report(const job::Crash& crash) {
   return acceptance_in(enquirer_->ask(ask::Crashed{crash}));
+}
+
+Result<> Client::set_service(std::vector<std::string> addresses, membership::Service service) {
+  return acceptance_in(enquirer_->ask(ask::SetService{std::move(addresses), service}));
+}
+
+Result<control::Departure> Client::departure(std::vector<std::string> addresses) {
+  return answer_in<control::Departure>(enquirer_->ask(ask::Drained{std::move(addresses)}));
 }
 
 Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/connection.hpp"
-#include "control/status.hpp"
+#include "control/requests.hpp"
 
 namespace tidewright::client {
 
@@ -47,6 +47,11 @@ class Client {
   // after its first answer.
   using Watcher = std::function<bool(const Result<control::JobStatus>&)>;
   Result<control::JobStatus> wait(JobId id, const Watcher& watch);
+
+  // Drains nodes, takes that back, or forgets them. Returns once that is durable.
+  Result<> set_service(std::vector<std::string> addresses, membership::Service service);
+  // Of nodes that are draining.
+  Result<control::Departure> departure(std::vector<std::string> addresses);
 
   Result<> cancel(JobId id);
   Result<> erase(JobId id);

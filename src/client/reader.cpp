@@ -113,6 +113,12 @@ bool Reader::ready() const {
   return !batches_.empty() && (batches_.front().complete() || ticks_since_progress_ > no_progress_ticks_max);
 }
 
+void Reader::settle_for_what_survives() {
+  extent_ = Extent::surviving;
+  ticks_since_progress_ = 0;
+  for (Batch& batch : batches_) advance(batch);
+}
+
 Result<Reader::Batch> Reader::take_batch() {
   TW_CHECK(ready());
   Batch batch = std::move(batches_.front());
@@ -252,7 +258,11 @@ void Reader::advance(Batch& batch) {
     const Copy* copy = choose(batch, leg);
     if (copy == nullptr) {
       if (!hopeless(batch, leg)) continue;
-      if (extent_ == Extent::prefixes) return batch.legs.resize(leg);
+      if (extent_ != Extent::whole) {
+        batch.outcome.reset();
+        batch.proven = 0;
+        return batch.legs.resize(leg);
+      }
       lost_ = true;
       continue;
     }
@@ -298,7 +308,9 @@ bool Reader::hopeless(const Batch& batch, std::uint32_t leg) const {
     least_silence = std::min(least_silence, holders_.at(copy.node).silent_ticks);
   }
   return least_silence >=
-         patiently(copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
+         patiently(extent_ == Extent::surviving || (copies > 1 && extent_ == Extent::prefixes)
+                       ? several_copies_ticks
+                       : only_copy_ticks);
 }
 
 std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
@@ -331,7 +343,7 @@ void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
     place.is_sifted = sifted_trajectories_ > 0 && sift(batch, leg);
     place.slices = std::move(leg);
   }
-  if (extent_ == Extent::whole) prove(batch);
+  if (extent_ != Extent::prefixes) prove(batch);
   if (std::ranges::any_of(added, [&](std::uint32_t leg) { return batch.legs[leg].slices.has_value(); }))
     ticks_since_progress_ = 0;
   const std::size_t answered =

@@ -13,8 +13,9 @@ namespace tidewright::client {
 class Reader : private StoreChannel {
  public:
   enum class Extent {
-    whole,     // every leg, or an error; it waits while lost chunks are made again
-    prefixes,  // each shard's legs up to the first that cannot be had
+    whole,      // every leg, or an error; it waits while lost chunks are made again
+    prefixes,   // each shard's legs up to the first that cannot be had
+    surviving,  // the same of a job that was done, and a shard that is whole is proven as a whole one is
   };
   struct Shards {
     std::uint32_t first = 0, end = 0;
@@ -41,6 +42,12 @@ class Reader : private StoreChannel {
 
   bool finished() const { return batches_.empty() && next_ == range_.end; }
   bool ready() const;
+  // It has waited in vain for as long as it will, so take() would fail.
+  bool has_given_up() const { return ready() && !batches_.front().complete(); }
+  // Some leg is nowhere to be had just now.
+  bool has_lost_a_leg() const { return lost_; }
+  // From now on its extent is `surviving`.
+  void settle_for_what_survives();
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
   Result<std::span<const job::Track>> take();
   // Instead, for pieces: the legs of the next one.
@@ -108,7 +115,7 @@ class Reader : private StoreChannel {
   const job::Job& job_;
   job::TrajectoryRange range_;  // or the places of the pieces
   std::vector<Piece> pieces_;
-  const Extent extent_;
+  Extent extent_;
   const store::Outcomes* confirmed_;
   const store::SliceFormat format_;
   std::uint32_t batch_slices_ = 1;

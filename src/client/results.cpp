@@ -28,8 +28,19 @@ Result<Results> Results::open(Client& client, JobId id) {
 
 job::TrackSource Results::source() const {
   return [results = *this](job::TrajectoryRange range, const job::TrackSink& sink) {
-    return results.read(range, sink);
+    return results.read(range, sink, false);
   };
+}
+
+job::TrackSource Results::survivors() const {
+  return [results = *this](job::TrajectoryRange range, const job::TrackSink& sink) {
+    return results.read(range, sink, results.complete());
+  };
+}
+
+bool Results::is_beyond_repair() const {
+  const Result<control::JobStatus> now = client_->status(status_.id);
+  return now && now->shortage && now->shortage->is_beyond_repair;
 }
 
 Result<> Results::fetch_ends() const {
@@ -62,7 +73,7 @@ Result<> Results::fetch_proofs_of_sums(std::uint32_t member) const {
   return {};
 }
 
-Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) const {
+Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const {
   if (range.first > range.end || range.end > job_->trajectories()) {
     return bad_input(fmt::format("trajectories {}:{} are not all in the job, which has 0:{}", range.first,
                                  range.end, job_->trajectories()));
@@ -71,7 +82,8 @@ Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) c
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, range,
                 complete() ? Reader::Extent::whole : Reader::Extent::prefixes, &*proofs_->ends);
-  return drive(reader, [&] { return reader.take().and_then(sink); });
+  return drive(
+      reader, [&] { return reader.take().and_then(sink); }, may_settle);
 }
 
 Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
@@ -110,11 +122,15 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
   return table.take_sorted();
 }
 
-Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take) const {
+Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle) const {
   Connection& connection = client_->connection();
   while (!reader.finished()) {
     run_until(connection, [&] { return reader.ready() || reader.wanted(); });
-    if (reader.ready()) {
+    if (may_settle &&
+        (reader.ready() ? reader.has_given_up() : reader.has_lost_a_leg() && is_beyond_repair())) {
+      may_settle = false;
+      reader.settle_for_what_survives();
+    } else if (reader.ready()) {
       TW_TRY(take());
       // Sends the requests that `take` made, so that the holders work while the sink does.
       connection.run_until([] { return false; }, 0s);
@@ -129,19 +145,17 @@ Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take) c
 }
 
 Result<Verification> Results::verify() const {
-  std::map<NodeId, std::string> holders;
-  std::map<DiskId, std::string> hosts;
+  std::map<NodeId, membership::Member> holders;
+  store::Spread spread;
   for (std::uint32_t first = 0; first < job_->shards(); first += shards_located_at_once) {
-    const Result<control::Locations> locations =
+    Result<control::Locations> locations =
         client_->locate(status_.id, first, std::min(first + shards_located_at_once, job_->shards()));
     TW_TRY(locations);
-    for (const auto& [node, member] : locations->nodes) {
-      holders[node] = member.address;
-      if (locations->several_hosts) hosts[member.disk] = member.host;
-    }
+    holders.merge(locations->nodes);
+    spread = locations->spread;
   }
   Connection& connection = client_->connection();
-  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders), hosts);
+  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, holders, spread);
   run_until(connection, [&] { return verifier.finished(); });
   return verifier.result();
 }

@@ -26,6 +26,9 @@ class Results {
 
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
+  // The same, but where a complete job has lost chunks that cannot be made again, or not within that minute,
+  // it gives the prefixes that survive.
+  job::TrackSource survivors() const;
   // For a job that is complete. Like the source, it waits at any chunk that is being made again.
   Result<sums::Entries> sheet(sums::Sheet sheet) const;
   Result<Verification> verify() const;
@@ -45,10 +48,11 @@ class Results {
   };
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;
-  Result<> read(job::TrajectoryRange range, const job::TrackSink& sink) const;
+  Result<> read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const;
 
   // Calls `take` whenever the reader is ready, until it has finished.
-  Result<> drive(Reader& reader, const std::function<Result<>()>& take) const;
+  Result<> drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle = false) const;
+  bool is_beyond_repair() const;
 
   Client* client_;
   control::JobStatus status_;

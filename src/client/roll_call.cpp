@@ -22,17 +22,17 @@ membership::View view_of(const control::Locations& locations) {
 }
 
 // Holders grow fewer only where a copy ends, so those legs and the first are the only ones to look at.
-bool covers_twice(std::span<const Copy> copies, std::uint32_t legs, const membership::View& view,
-                  bool several_hosts) {
-  const auto is_twice = [&](std::uint32_t leg) {
+bool covers(std::span<const Copy> copies, const job::Job& job, const membership::View& view,
+            store::Spread spread) {
+  const auto is_covered = [&](std::uint32_t leg) {
     std::vector<NodeId> holders;
     for (const Copy& copy : copies) {
       if (copy.synced && copy.first_leg <= leg && leg < copy.end_leg && view.alive(copy.node))
         holders.push_back(copy.node);
     }
-    return leg >= legs || store::stored_twice(view, holders, several_hosts);
+    return leg >= job.legs() || store::count_copies(view, holders, spread) >= job.copies;
   };
-  return is_twice(0) && std::ranges::all_of(copies, is_twice, &Copy::end_leg);
+  return is_covered(0) && std::ranges::all_of(copies, is_covered, &Copy::end_leg);
 }
 
 }  // namespace
@@ -55,6 +55,7 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
     addresses_.clear();
     for (const auto& [node, member] : all.nodes) addresses_.push_back(member.address);
   }
+  all.spread = store::Spread::of(view_of(all));
   return all;
 }
 
@@ -86,22 +87,20 @@ std::optional<control::Confirmed> RollCall::outcomes(const control::ask::Outcome
                                                locate(question.job, 0, control::ask::Locate::shards_max));
 }
 
-std::optional<bool> RollCall::is_stored_twice(JobId id) {
+std::optional<bool> RollCall::has_its_copies(JobId id) {
   constexpr std::uint32_t at_once = control::ask::Locate::shards_max;
   control::Locations held = locate(id, 0, at_once);
   const std::optional<job::Job> job = definition(id, held);
   if (!job) return std::nullopt;
   membership::View view;
-  bool several_hosts = false;
   for (std::uint32_t shard = 0; shard < job->shards(); ++shard) {
     if (shard % at_once == 0) {
       if (shard > 0) held = locate(id, shard, shard + at_once);
       view = view_of(held);
-      several_hosts = store::several_hosts_alive(view);
       std::ranges::sort(held.copies, {}, &Copy::shard);
     }
     const std::span<const Copy> copies = std::ranges::equal_range(held.copies, shard, {}, &Copy::shard);
-    if (!covers_twice(copies, job->legs(), view, several_hosts)) return false;
+    if (!covers(copies, *job, view, held.spread)) return false;
   }
   return true;
 }

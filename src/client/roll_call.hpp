@@ -13,9 +13,9 @@ class RollCall {
 
   // The copies are in no order. `nodes` has all that answered, be they holders or not.
   control::Locations locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
-  // Whether those that answer hold every leg twice, by the rule for "done". Nothing if none of those that
+  // Whether those that answer hold every leg as often as "done" needs. Nothing if none of those that
   // are asked knows how the job is cut.
-  std::optional<bool> is_stored_twice(JobId id);
+  std::optional<bool> has_its_copies(JobId id);
   // Those that `held` names as holders are asked first.
   std::optional<job::Job> definition(JobId id, const control::Locations& held);
   std::optional<control::Confirmed> outcomes(const control::ask::Outcomes& question);

@@ -1,9 +1,5 @@
 #include "client/verifier.hpp"
 
-#include <array>
-
-#include "store/holders.hpp"
-
 namespace tidewright::client {
 namespace {
 
@@ -18,17 +14,18 @@ constexpr std::uint32_t busy_ticks_max = 600;
 }  // namespace
 
 Verifier::Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-                   std::map<NodeId, std::string> holders, const std::map<DiskId, std::string>& hosts)
+                   const std::map<NodeId, membership::Member>& holders, store::Spread spread)
     : StoreChannel(clock, network),
       id_(id),
       shards_(job.shards()),
       legs_(job.legs()),
+      wanted_(job.copies),
+      spread_(spread),
       chunks_(std::size_t{shards_} * legs_),
-      unasked_(std::move(holders)),
       alarm_(clock.alarm([this] { tick(); })) {
-  for (const auto& [disk, host] : hosts) {
-    places_[disk] = static_cast<NodeId>(holders_.members.size());
-    holders_.members.push_back({.host = host, .disk = disk});
+  for (const auto& [node, member] : holders) {
+    unasked_[node] = member.address;
+    if (places_.try_emplace(member.disk, holders_.members.size()).second) holders_.members.push_back(member);
   }
   ask_more();
   alarm_->set(tick_interval);
@@ -38,8 +35,10 @@ Verification Verifier::result() const {
   Verification result = counts_;
   result.chunks = chunks_.size();
   for (const Chunk& chunk : chunks_) {
-    result.chunks_missing += chunk.disks == 0;
-    result.chunks_on_one_disk += chunk.disks == 1;
+    const std::uint32_t copies = store::count_copies(holders_, chunk.holders(), spread_);
+    result.chunks_missing += copies == 0;
+    result.chunks_on_one_disk += copies == 1;
+    result.chunks_without_third += copies == 2 && wanted_ > 2;
     result.chunks_that_differ += chunk.differs;
   }
   return result;
@@ -59,17 +58,15 @@ void Verifier::on_message(platform::Peer, store::Message message) {
 
 void Verifier::count(const store::Verified& report) {
   counts_.damaged_copies += report.damaged;
-  const auto is_apart_from = [&](DiskId disk) {
-    const auto one = places_.find(disk), other = places_.find(report.disk);
-    if (one == places_.end() || other == places_.end()) return disk != report.disk;
-    return store::stored_twice(holders_, std::array{one->second, other->second}, true);
-  };
+  const auto [place, is_unknown] = places_.try_emplace(report.disk, holders_.members.size());
+  if (is_unknown) holders_.members.push_back({.disk = report.disk});
   for (const store::Verified::Copy& copy : report.intact) {
     if (copy.shard >= shards_ || copy.leg >= legs_) continue;
     ++counts_.intact_copies;
     Chunk& chunk = chunks_[std::size_t{copy.shard} * legs_ + copy.leg];
-    if (chunk.disks == 0) chunk = {copy.fingerprint, report.disk, 1};
-    if (is_apart_from(chunk.disk)) chunk.disks = 2;
+    if (chunk.disks == 0) chunk.fingerprint = copy.fingerprint;
+    if (store::adds_to(holders_, chunk.holders(), place->second, spread_, store::copies_max))
+      chunk.places.at(chunk.disks++) = place->second;
     if (copy.fingerprint != chunk.fingerprint) chunk.differs = true;
   }
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/store_channel.hpp"
-#include "membership/view.hpp"
+#include "store/holders.hpp"
 
 namespace tidewright::client {
 
@@ -12,17 +12,19 @@ struct Verification {
   std::uint64_t intact_copies = 0;
   std::uint64_t damaged_copies = 0;
   std::uint64_t chunks_missing = 0, chunks_on_one_disk = 0;
-  std::uint64_t chunks_that_differ = 0;  // from one copy to another
-  std::vector<std::string> silent;       // addresses of holders that did not finish
+  std::uint64_t chunks_without_third = 0;  // if the job asks for one
+  std::uint64_t chunks_that_differ = 0;    // from one copy to another
+  std::vector<std::string> silent;         // addresses of holders that did not finish
 
-  bool sound() const { return chunks_missing + chunks_on_one_disk + chunks_that_differ == 0; }
+  bool sound() const {
+    return chunks_missing + chunks_on_one_disk + chunks_without_third + chunks_that_differ == 0;
+  }
 };
 
 class Verifier : private StoreChannel {
  public:
-  // `hosts` are those of the holders' disks, if copies on one host count as one.
   Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-           std::map<NodeId, std::string> holders, const std::map<DiskId, std::string>& hosts = {});
+           const std::map<NodeId, membership::Member>& holders, store::Spread spread = {});
 
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
@@ -30,9 +32,12 @@ class Verifier : private StoreChannel {
  private:
   struct Chunk {
     std::uint64_t fingerprint = 0;
-    DiskId disk = 0;         // of the first copy
-    std::uint8_t disks = 0;  // up to two
+    // Places in `holders_`: the first, and each that added a disk, a host or a zone.
+    std::array<NodeId, 1 + 3 * (store::copies_max - 1)> places{};
+    std::uint8_t disks = 0;
     bool differs = false;
+
+    std::span<const NodeId> holders() const { return std::span(places).first(disks); }
   };
   struct Call {
     std::string address;
@@ -49,10 +54,11 @@ class Verifier : private StoreChannel {
   void tick();
 
   const JobId id_;
-  const std::uint32_t shards_, legs_;
+  const std::uint32_t shards_, legs_, wanted_;
+  const store::Spread spread_;
   std::vector<Chunk> chunks_;  // by shard, then leg
   std::map<NodeId, std::string> unasked_;
-  membership::View holders_;         // of those that `hosts` named
+  membership::View holders_;         // one for each disk
   std::map<DiskId, NodeId> places_;  // in that
   std::map<std::uint64_t, Call> calls_;
   Verification counts_;

@@ -66,9 +66,10 @@ namespace keys {
 inline const std::string leadership = "lead/";
 inline const std::string lead = "lead/holder";
 inline const std::string vigil = "lead/vigil";
-inline const std::string roster = "roster";  // addresses, by NodeId
-inline const std::string joins = "join/";    // a Member for each process that waits to be let in
-inline const std::string jobs = "jobs/";     // a JobRecord each
+inline const std::string roster = "roster";             // addresses, by NodeId
+inline const std::string services = "roster/services";  // by address, of nodes that are not serving
+inline const std::string joins = "join/";               // a Member for each process that waits to be let in
+inline const std::string jobs = "jobs/";                // a JobRecord each
 
 inline std::string join(const std::string& address) { return joins + address + "/"; }
 inline std::string record(JobId id) { return jobs + job_id_text(id); }

@@ -104,12 +104,25 @@ struct Crashed {
 
   void serialize(auto& archive) { archive(crash); }
 };
+// Answer: Accepted, once the registry has it.
+struct SetService {
+  std::vector<std::string> addresses;
+  membership::Service service = membership::Service::serving;
+
+  void serialize(auto& archive) { archive(addresses, service); }
+};
+// Of nodes that are draining. Answer: Departure.
+struct Drained {
+  std::vector<std::string> addresses;
+
+  void serialize(auto& archive) { archive(addresses); }
+};
 
 }  // namespace ask
 
-using Question =
-    std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
-                 ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed, ask::Outcomes>;
+using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
+                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
+                              ask::Outcomes, ask::SetService, ask::Drained>;
 
 struct Accepted {
   void serialize(auto&) {}
@@ -121,9 +134,15 @@ struct Confirmed {
   void serialize(auto& archive) { archive(outcomes); }
 };
 
+struct Departure {
+  std::string hindrance;  // empty if the nodes are safe to stop
+
+  void serialize(auto& archive) { archive(hindrance); }
+};
+
 // An Error that is `unavailable` means "ask again". Any other is final.
 using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
-                            job::Job, Locations, Confirmed>;
+                            job::Job, Locations, Confirmed, Departure>;
 
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply
@@ -145,6 +164,11 @@ struct Reply {
 
 constexpr const char* no_quorum =
     "etcd has no quorum, or the coordinator cannot reach it: restart the machines or processes that run etcd";
+
+inline std::string too_few_nodes_for(std::uint32_t copies, std::size_t nodes) {
+  return "the job asks for " + std::to_string(copies) + " copies, and only " + std::to_string(nodes) +
+         " nodes can take them: start more";
+}
 
 inline Error no_such_job(JobId id) {
   return {Error::Kind::bad_input,

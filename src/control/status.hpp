@@ -8,6 +8,7 @@
 #include "job/digest.hpp"
 #include "job/plan.hpp"
 #include "membership/view.hpp"
+#include "store/holders.hpp"
 #include "store/store.hpp"
 
 namespace tidewright::control {
@@ -28,6 +29,20 @@ std::size_t character_at(std::string_view text, std::size_t at);
 // Sixteen hex digits.
 std::string job_id_text(JobId id);
 std::optional<JobId> parse_job_id(std::string_view text);
+
+// Chunks that should have more copies on living nodes than they have. Those on their way are left out.
+struct Shortage {
+  std::uint64_t missing = 0;           // of a job that has been done, with no copy
+  std::uint64_t under_replicated = 0;  // with fewer than the job asks for
+  bool is_beyond_repair = false;       // some are missing, and cannot be traced again as things are
+
+  bool operator==(const Shortage&) const = default;
+  void fields(auto& visit) {
+    visit(1, missing);
+    visit(2, under_replicated);
+    visit(3, is_beyond_repair);
+  }
+};
 
 struct JobStatus {
   JobId id = 0;
@@ -50,6 +65,7 @@ struct JobStatus {
   std::string printed;                // by the physics on a few nodes; left out of a ClusterStatus
   // The coordinator's estimates, until the job ends. They are never stored.
   std::optional<double> share_stepped, seconds_left;
+  std::optional<Shortage> shortage;  // only in a coordinator's answers, once it has counted
 
   double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
   // In a message, roughly.
@@ -76,6 +92,7 @@ struct JobStatus {
     visit(103, printed);
     visit(104, share_stepped);
     visit(105, seconds_left);
+    visit(120, shortage);
   }
 };
 
@@ -96,9 +113,10 @@ struct ClusterStatus {
   std::vector<JobStatus> jobs;     // oldest first
   std::string trouble;             // why no job can be taken or finished, or some are not listed; or empty
   std::optional<JobId> more_from;  // jobs from this id on did not fit
+  std::vector<std::string> etcd_lacks;  // the addresses of its members that serve no reads
 
   static constexpr std::size_t page_bytes = 2 * MiB;
-  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from); }
+  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from, etcd_lacks); }
 };
 
 // How busy each node was while jobs ran: the latest few hundred samples by the present coordinator.
@@ -126,13 +144,13 @@ struct Locations {
   };
   std::vector<Copy> copies;                    // by shard
   std::map<NodeId, membership::Member> nodes;  // every node named above
-  bool several_hosts = false;                  // are alive, so two copies must be on two of them
+  store::Spread spread;                        // by which copies are counted
   std::optional<std::uint32_t> more_from;      // this shard and later ones must be asked for again
   bool may_be_done = false;                    // a node's own: its deed says that all was once stored twice
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, several_hosts, more_from, may_be_done); }
+  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, may_be_done); }
 };
 
 }  // namespace tidewright::control

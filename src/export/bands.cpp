@@ -86,6 +86,7 @@ class Filler {
     put(arrays[Layout::trajectory], row, static_cast<std::int64_t>(track.trajectory));
     put(arrays[Layout::member], row, static_cast<std::int32_t>(track.trajectory / job_.seeding.count));
     put(arrays[Layout::status], row, track.ending);
+    tally_.prefixes += track.ending == job::Ending::not_yet ? 1 : 0;
 
     const auto no_time = load<double>(layout_.variables[Layout::time].fill_value().data());
     double* const times = reinterpret_cast<double*>(arrays[Layout::time].data()) + row * obs;
@@ -118,6 +119,7 @@ class Filler {
 
 Tally& Tally::operator+=(const Tally& other) {
   digest += other.digest;
+  prefixes += other.prefixes;
   has_nan.resize(std::max(has_nan.size(), other.has_nan.size()));
   for (std::size_t column = 0; column < other.has_nan.size(); ++column)
     has_nan[column] |= other.has_nan[column];

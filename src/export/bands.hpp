@@ -26,9 +26,10 @@ struct BandRange {
 struct Tally {
   job::Digest digest;
   std::vector<std::uint8_t> has_nan;  // by column: whether a record has the value that pads it
+  std::uint64_t prefixes = 0;         // trajectories that are not whole
 
   Tally& operator+=(const Tally& other);
-  void serialize(auto& archive) { archive(digest, has_nan); }
+  void serialize(auto& archive) { archive(digest, has_nan, prefixes); }
 };
 
 // Gives the sink each of the bands in order, and returns their tally. The sink runs

@@ -43,14 +43,16 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   const Result<Tally> tally = fill(writer, layout, (*draft)->content());
   TW_TRY(tally);
   const job::Digest& digest = tally->digest;
-  if (request.digest && *request.digest != digest) {
+  const bool is_partial = request.partial || tally->prefixes > 0;
+  if (tally->prefixes == 0 && request.digest && *request.digest != digest) {
     return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
                                digest.hex(), request.digest->hex()));
   }
-  Attributes global = provenance(job, request.range, digest, request.partial);
+  Attributes global = provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish());
+  if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);
   return digest;
 }
 
@@ -65,7 +67,7 @@ Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, c
   const Result<Format> format = check(job, request);
   TW_TRY(format);
   const auto fill = [&](auto& writer, const Layout& layout, const fs::path&) {
-    return for_each_band(job, layout, source, {0, layout.bands()}, request.partial,
+    return for_each_band(job, layout, source, {0, layout.bands()}, request.partial || request.on_losses,
                          [&](const Band& band) { return writer.write(band); });
   };
   return *format == Format::netcdf ? write_as<NetcdfFile>(job, request, fill)

@@ -196,6 +196,7 @@ struct Job {
   Physics physics;
   Plan plan;
   std::vector<Grid> grids;
+  std::uint32_t copies = 2;  // of every chunk, before it is done: 2 or 3
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -253,6 +254,7 @@ struct Job {
     visit(7, physics);
     visit(8, plan);
     visit(9, grids);
+    visit(120, copies);
   }
 };
 

@@ -308,7 +308,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
                          const JobReader& read_job) {
   const Section root(table);
-  root.allow_only({"name", "field", "time", "particles", "release", "physics", "grid", "tuning"});
+  root.allow_only({"name", "copies", "field", "time", "particles", "release", "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
@@ -324,6 +324,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   const fs::path folder = fs::absolute(file).parent_path();
   job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
   job.engine = TIDEWRIGHT_VERSION;
+  if (root.has("copies")) job.copies = root.whole("copies", 2, 3);
   job.physics = shown_physics_in(physics, folder, on_physics);
   read_any_field(root.section("field"), time, folder, job);
   job.timeline = timeline_in(time, job.field);

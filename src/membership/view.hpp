@@ -18,6 +18,17 @@ inline const char* name_of(Standing standing) {
   return standing == Standing::absent ? "absent" : standing == Standing::slow ? "slow" : "present";
 }
 
+// What the operator has said of a node. The registry keeps it, so the values stay as they are.
+enum class Service : std::uint8_t {
+  serving,
+  draining,   // it is at best slow, takes no copies, and has those that it holds made elsewhere too
+  forgotten,  // it is absent, and neither expected nor shown. If it comes back after all, it is serving
+};
+
+inline const char* name_of(Service service) {
+  return service == Service::serving ? "serving" : service == Service::draining ? "draining" : "forgotten";
+}
+
 struct Member {
   std::string address;  // "host:port"
   std::string host;     // the machine: two copies of a chunk go to different ones, if there are several
@@ -28,11 +39,15 @@ struct Member {
   Standing standing = Standing::absent;
   std::uint64_t particle_memory_bytes = 0;
   std::uint32_t absences = 0;  // so that a node can tell that it was given up on, however briefly
+  std::string zone;  // hosts that may fail together, such as a rack. Without one, its host is its zone
+  Service service = Service::serving;
 
+  // Its absence would be a fault.
+  bool is_expected() const { return standing != Standing::absent || service == Service::serving; }
   bool operator==(const Member&) const = default;
   void serialize(auto& archive) {
     archive(address, host, disk, incarnation, threads, field_memory_bytes, standing, particle_memory_bytes,
-            absences);
+            absences, zone, service);
   }
 };
 
@@ -47,6 +62,7 @@ struct View {
   bool present(NodeId node) const {
     return node < members.size() && members[node].standing == Standing::present;
   }
+  bool stays(NodeId node) const { return alive(node) && members[node].service == Service::serving; }
   // The process that was alive as `node` in an earlier view is absent or replaced in this one.
   bool has_lost(NodeId node, const View& earlier) const {
     return earlier.alive(node) &&

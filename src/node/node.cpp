@@ -14,7 +14,8 @@ struct Node::Parts {
                  .host = settings.host,
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes,
-                 .particle_memory_bytes = settings.particle_memory_bytes},
+                 .particle_memory_bytes = settings.particle_memory_bytes,
+                 .zone = settings.zone},
                 store, tracing, settings.etcd_fault, settings.crashes, settings.renewal, settings.etcd_room) {
   }
 

@@ -19,6 +19,7 @@ namespace tidewright::node {
 struct Settings {
   std::string address;  // "host:port"
   std::string host;
+  std::string zone;
   std::uint64_t cluster_id = 0;
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;

@@ -34,6 +34,9 @@ class Registry {
   virtual void get(const std::string& prefix, std::function<void(Result<std::vector<Entry>>)> done) = 0;
   // The new revision, or 0 if an expectation was not met and nothing changed.
   virtual void commit(Transaction transaction, std::function<void(Result<Revision>)> done) = 0;
+  // The addresses of those of its members, if it has any, that cannot serve a read just now. It may call at
+  // once.
+  virtual void call_roll(const std::function<void(std::vector<std::string>)>& done) { done({}); }
 };
 
 }  // namespace tidewright::platform

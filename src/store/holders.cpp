@@ -1,6 +1,7 @@
 #include "store/holders.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace tidewright::store {
 namespace {
@@ -9,74 +10,120 @@ using membership::Member;
 using membership::Standing;
 using membership::View;
 
-// The anchor, its three partners, and then everyone, starting opposite the anchor.
-NodeId first_in_order(std::size_t nodes, NodeId anchor, std::uint32_t turn, const auto& fits) {
+DiskId disk_of(const Member& member) { return member.disk; }
+std::string_view host_of(const Member& member) { return member.host; }
+std::string_view zone_of(const Member& member) { return member.zone.empty() ? member.host : member.zone; }
+
+// Up to copies_max.
+template <class Part>
+std::uint32_t count_distinct(const View& view, std::span<const NodeId> nodes,
+                             Part (*part_of)(const Member&)) {
+  std::array<Part, copies_max> seen{};
+  std::uint32_t count = 0;
+  for (const NodeId node : nodes) {
+    if (node >= view.members.size()) continue;
+    const Part part = part_of(view.members[node]);
+    if (std::count(seen.begin(), seen.begin() + count, part) == 0) seen[count++] = part;
+    if (count == copies_max) break;
+  }
+  return count;
+}
+
+bool is_new(const View& view, std::span<const NodeId> holders, NodeId node, auto part_of) {
+  return std::ranges::none_of(holders, [&](NodeId holder) {
+    return holder < view.members.size() && part_of(view.members[holder]) == part_of(view.members[node]);
+  });
+}
+
+// The first place and its three partners. The one half way round is the likeliest to be in another zone, so
+// it stands in for the others. Then all that suit, from a start of its own: in a zone or host that has most
+// of the ring, many neighbours have no partner outside.
+NodeId first_in_order(std::span<const NodeId> ring, std::size_t first, std::uint32_t turn, const auto& suits,
+                      const std::function<bool(NodeId)>& usable) {
+  const std::size_t nodes = ring.size();
   std::size_t near[] = {0, nodes / 2, nodes / 4, nodes / 2 + nodes / 4};
-  std::rotate(near + 1, near + 1 + turn % 3, std::end(near));
-  for (std::size_t i = 0; i < std::size(near) + nodes; ++i) {
-    const std::size_t distance = i < std::size(near) ? near[i] : nodes / 2 + i - std::size(near);
-    const auto node = static_cast<NodeId>((anchor + distance) % nodes);
-    if (fits(node)) return node;
+  std::rotate(near + 1, near + 1 + turn % 3, near + 2 + turn % 3);
+  for (const std::size_t distance : near) {
+    const NodeId node = ring[(first + distance) % nodes];
+    if (suits(node) && usable(node)) return node;
+  }
+  std::vector<NodeId> rest;
+  std::ranges::copy_if(ring, std::back_inserter(rest), suits);
+  for (std::size_t i = 0; i < rest.size(); ++i) {
+    const NodeId node = rest[(first + nodes / 2 + turn % 3 + i) % rest.size()];
+    if (usable(node)) return node;
   }
   return no_node;
 }
 
+auto by_zone(const View& view) {
+  return [&view](NodeId node) { return std::pair<std::string_view, NodeId>(view.members[node].zone, node); };
+}
+
 }  // namespace
 
-bool several_hosts_alive(const View& view) {
-  const Member* first = nullptr;
-  for (const Member& member : view.members) {
-    if (member.standing == Standing::absent) continue;
-    if (first == nullptr) first = &member;
-    if (member.host != first->host) return true;
-  }
-  return false;
-}
+Spread Spread::of(const View& view) { return Ring(view).spread(); }
 
-bool stored_twice(const View& view, std::span<const NodeId> holders) {
-  return stored_twice(view, holders, several_hosts_alive(view));
-}
-
-bool stored_twice(const View& view, std::span<const NodeId> holders, bool several_hosts) {
-  bool two_disks = false;
-  for (const NodeId one : holders) {
-    for (const NodeId other : holders) {
-      if (std::max(one, other) >= view.members.size()) continue;
-      if (view.members[one].disk == view.members[other].disk) continue;
-      if (view.members[one].host != view.members[other].host) return true;
-      two_disks = true;
-    }
-  }
-  return two_disks && !several_hosts;
-}
-
-NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
-                   const std::function<bool(NodeId)>& usable) {
-  return next_holder(view, anchor, holders, usable, several_hosts_alive(view));
-}
-
-NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
-                   const std::function<bool(NodeId)>& usable, bool several_hosts, std::uint32_t turn) {
-  if (view.members.empty()) return no_node;
-  const auto shares = [&](NodeId node, auto part) {
-    return std::ranges::any_of(holders, [&](NodeId holder) {
-      return holder < view.members.size() && view.members[holder].*part == view.members[node].*part;
-    });
+std::uint32_t count_copies(const View& view, std::span<const NodeId> holders, Spread spread) {
+  const auto bound = [&](auto part_of, std::uint32_t all) {
+    const std::uint32_t count = count_distinct(view, holders, part_of);
+    return count < all ? count : copies_max;
   };
-  const auto search = [&](bool other_host) {
+  return std::min({bound(disk_of, copies_max), bound(host_of, spread.hosts), bound(zone_of, spread.zones)});
+}
+
+bool adds_to(const View& view, std::span<const NodeId> holders, NodeId node, Spread spread,
+             std::uint32_t wanted) {
+  const auto adds = [&](auto part_of, std::uint32_t all) {
+    return count_distinct(view, holders, part_of) < std::min(wanted, all) &&
+           is_new(view, holders, node, part_of);
+  };
+  return is_new(view, holders, node, disk_of) &&
+         (adds(disk_of, copies_max) || adds(host_of, spread.hosts) || adds(zone_of, spread.zones));
+}
+
+Ring::Ring(const View& view) {
+  bool any_zone = false;
+  for (NodeId node = 0; node < view.members.size(); ++node) {
+    if (!view.stays(node)) continue;
+    nodes_.push_back(node);
+    any_zone |= !view.members[node].zone.empty();
+  }
+  if (!nodes_.empty()) spread_.hosts = count_distinct(view, nodes_, host_of);
+  if (!any_zone) return;
+  spread_.zones = count_distinct(view, nodes_, zone_of);
+  std::ranges::sort(nodes_, {}, by_zone(view));
+}
+
+NodeId Ring::next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
+                         const std::function<bool(NodeId)>& usable, std::uint32_t turn, Spread spread) const {
+  if (nodes_.empty()) return no_node;
+  // Nodes that leave together are neighbours, and must not all have the same partners.
+  const std::size_t first =
+      view.stays(anchor)
+          ? std::ranges::lower_bound(nodes_, by_zone(view)(anchor), {}, by_zone(view)) - nodes_.begin()
+          : anchor + std::size_t{turn};
+  const auto search = [&](bool other_zone, bool other_host) {
     for (const Standing standing : {Standing::present, Standing::slow}) {
-      const NodeId found = first_in_order(view.members.size(), anchor, turn, [&](NodeId node) {
-        return view.members[node].standing == standing && !shares(node, &Member::disk) &&
-               !(other_host && shares(node, &Member::host)) && usable(node);
-      });
+      const auto suits = [&](NodeId node) {
+        return view.members[node].standing == standing && is_new(view, holders, node, disk_of) &&
+               (!other_host || is_new(view, holders, node, host_of)) &&
+               (!other_zone || is_new(view, holders, node, zone_of));
+      };
+      const NodeId found = first_in_order(nodes_, first, turn, suits, usable);
       if (found != no_node) return found;
     }
     return no_node;
   };
 
-  if (!several_hosts) return search(false);
-  const NodeId apart = search(true);
-  return apart == no_node && stored_twice(view, holders) ? search(false) : apart;
+  const bool zones = spread.zones > 1, hosts = spread.hosts > 1;
+  const bool lacks_zone = zones && count_distinct(view, holders, zone_of) < 2;
+  const bool lacks_host = hosts && count_distinct(view, holders, host_of) < 2;
+  NodeId found = search(zones, hosts);
+  if (found == no_node && zones && hosts && (lacks_zone || !lacks_host)) found = search(true, false);
+  if (found == no_node && zones && hosts && !lacks_zone) found = search(false, true);
+  if (found == no_node && (zones || hosts) && !lacks_zone && !lacks_host) found = search(false, false);
+  return found;
 }
 
 }  // namespace tidewright::store

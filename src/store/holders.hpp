@@ -1,9 +1,10 @@
-// Which nodes should hold a chunk. Pure functions of the view.
+// Which nodes should hold a chunk, and how many copies its holders count for. Pure functions of the view.
 //
-// A node's partners are those a half, a quarter and three quarters of the way round the ring of ids.
-// That is far enough to be on another machine, spreads copies evenly, and keeps them within sets of
-// four, so that few pairs of losses take both copies of anything. The rest of the ring follows.
-// Large chunks take the partners in turn, since one connection may carry far less than a machine can.
+// The nodes that take copies stand in a ring, zone by zone. A node's partners are those a half, a quarter and
+// three quarters of the way round. That is far enough to be on another machine and in another zone, spreads
+// copies evenly, and keeps them within sets of four, so that few pairs of losses take both copies of
+// anything. The rest of the ring follows. Large chunks take the partners in turn, since one connection may
+// carry far less than a machine can.
 #pragma once
 
 #include <functional>
@@ -13,21 +14,54 @@
 
 namespace tidewright::store {
 
-bool several_hosts_alive(const membership::View& view);
+constexpr std::uint32_t copies_max = 3;
 
-// Whether two of these nodes have different disks, on different hosts if several hosts are alive.
-bool stored_twice(const membership::View& view, std::span<const NodeId> holders);
-// The same, for a caller that asks often and so remembers several_hosts_alive(view).
-bool stored_twice(const membership::View& view, std::span<const NodeId> holders, bool several_hosts);
+// Over how many hosts and zones copies can lie, up to copies_max.
+struct Spread {
+  std::uint32_t hosts = 1, zones = 1;
 
-// The best living node for one more copy, or no_node. `anchor` is the shard's home, or any one of its
-// holders. The node has a disk that none of `holders` has, and another host if possible; a second copy
-// never shares a host while several are alive. Present nodes come before slow ones.
-NodeId next_holder(
-    const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
-    const std::function<bool(NodeId)>& usable = [](NodeId) { return true; });
-// The same, as if several hosts were alive or not, and beginning with the partner whose turn it is.
-NodeId next_holder(const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
-                   const std::function<bool(NodeId)>& usable, bool several_hosts, std::uint32_t turn = 0);
+  // Of the nodes that are alive and not draining.
+  static Spread of(const membership::View& view);
+  bool operator==(const Spread&) const = default;
+  void serialize(auto& archive) { archive(hosts, zones); }
+};
+
+// Up to copies_max. So many copies need as many disks; and as many hosts and zones, or all that there are.
+std::uint32_t count_copies(const membership::View& view, std::span<const NodeId> holders, Spread spread);
+inline bool stored_twice(const membership::View& view, std::span<const NodeId> holders, Spread spread) {
+  return count_copies(view, holders, spread) >= 2;
+}
+// Whether the node has a disk, host or zone that the holders lack to count for `wanted`.
+bool adds_to(const membership::View& view, std::span<const NodeId> holders, NodeId node, Spread spread,
+             std::uint32_t wanted);
+
+// A home's shards are evenly spaced, so their numbers are scattered.
+constexpr std::uint32_t turn_of(std::uint32_t shard) { return shard * 0x9e3779b9U >> 16; }
+
+// The nodes that are alive and not draining. It serves any view that has the same ones.
+class Ring {
+ public:
+  Ring() = default;
+  explicit Ring(const membership::View& view);
+
+  std::size_t size() const { return nodes_.size(); }
+  Spread spread() const { return spread_; }
+
+  // The best of them for one more copy, or no_node. `anchor` is the shard's home, or any one of its holders,
+  // and `turn` chooses its first partner. The node has a disk that none of `holders` has, and another zone
+  // and host if possible; for a second copy, those are a must. Present nodes come before slow ones.
+  NodeId next_holder(
+      const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
+      const std::function<bool(NodeId)>& usable = [](NodeId) { return true; }, std::uint32_t turn = 0) const {
+    return next_holder(view, anchor, holders, usable, turn, spread_);
+  }
+  // The same, as if there were only so many hosts and zones.
+  NodeId next_holder(const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
+                     const std::function<bool(NodeId)>& usable, std::uint32_t turn, Spread spread) const;
+
+ private:
+  std::vector<NodeId> nodes_;
+  Spread spread_;
+};
 
 }  // namespace tidewright::store

@@ -1,5 +1,5 @@
-// Carries out CopyOrders. A job may be waiting for a second copy, so those go many at a time;
-// spare copies go one by one, with rests.
+// Carries out CopyOrders. A job may be waiting for a second copy, so those go many at a time, and then
+// top-ups likewise. Spare copies go one by one, with rests.
 #pragma once
 
 #include "store/courier.hpp"
@@ -21,6 +21,7 @@ class Repairer {
   struct Flight {
     std::uint32_t bytes = 0;
     bool spare = false;
+    platform::Instant began_at;
   };
 
   struct Task {
@@ -37,7 +38,7 @@ class Repairer {
   const Shelf& shelf_;
   Courier& courier_;
   std::shared_ptr<const membership::View> view_;
-  std::deque<Task> urgent_, spare_;
+  std::deque<Task> urgent_, top_ups_, spare_;
   std::map<std::pair<NodeId, ChunkKey>, Flight> flights_;
   std::size_t flying_bytes_ = 0;
   std::unique_ptr<platform::Alarm> rest_;

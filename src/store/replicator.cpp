@@ -1,7 +1,5 @@
 #include "store/replicator.hpp"
 
-#include "store/holders.hpp"
-
 namespace tidewright::store {
 namespace {
 
@@ -24,6 +22,7 @@ Replicator::Replicator(platform::Clock& clock, Courier& courier, std::function<v
 
 void Replicator::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   const auto old = std::exchange(view_, std::move(view));
+  ring_ = Ring(*view_);
   self_ = self;
   for (auto& [key, pending] : pending_) {
     std::erase_if(pending.holders, [&](NodeId node) {
@@ -68,21 +67,19 @@ SharedBytes Replicator::pending(ChunkKey key) const {
   return found == pending_.end() ? nullptr : found->second.chunk;
 }
 
-// If this node is cut off from every other host, two disks of its own host let the shard go on. The
-// coordinator counts them as one copy, and has the second holder pass the chunk to another host.
-bool Replicator::needs_two_hosts(const Pending& pending) const {
-  return pending.blocked_ticks < blocked_ticks_before_one_host && several_hosts_alive(*view_);
+// If this node is cut off from every other host or zone, any two disks let the shard go on. The
+// coordinator counts them as one copy, and has the second holder pass the chunk on.
+Spread Replicator::spread_for(const Pending& pending) const {
+  return pending.blocked_ticks < blocked_ticks_before_one_host ? ring_.spread() : Spread();
 }
 
 // Starts deliveries until those under way would be enough. False if they cannot be.
 bool Replicator::advance(Pending& pending) {
   std::vector<NodeId> planned = pending.holders;
   planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
-  const bool two_hosts = needs_two_hosts(pending);
-  // A home's shards are evenly spaced, so their numbers are scattered first.
-  const std::uint32_t turn =
-      pending.ticket.bytes < bulk_bytes ? 0 : pending.ticket.key.shard * 0x9e3779b9U >> 16;
-  while (!stored_twice(*view_, planned, two_hosts)) {
+  const Spread spread = spread_for(pending);
+  const std::uint32_t turn = pending.ticket.bytes < bulk_bytes ? 0 : turn_of(pending.ticket.key.shard);
+  while (!stored_twice(*view_, planned, spread)) {
     std::size_t passed_over = 0;
     const auto usable = [&](NodeId candidate) {
       if (passed_over < std::min(shunned_at_first + 2 * ticks_blocked_, shunned_max) &&
@@ -91,7 +88,7 @@ bool Replicator::advance(Pending& pending) {
       ++passed_over;
       return false;
     };
-    const NodeId node = next_holder(*view_, self_, planned, usable, two_hosts, turn);
+    const NodeId node = ring_.next_holder(*view_, self_, planned, usable, turn, spread);
     if (node == no_node) return false;
     planned.push_back(node);
     pending.trying.push_back(node);
@@ -104,7 +101,7 @@ bool Replicator::advance(Pending& pending) {
 void Replicator::settle(ChunkKey key) {
   const auto found = pending_.find(key);
   if (found == pending_.end()) return;
-  if (!stored_twice(*view_, found->second.holders, needs_two_hosts(found->second))) return;
+  if (!stored_twice(*view_, found->second.holders, spread_for(found->second))) return;
   const auto finished = pending_.extract(found);
   for (const auto& waiter : finished.mapped().waiters) waiter();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/courier.hpp"
+#include "store/holders.hpp"
 
 namespace tidewright::store {
 
@@ -30,7 +31,7 @@ class Replicator {
     std::uint32_t blocked_ticks = 0;
   };
 
-  bool needs_two_hosts(const Pending& pending) const;
+  Spread spread_for(const Pending& pending) const;
   bool advance(Pending& pending);
   void settle(ChunkKey key);
   void tick();
@@ -40,6 +41,7 @@ class Replicator {
   std::function<void()> changed_;
   std::unique_ptr<platform::Alarm> alarm_;
   std::shared_ptr<const membership::View> view_;
+  Ring ring_;
   NodeId self_ = no_node;
   std::map<ChunkKey, Pending> pending_;
   std::map<JobId, std::string> blocked_;

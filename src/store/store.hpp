@@ -34,10 +34,13 @@ struct CopyOrder {
   NodeId to = no_node;
   bool spare = false;      // a third copy: it goes slowly, and gives way to everything else
   bool confirmed = false;  // these are a done job's results, and take the place of chunks that differ
-  bool standing = false;   // it is repeated while a second copy is lacking, and any one target will do
+  bool standing = false;   // it is repeated while a copy is lacking, and any one target will do
+  bool top_up = false;     // two copies exist, but the job asks for three, or a holder is draining
 
   auto operator<=>(const CopyOrder&) const = default;
-  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, to, spare, confirmed, standing); }
+  void serialize(auto& archive) {
+    archive(job, shard, first_leg, end_leg, to, spare, confirmed, standing, top_up);
+  }
 };
 
 class Store final : public Keeper {

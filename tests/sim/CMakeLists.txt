@@ -26,13 +26,13 @@ set_tests_properties(sim_scale_repeat PROPERTIES FAIL_REGULAR_EXPRESSION "tidewr
                      PASS_REGULAR_EXPRESSION "read 0\\.0[01][0-9] times.*match the single-machine run")
 
 # planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
-set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
+set(count_copies _ZN10tidewright5store12count_copiesERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EENS0_6SpreadE)
 set(add_record _ZN10tidewright5store12ChunkBuilder3addEmSt4spanIKjLm18446744073709551615EES2_IKSt4byteLm18446744073709551615EE)
 add_executable(sim_stories stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
-                           stories/headway_test.cpp
+                           stories/departures_test.cpp stories/headway_test.cpp
                            stories/regression_test.cpp)
-target_compile_definitions(sim_stories PRIVATE STORED_TWICE="${stored_twice}" ADD_RECORD="${add_record}")
-target_link_options(sim_stories PRIVATE LINKER:--wrap=${stored_twice} LINKER:--wrap=${add_record})
+target_compile_definitions(sim_stories PRIVATE COUNT_COPIES="${count_copies}" ADD_RECORD="${add_record}")
+target_link_options(sim_stories PRIVATE LINKER:--wrap=${count_copies} LINKER:--wrap=${add_record})
 target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
 # In parts, since all of them take minutes under the sanitizers.
 foreach(part RANGE 7)

@@ -9,19 +9,12 @@ namespace {
 
 constexpr std::size_t leftovers_at_once = 256;
 
-std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
-                           bool several_hosts) {
-  if (!store::stored_twice(view, holders, several_hosts)) return 1;
-  std::set<DiskId> disks;
-  for (const NodeId holder : holders) disks.insert(view.members[holder].disk);
-  return disks.size() > 2 ? 3 : 2;
-}
-
 }  // namespace
 
-Catalog::Catalog(std::uint32_t shards, std::uint32_t legs)
+Catalog::Catalog(std::uint32_t shards, std::uint32_t legs, std::uint32_t wanted)
     : legs_(legs),
-      shards_(shards, Shard{.cover = {.first_single = legs, .first_double = legs}}),
+      wanted_(std::clamp(wanted, 2U, store::copies_max)),
+      shards_(shards, Shard{.cover = {.first_single = legs, .first_double = legs, .first_thin = legs}}),
       shortfall_{shards, shards, shards},
       totals_{.by_reached = {{0, {shards, 0}}}, .shards_by_legs_stored = {{0, shards}}} {}
 
@@ -141,6 +134,7 @@ void Catalog::touch(std::uint32_t shard) {
 
 void Catalog::count(const Cover& cover, int sign) {
   totals_.legs_traced += sign * std::int64_t{cover.legs_traced};
+  totals_.legs_short += sign * std::int64_t{cover.legs_short};
   totals_.steps += sign * cover.tally.steps;
   totals_.bytes += sign * cover.tally.bytes;
   for (std::size_t i = 0; i < job::ending_count; ++i)
@@ -153,20 +147,24 @@ void Catalog::count(const Cover& cover, int sign) {
     totals_.shards_by_legs_stored.erase(legs_stored);
 
   if (cover.first_single < legs_) shards_with_single_ += sign;
+  if (cover.first_thin < legs_) shards_with_thin_ += sign;
   if (cover.first_missing < legs_) shortfall_[0] += sign;
   if (std::min(cover.first_missing, cover.first_single) < legs_) shortfall_[1] += sign;
   if (std::min({cover.first_missing, cover.first_single, cover.first_double}) < legs_) shortfall_[2] += sign;
 }
 
-bool Catalog::refresh(const membership::View& view, bool several_hosts) {
+bool Catalog::refresh(const membership::View& view, store::Spread spread) {
   const bool was_stale = !stale_.empty();
   for (const std::uint32_t index : std::exchange(stale_, {})) {
     Shard& shard = shards_.edit(index);
     std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
-    Cover cover;
-    for (const Stretch& stretch : stretches(index, view, several_hosts)) {
+    Cover cover{.first_thin = legs_};
+    for (const Stretch& stretch : stretches(index, view, spread)) {
       first_with[stretch.copies] = std::min(first_with[stretch.copies], stretch.first_leg);
-      if (stretch.copies > 0) cover.legs_traced += stretch.end_leg - stretch.first_leg;
+      if (is_thin(stretch)) cover.first_thin = std::min(cover.first_thin, stretch.first_leg);
+      if (stretch.copies == 0) continue;
+      cover.legs_traced += stretch.end_leg - stretch.first_leg;
+      if (stretch.copies < wanted_) cover.legs_short += stretch.end_leg - stretch.first_leg;
     }
     std::tie(cover.first_missing, cover.first_single, cover.first_double) =
         std::tie(first_with[0], first_with[1], first_with[2]);
@@ -185,7 +183,7 @@ bool Catalog::refresh(const membership::View& view, bool several_hosts) {
 }
 
 std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const membership::View& view,
-                                                 bool several_hosts) const {
+                                                 store::Spread spread) const {
   std::vector<Stretch> stretches;
   for (std::uint32_t leg = 0; leg < legs_; leg = stretches.back().end_leg) {
     Stretch stretch{.first_leg = leg, .end_leg = legs_};
@@ -198,10 +196,30 @@ std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const memb
       stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
     }
     std::ranges::sort(stretch.holders);
-    stretch.copies = stretch.holders.empty() ? 0 : count_copies(synced, view, several_hosts);
+    stretch.lasting = store::count_copies(view, synced, spread);
+    stretch.copies = stretch.holders.empty() ? 0 : std::max(stretch.lasting, 1U);
+    if (std::erase_if(synced, [&](NodeId node) { return !view.stays(node); }) > 0)
+      stretch.lasting = store::count_copies(view, synced, spread);
+    std::ranges::sort(synced);
+    stretch.keepers = std::move(synced);
     stretches.push_back(std::move(stretch));
   }
   return stretches;
+}
+
+std::size_t Catalog::count_relying_on(const std::set<NodeId>& nodes, const membership::View& view,
+                                      store::Spread spread) const {
+  if (!has_single_copies() && !has_thin_legs()) return 0;
+  const auto relies = [&](const Stretch& stretch) {
+    return stretch.lasting < wanted_ &&
+           std::ranges::any_of(stretch.holders, [&](NodeId node) { return nodes.contains(node); });
+  };
+  std::size_t count = 0;
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    if (std::min(cover(shard).first_single, cover(shard).first_thin) == legs_) continue;
+    count += std::ranges::any_of(stretches(shard, view, spread), relies) ? 1 : 0;
+  }
+  return count;
 }
 
 std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& view) {
@@ -244,7 +262,7 @@ std::uint32_t Catalog::reach_of(NodeId node, std::uint32_t shard) const {
 
 Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
                           const membership::View& view) const {
-  Locations locations{.several_hosts = store::several_hosts_alive(view)};
+  Locations locations{.spread = store::Spread::of(view)};
   for (std::uint32_t shard = first_shard; shard < std::min<std::size_t>(end_shard, shards_.size()); ++shard) {
     for (const Copy& copy : shards_[shard].copies) {
       if (!counts(shard, copy, view)) continue;

@@ -15,17 +15,20 @@ class Catalog {
   struct Stretch {
     std::uint32_t first_leg = 0, end_leg = 0;
     std::vector<NodeId> holders;
-    // 0 to 3. Two must both be synced, on two disks, and on two hosts if there are several.
-    std::uint32_t copies = 0;
+    std::uint32_t copies = 0;     // as store::count_copies() has it of the synced, but 1 for any holder
+    std::vector<NodeId> keepers;  // the holders that have it synced, and are not draining
+    std::uint32_t lasting = 0;    // the copies that those count for
   };
   // Each `first_` is the number of legs if there is no such leg.
   struct Cover {
     std::uint32_t first_missing = 0;  // with no copy
     std::uint32_t first_single = 0;   // with exactly one
     std::uint32_t first_double = 0;   // with exactly two
+    std::uint32_t first_thin = 0;
     std::uint32_t legs_traced = 0;
-    std::uint32_t reached = 0;  // the end of the furthest leg that has a copy
-    store::Tally tally;         // up to there
+    std::uint32_t legs_short = 0;  // of those, with fewer copies than are wanted
+    std::uint32_t reached = 0;     // the end of the furthest leg that has a copy
+    store::Tally tally;            // up to there
   };
   // How many shards have a leg with no copy, with fewer than two, and with fewer than three.
   using Shortfall = std::array<std::uint32_t, 3>;
@@ -35,13 +38,14 @@ class Catalog {
     struct Reach {
       std::uint64_t shards = 0, finished = 0;
     };
-    std::uint64_t legs_traced = 0, steps = 0, bytes = 0;
+    std::uint64_t legs_traced = 0, legs_short = 0, steps = 0, bytes = 0;
     job::Endings endings{};
     std::map<std::uint32_t, Reach> by_reached;
     std::map<std::uint32_t, std::uint32_t> shards_by_legs_stored;  // twice, from the first leg on
   };
 
-  Catalog(std::uint32_t shards, std::uint32_t legs);
+  // The job asks for `wanted` copies.
+  Catalog(std::uint32_t shards, std::uint32_t legs, std::uint32_t wanted = 2);
 
   // All that `node` now holds of `shard`.
   void replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings);
@@ -53,14 +57,22 @@ class Catalog {
   // What outcomes() were when it was done. They say which of two runs is the true one.
   void confirm(ByteView outcomes);
   // Brings cover(), shortfall() and totals() up to date. Returns whether there was anything to do.
-  bool refresh(const membership::View& view, bool several_hosts);
+  bool refresh(const membership::View& view, store::Spread spread);
 
   const Cover& cover(std::uint32_t shard) const { return shards_[shard].cover; }
   const Shortfall& shortfall() const { return shortfall_; }
   bool has_single_copies() const { return shards_with_single_ > 0; }
+  std::uint32_t wanted() const { return wanted_; }
+  // It has two copies, but fewer than are wanted on nodes that stay.
+  bool is_thin(const Stretch& stretch) const { return stretch.copies >= 2 && stretch.lasting < wanted_; }
+  bool has_thin_legs() const { return shards_with_thin_ > 0; }
+  // The shards of which these draining nodes hold a leg that has too few copies elsewhere.
+  std::size_t count_relying_on(const std::set<NodeId>& nodes, const membership::View& view,
+                               store::Spread spread) const;
   const Totals& totals() const { return totals_; }
   // Together they make up the whole run.
-  std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view, bool several_hosts) const;
+  std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view,
+                                 store::Spread spread) const;
   std::uint32_t reach_of(NodeId node, std::uint32_t shard) const;
   bool has_holdings(NodeId node) const { return shards_of_.contains(node); }
   std::vector<NodeId> holders() const;  // living or not
@@ -110,14 +122,14 @@ class Catalog {
   void touch(std::uint32_t shard);
   void count(const Cover& cover, int sign);
 
-  std::uint32_t legs_;
+  std::uint32_t legs_, wanted_;
   Sparse<Shard> shards_;
   std::map<NodeId, std::set<std::uint32_t>> shards_of_;
   std::vector<std::uint32_t> stale_;
   std::set<std::uint32_t> uneven_;  // shards that may have leftovers
   Shortfall shortfall_;
   Totals totals_;
-  std::uint32_t shards_with_single_ = 0;
+  std::uint32_t shards_with_single_ = 0, shards_with_thin_ = 0;
   std::uint64_t holder_changes_ = 0;
   bool done_ = false;
   store::Outcomes confirmed_;

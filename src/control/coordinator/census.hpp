@@ -23,9 +23,11 @@ struct NodeFacts {
 struct Census {
   const membership::View& view;
   const std::vector<NodeFacts>& nodes;  // by NodeId
-  bool several_hosts = false;           // are alive
+  const store::Ring& ring;
   Duration now{};
   Pace pace;
+
+  store::Spread spread() const { return ring.spread(); }
 };
 
 }  // namespace tidewright::control

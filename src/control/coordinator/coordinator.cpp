@@ -13,7 +13,7 @@ constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
 constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
 constexpr Duration forming_max = 3s, informed_within = 10s;
-constexpr Duration spares_after = 3s;  // of the last job
+constexpr Duration spares_after = 3s;  // of the last repair
 
 }  // namespace
 
@@ -42,7 +42,7 @@ void Coordinator::on_join(Roster::Joined joined) {
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
     deeds_.emplace(platform_.log, links_, book_, *nodes_);
-    desk_.emplace(platform_, links_, tenure_, book_, *nodes_, *deeds_, supervisors_, outlook_);
+    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, supervisors_, outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
   }
@@ -173,6 +173,7 @@ void Coordinator::pulse() {
                       .reached = nodes_ ? nodes_->with_sound_disks() : 0,
                       .nodes = pace.nodes,
                       .yielding = is_slow() || book_.cannot_load() || cannot_write});
+  tenure_.call_roll();
   roster_.tick();
   if (nodes_) book_.tick();
   hurrying_ = false;
@@ -180,6 +181,7 @@ void Coordinator::pulse() {
 
   hurrying_ = true;  // this pulse carries whatever is decided on the way
   nodes_->judge();
+  nodes_->follow(roster_);
   look_around();
   deeds_->restore(outlook_.gathering);
   take_stock();
@@ -210,11 +212,11 @@ void Coordinator::look_around() {
   const Census census = nodes_->census();
   const Duration tenure = census.now - began_at_;
   if (!informed_) {
-    const bool all_here = nodes_->alive() == census.nodes.size();
+    const bool all_here = nodes_->alive() == census.pace.nodes;
     const bool quiet = census.now - nodes_->last_join_at() > stragglers_within &&
-                       (nodes_->alive() * 2 > census.nodes.size() || tenure > stragglers_within);
+                       (nodes_->alive() * 2 > census.pace.nodes || tenure > stragglers_within);
     informed_ = (nodes_->all_ready() && (all_here || quiet)) || tenure > informed_within + census.pace.strain;
-    if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.nodes.size());
+    if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.pace.nodes);
   }
   outlook_.forming = !informed_ && tenure < forming_max;
   outlook_.gathering =
@@ -320,9 +322,8 @@ OrdersByNode Coordinator::reconcile() {
         census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
     busy_ |= !has_ended(supervisor.state());
     // A job that cannot move may stay so for good, and must not hold back the spares of others.
-    if (supervisor.state() == JobState::running ||
-        (supervisor.state() == JobState::repairing &&
-         (!informed_ || leave.checking || supervisor.catalog().has_single_copies())))
+    if (supervisor.state() == JobState::repairing &&
+        (!informed_ || leave.checking || supervisor.catalog().has_single_copies()))
       busy_at_ = census.now;
     const bool unsure = supervisor.state() == JobState::repairing && outlook_.forming;
     if (!unsure && !nodes_->editor().has_posted(id, supervisor.state(), supervisor.reason())) {

@@ -11,7 +11,27 @@ constexpr Duration repeat_after = 1s;
 constexpr Duration other_target_after = 5s;  // the link to the first may be cut
 constexpr std::size_t targets_max = 8;
 constexpr std::size_t orders_max = 1024;  // for one node in one pulse: it would queue no more
+// Whatever jobs come first, they leave room for the more urgent orders of later ones.
+constexpr std::size_t top_up_orders_max = 768, spare_orders_max = 256;
 constexpr Duration stuck_after = other_target_after * (targets_max + 1);
+
+std::size_t turn_since(Duration first_ordered_at, const Census& census) {
+  return static_cast<std::size_t>((census.now - first_ordered_at) / (other_target_after + census.pace.slack));
+}
+
+// `next` gives the best node that it may use, or no_node. The choices go round the first few that it gives.
+NodeId choose_target(std::size_t choice, const Census& census, const auto& next) {
+  std::vector<NodeId> targets;
+  const auto usable = [&](NodeId node) {
+    return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
+  };
+  while (targets.size() <= choice % targets_max) {
+    const NodeId node = next(usable, targets.empty());
+    if (node == no_node) break;
+    targets.push_back(node);
+  }
+  return targets.empty() ? no_node : targets[choice % targets_max % targets.size()];
+}
 
 }  // namespace
 
@@ -32,31 +52,69 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
 
     shard.ordered_at = census.now;
     if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
-    const auto turn = static_cast<std::size_t>((census.now - *shard.first_ordered_at) /
-                                               (other_target_after + census.pace.slack));
-    for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
+    const std::size_t turn = turn_since(*shard.first_ordered_at, census);
+    for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.spread())) {
       if (stretch.copies != 1) continue;
       // Every holder tries a target before the next is taken, so that in time every pair has had a turn.
       const NodeId source = stretch.holders[turn % stretch.holders.size()];
-      const std::size_t choice = turn / stretch.holders.size() % targets_max;
-      std::vector<NodeId> targets;
-      while (targets.size() <= choice) {
-        const auto usable = [&](NodeId node) {
-          return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
-        };
-        NodeId next = store::next_holder(census.view, source, stretch.holders, usable);
-        // If it can reach no other host, a neighbour that can will be a later turn's source.
-        if (next == no_node && !targets.empty())
-          next = store::next_holder(census.view, source, stretch.holders, usable, false);
-        if (next == no_node) break;
-        targets.push_back(next);
-      }
-      if (targets.empty() || orders[source].copy.size() >= orders_max) continue;
-      const NodeId target = targets[choice % targets.size()];
+      if (orders[source].copy.size() >= orders_max) continue;
+      const NodeId target =
+          choose_target(turn / stretch.holders.size(), census, [&](const auto& usable, bool is_first) {
+            const NodeId next = census.ring.next_holder(census.view, source, stretch.holders, usable);
+            // If it can reach no other host, a neighbour that can will be a later turn's source.
+            if (next != no_node || is_first) return next;
+            return census.ring.next_holder(census.view, source, stretch.holders, usable, 0, store::Spread());
+          });
+      if (target == no_node) continue;
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, false,
                                      catalog.is_proven(source, index, stretch.first_leg), true});
     }
   }
+}
+
+void Copies::top_up(const Catalog& catalog, const Census& census, OrdersByNode& orders) {
+  if (!catalog.has_thin_legs() && !topped_up_at_) return;
+  const membership::View& view = census.view;
+  for (std::uint32_t index = 0; index < thin_.size(); ++index) {
+    const std::uint32_t leg = catalog.cover(index).first_thin;
+    if (leg == legs_ && thin_[index].leg == legs_) continue;
+    Shard& shard = thin_.edit(index);
+    if (leg != shard.leg) {
+      shard = {.leg = leg, .since = shard.leg == legs_ ? census.now : shard.since};
+      topped_up_at_ = census.now;
+    }
+    if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
+    shard.ordered_at = census.now;
+    const bool may_be_a_pause =
+        catalog.is_done() && census.now - shard.since < repair_grace + census.pace.slack;
+    for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.spread())) {
+      if (!catalog.is_thin(stretch) || (may_be_a_pause && stretch.lasting == stretch.copies)) continue;
+      if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
+      const std::size_t turn = turn_since(*shard.first_ordered_at, census);
+      const NodeId source = stretch.holders[(store::turn_of(index) + turn) % stretch.holders.size()];
+      if (orders[source].copy.size() >= top_up_orders_max) continue;
+      // Whoever sends it, the target is the same, so an order that only waits in a queue is not doubled.
+      const NodeId anchor = stretch.keepers.empty()
+                                ? stretch.holders.front()
+                                : stretch.keepers[store::turn_of(index) % stretch.keepers.size()];
+      const NodeId target =
+          choose_target(turn / stretch.holders.size(), census, [&](const auto& usable, bool) {
+            const auto helps = [&](NodeId node) {
+              return usable(node) && std::ranges::count(stretch.holders, node) == 0 &&
+                     store::adds_to(view, stretch.keepers, node, census.spread(), catalog.wanted());
+            };
+            return census.ring.next_holder(view, anchor, stretch.keepers, helps, store::turn_of(index));
+          });
+      if (target == no_node) continue;
+      orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, false,
+                                     catalog.is_proven(source, index, stretch.first_leg), true, true});
+    }
+  }
+  if (!catalog.has_thin_legs()) topped_up_at_.reset();
+}
+
+bool Copies::is_top_up_stalled(const Census& census) const {
+  return topped_up_at_ && turn_since(*topped_up_at_, census) > 0;
 }
 
 bool Copies::is_overdue(const Census& census) const {
@@ -113,12 +171,15 @@ void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNo
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     if (catalog.cover(index).first_double == legs_) continue;
     std::vector<NodeId> sources;
-    for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.several_hosts)) {
-      if (stretch.copies != 2) continue;
+    for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.spread())) {
+      if (stretch.copies != 2 || catalog.is_thin(stretch)) continue;
       const NodeId source = stretch.holders[index % stretch.holders.size()];
-      if (asked[source]) continue;
+      if (asked[source] || orders[source].copy.size() >= spare_orders_max) continue;
       sources.push_back(source);
-      const NodeId target = store::next_holder(view, source, stretch.holders, has_room);
+      const NodeId target = census.ring.next_holder(view, source, stretch.holders, [&](NodeId node) {
+        return has_room(node) &&
+               store::adds_to(view, stretch.keepers, node, census.spread(), store::copies_max);
+      });
       if (target == no_node) continue;
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, true});
     }

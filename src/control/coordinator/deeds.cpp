@@ -72,25 +72,25 @@ bool Deeds::is_returning(JobId id) const {
   return kept > Rank::finished && kept > stamp_of(record->status).rank;
 }
 
-bool Deeds::is_twice(JobId id, Stamp stamp) const {
+bool Deeds::is_twice(JobId id, Stamp stamp, Counted counted) const {
   if (!jobs_.contains(id)) return false;
   const Census census = nodes_.census();
   std::vector<NodeId> nodes;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
     // A cancelled job's deed has a higher rank than a finished one's, but does not say as much.
     const bool says_less = stamp.rank == Rank::finished && filed.stamp.rank == Rank::stopped;
-    if (!census.view.alive(node) || !has(filed, stamp) || says_less) continue;
-    if (!nodes.empty() && store::stored_twice(census.view, std::array{nodes[0], node}, census.several_hosts))
+    if (!(census.view.*counted)(node) || !has(filed, stamp) || says_less) continue;
+    if (!nodes.empty() && store::stored_twice(census.view, std::array{nodes[0], node}, census.spread()))
       return true;
     nodes.push_back(node);
   }
-  return store::stored_twice(census.view, nodes, census.several_hosts);
+  return store::stored_twice(census.view, nodes, census.spread());
 }
 
-bool Deeds::is_safe(JobId id) const {
+bool Deeds::is_safe(JobId id, Counted counted) const {
   Stamp stamp = stamp_of(book_.find(id)->status);
   if (stamp.rank == Rank::done) stamp.rank = Rank::finished;
-  return is_twice(id, stamp);
+  return is_twice(id, stamp, counted);
 }
 
 bool Deeds::is_on_a_living_node(JobId id) const {
@@ -105,7 +105,7 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   std::set<NodeId> involved;
   for (const NodeId node : job.catalog().holders()) involved.insert(node);
   for (const auto& [node, filed] : kept.filed) involved.insert(node);
-  std::erase_if(involved, [&](NodeId node) { return !census.view.alive(node); });
+  std::erase_if(involved, [&](NodeId node) { return !census.view.stays(node); });
   std::vector<NodeId> nodes(involved.begin(), involved.end());
   if (std::exchange(kept.short_of, stamp) != stamp) kept.short_since.reset();
   if (is_twice(job.id(), stamp)) {
@@ -120,13 +120,12 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
     return census.nodes[node].status.disk.fault.empty() && !involved.contains(node);
   };
   const auto anchor = static_cast<NodeId>(job.id() % census.view.members.size());
-  for (bool enough = store::stored_twice(census.view, nodes, census.several_hosts);
-       !enough || spares-- > 0;) {
-    NodeId next = store::next_holder(census.view, anchor, nodes, usable);
-    if (next == no_node) next = store::next_holder(census.view, anchor, {}, usable);
+  for (bool enough = store::stored_twice(census.view, nodes, census.spread()); !enough || spares-- > 0;) {
+    NodeId next = census.ring.next_holder(census.view, anchor, nodes, usable);
+    if (next == no_node) next = census.ring.next_holder(census.view, anchor, {}, usable);
     if (next == no_node) break;
     involved.insert(nodes.emplace_back(next));
-    enough = enough || store::stored_twice(census.view, nodes, census.several_hosts);
+    enough = enough || store::stored_twice(census.view, nodes, census.spread());
   }
   return nodes;
 }

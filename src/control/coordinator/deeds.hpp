@@ -24,7 +24,9 @@ class Deeds {
   bool spread_ending(const Supervisor& job, const JobStatus& ending);
 
   // Whether two disks have its end, as the registry has it.
-  bool is_safe(JobId id) const;
+  bool is_safe(JobId id) const { return is_safe(id, &membership::View::alive); }
+  // The same without the nodes that are draining.
+  bool outlasts_drain(JobId id) const { return is_safe(id, &membership::View::stays); }
   bool is_on_a_living_node(JobId id) const;
   // Whether nodes know better than the registry, which is about to be put right.
   bool is_returning(JobId id) const;
@@ -54,7 +56,9 @@ class Deeds {
 
   const JobRecord* recorded(JobId id) const;
   store::Stamp best(JobId id) const;
-  bool is_twice(JobId id, store::Stamp stamp) const;
+  using Counted = bool (membership::View::*)(NodeId) const;
+  bool is_safe(JobId id, Counted counted) const;
+  bool is_twice(JobId id, store::Stamp stamp, Counted counted = &membership::View::stays) const;
   std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
   bool may_yet_fetch_outcomes(JobId id) const;
   bool send(const Supervisor& job, const JobRecord& record, store::Stamp stamp);

@@ -26,8 +26,8 @@ Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why
 
 }  // namespace
 
-Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& book, Nodes& nodes,
-           const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook)
+Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book,
+           Nodes& nodes, const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook)
     : platform_(platform),
       links_(links),
       tenure_(tenure),
@@ -35,10 +35,11 @@ Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& b
       nodes_(nodes),
       deeds_(deeds),
       supervisors_(supervisors),
-      outlook_(outlook) {}
+      outlook_(outlook),
+      departures_(roster, nodes, deeds, supervisors) {}
 
 void Desk::on_request(platform::Peer from, Request request) {
-  const Ticket ticket{from, request.number, platform_.clock.now()};
+  const Ticket ticket{from, request.number, platform_.clock.now(), nodes_.census().now};
   Question& question = request.question;
   const auto* cancellation = std::get_if<ask::Cancel>(&question);
   const auto* deletion = std::get_if<ask::Delete>(&question);
@@ -50,6 +51,10 @@ void Desk::on_request(platform::Peer from, Request request) {
   } else if (deletion != nullptr && (book_.find(deletion->job) != nullptr ||
                                      book_.is_damaged(deletion->job) || deeds_.is_returning(deletion->job))) {
     erase(ticket, *deletion);
+  } else if (const auto* service = std::get_if<ask::SetService>(&question)) {
+    const Result<> begun =
+        outlook_.forming ? unavailable("the cluster is still starting") : departures_.begin(*service);
+    begun ? wait(ticket, std::move(question)) : reply(ticket, begun.error());
   } else if (!try_to_answer(ticket, question)) {
     wait(ticket, std::move(question));
   }
@@ -146,7 +151,9 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const bool in_doubt = unchecked || (open && book_.is_busy(*id));
   const bool confirmed = !in_doubt && tenure_.held_at() > ticket.came_at - fresh_for;
   if (!confirmed && !outlook_.registry_lost && waited < fresh_for) return false;
-  std::optional<Answer> answer = look_up(question, waited);
+  const auto* drained = std::get_if<ask::Drained>(&question);
+  std::optional<Answer> answer =
+      drained != nullptr ? judge_departure(ticket, *drained) : look_up(question, waited);
   if (answer) reply(ticket, std::move(*answer), confirmed);
   return answer.has_value();
 }
@@ -157,6 +164,8 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   }
   if (const auto* page = std::get_if<ask::Cluster>(&question)) return cluster(page->first_job);
   if (std::holds_alternative<ask::Load>(question)) return nodes_.load_history();
+  if (const auto* change = std::get_if<ask::SetService>(&question))
+    return departures_.is_made(*change) ? std::optional<Answer>(Accepted{}) : std::nullopt;
 
   const JobId id = *job_in(question);
   const bool deleted = book_.find(id)->status.state == JobState::deleted;
@@ -168,7 +177,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   const Supervisor& supervisor = supervisors_.at(id);
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
-    return supervisor.status();
+    return supervisor.status(nodes_.census());
   }
   if (std::holds_alternative<ask::Cancel>(question) && supervisor.state() == JobState::cancelled) {
     const bool is_kept = deeds_.is_safe(id) || waited > erasure_max || !outlook_.trouble.empty();
@@ -211,6 +220,20 @@ std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
                   job_id_text(id)));
 }
 
+// A holder may have died since it made its claim. So, as for "done", every node must speak after the
+// question.
+std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Drained& question) const {
+  if (outlook_.gathering || deeds_.is_any_returning())
+    return Departure{"the nodes are still telling what they hold"};
+  const Result<std::string> hindrance = departures_.hindrance(question);
+  if (!hindrance) return hindrance.error();
+  if (!outlook_.trouble.empty()) return Departure{outlook_.trouble};
+  const Census census = nodes_.census();
+  for (NodeId node = 0; hindrance->empty() && node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && census.nodes[node].as_of <= ticket.came_in) return std::nullopt;
+  return Departure{*hindrance};
+}
+
 bool Desk::is_erased(JobId id) const {
   if (deeds_.is_on_a_living_node(id)) return false;
   const Census census = nodes_.census();
@@ -228,7 +251,8 @@ job::ClusterShape Desk::shape() const {
                           .field_memory_bytes = ~std::uint64_t{0},
                           .particle_memory_bytes = ~std::uint64_t{0}};
   for (const membership::Member& member : nodes_.view().members) {
-    if (member.standing == membership::Standing::absent) continue;
+    if (member.standing == membership::Standing::absent || member.service == membership::Service::draining)
+      continue;
     ++shape.nodes;
     shape.threads += member.threads;
     shape.field_memory_bytes = std::min(shape.field_memory_bytes, member.field_memory_bytes);
@@ -238,7 +262,8 @@ job::ClusterShape Desk::shape() const {
 }
 
 ClusterStatus Desk::cluster(JobId first_job) const {
-  ClusterStatus status{.view = nodes_.view(), .trouble = outlook_.trouble};
+  ClusterStatus status{
+      .view = nodes_.view(), .trouble = outlook_.trouble, .etcd_lacks = tenure_.members_lacking()};
   if (status.trouble.empty() && deeds_.is_any_returning())
     status.trouble = "etcd has lost jobs, or their ends, and is getting them back: some are not listed yet";
   const Census census = nodes_.census();
@@ -251,7 +276,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
       status.more_from = each->first;
       break;
     }
-    JobStatus& job = by_place.emplace(each->second.place(), each->second.status())->second;
+    JobStatus& job = by_place.emplace(each->second.place(), each->second.status(census))->second;
     job.printed.clear();
     bytes += job.bytes();
   }

@@ -2,11 +2,9 @@
 // write in this epoch, so a coordinator that was replaced while it slept or was cut off misleads nobody.
 #pragma once
 
-#include "control/coordinator/deeds.hpp"
+#include "control/coordinator/departures.hpp"
 
 namespace tidewright::control {
-
-using Supervisors = std::map<JobId, Supervisor>;
 
 class Desk {
  public:
@@ -18,7 +16,7 @@ class Desk {
     std::string trouble;
   };
 
-  Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& book, Nodes& nodes,
+  Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
        const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
@@ -30,6 +28,7 @@ class Desk {
     platform::Peer from;
     std::uint64_t number;
     platform::Instant came_at;
+    Duration came_in{};  // the same by the watch, as rounds are
   };
   void change(const Ticket& ticket, const Question& question);
   void cancel(const Ticket& ticket, JobId id);
@@ -40,6 +39,7 @@ class Desk {
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
+  std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
   ClusterStatus cluster(JobId first_job) const;
@@ -55,6 +55,7 @@ class Desk {
   const Deeds& deeds_;
   const Supervisors& supervisors_;
   const Outlook& outlook_;
+  Departures departures_;
   std::vector<std::pair<Ticket, Question>> waiting_;
 };
 

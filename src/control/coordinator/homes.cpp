@@ -270,7 +270,7 @@ std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Ca
     if (!rows) return std::nullopt;
     order.seeds = std::move(*rows);
   }
-  for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
+  for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.spread())) {
     if (stretch.end_leg == order.first_leg) order.holders = std::move(stretch.holders);
     if (stretch.first_leg == order.first_leg) order.end_leg = stretch.end_leg;
   }

@@ -51,6 +51,7 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
 job::Job outline_of(const job::Job& job) {
   job::Job outline{.engine = job.engine, .timeline = job.timeline, .seeding = job.seeding, .plan = job.plan};
   outline.field.members = job.field.members;
+  outline.copies = job.copies;
   outline.seeding.releases = {};  // they may be thousands, and the record is written with every change
   outline.seeding.earlier_sources = {};
   return outline;

@@ -9,6 +9,7 @@
 namespace tidewright::control {
 namespace {
 
+using membership::Service;
 using membership::Standing;
 
 constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
@@ -45,6 +46,7 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
 }
 
 void Nodes::post(NodeId node, membership::Member member) {
+  if (member.service == Service::draining) member.standing = std::min(member.standing, Standing::slow);
   editor_.post(node, std::move(member));
   lines_.resize(view().members.size());
   facts_.resize(view().members.size());
@@ -53,9 +55,30 @@ void Nodes::post(NodeId node, membership::Member member) {
 void Nodes::recount() {
   alive_ = view().members.size() -
            std::ranges::count(view().members, Standing::absent, &membership::Member::standing);
-  pace_.nodes = static_cast<std::uint32_t>(view().members.size());
-  const bool several_hosts = store::several_hosts_alive(view());
-  if (std::exchange(several_hosts_, several_hosts) != several_hosts) listener_.on_hosts_change();
+  pace_.nodes = std::ranges::count_if(view().members, &membership::Member::is_expected);
+  const store::Spread before = std::exchange(ring_, store::Ring(view())).spread();
+  if (ring_.spread() != before) listener_.on_hosts_change();
+}
+
+void Nodes::follow(Roster& roster) {
+  const std::uint64_t version = view().version;
+  for (NodeId node = 0; node < lines_.size(); ++node) {
+    Service service = roster.service(node);
+    if (service == Service::forgotten && view().alive(node)) {
+      service = Service::serving;
+      if (roster.coming_service(node) == Service::forgotten) roster.set_service(node, service);
+    }
+    if (view().members[node].service == service) continue;
+    membership::Member member = view().members[node];
+    if (std::exchange(member.service, service) == Service::draining && view().alive(node)) {
+      member.standing = Standing::present;
+      detector_.admit(node, member.standing, watch_.now());
+    }
+    platform_.log.info("node {} ({}) is {}", node, member.address, name_of(service));
+    post(node, std::move(member));
+    listener_.on_standing_change(node);
+  }
+  if (view().version != version) recount();
 }
 
 void Nodes::extend(const std::vector<std::string>& addresses) {
@@ -69,6 +92,7 @@ void Nodes::join(NodeId node, membership::Member member) {
   if (view().members[node].incarnation == member.incarnation) return;
   platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
   member.standing = Standing::present;
+  member.service = view().members[node].service;
   post(node, std::move(member));
   last_join_at_ = watch_.now();
   // One that keeps dying before it has checked its disk must not hold up repairs for ever.
@@ -276,20 +300,22 @@ std::string Nodes::trouble() const {
   NodeId faulty = no_node;
   // Two nodes on different disks settle it, and nearly always the first two will do.
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (!view().alive(node)) continue;
+    if (!view().stays(node)) continue;
     const bool sound = facts_[node].status.disk.fault.empty();
     if (!sound) faulty = node;
     if (living.empty() || view().members[node].disk != view().members[living[0]].disk) living.push_back(node);
     if (!sound) continue;
-    if (!writable.empty() && store::stored_twice(view(), std::array{writable[0], node}, several_hosts_))
+    if (!writable.empty() && store::stored_twice(view(), std::array{writable[0], node}, ring_.spread()))
       return "";
     writable.push_back(node);
   }
+  if (living.size() < 2 && alive_ > ring_.size())
+    return "too few nodes: results need two that are not draining; start more, or use `drain --undo`";
   if (living.size() < 2) {
     return fmt::format(
         "too few nodes: {} of {} can be reached, and results need two with their own data folders; "
         "start more",
-        alive_, facts_.size());
+        alive_, pace_.nodes);
   }
   if (faulty == no_node) return "";
   return fmt::format(

@@ -19,7 +19,7 @@ class Nodes {
     virtual ~Listener() = default;
     virtual void on_new_incarnation(NodeId node) = 0;  // all that the last one said is void
     virtual void on_standing_change(NodeId node) = 0;
-    virtual void on_hosts_change() = 0;
+    virtual void on_hosts_change() = 0;  // or zones: copies count differently
   };
   struct Definition {
     JobId job;
@@ -34,7 +34,7 @@ class Nodes {
 
   Editor& editor() { return editor_; }
   const membership::View& view() const { return editor_.view(); }
-  Census census() const { return {view(), facts_, several_hosts_, watch_.now(), pace_}; }
+  Census census() const { return {view(), facts_, ring_, watch_.now(), pace_}; }
   Duration own_lateness_lasted() const { return detector_.late_for(self_); }
   std::size_t alive() const { return alive_; }
   std::uint32_t with_sound_disks() const;  // of those alive
@@ -43,6 +43,8 @@ class Nodes {
   // The roster has grown. Its new nodes are absent until they join.
   void extend(const std::vector<std::string>& addresses);
   void join(NodeId node, membership::Member member);
+  // Puts its services into the view, and has it take back the forgotten that are alive.
+  void follow(Roster& roster);
   // Returns false if the report is stale, and is to be ignored.
   bool on_report(const Report& report, NodeId relay);
   // Returns false if the delta does not follow what has arrived, and is to be ignored.
@@ -97,7 +99,7 @@ class Nodes {
   std::vector<Line> lines_;  // by NodeId, like facts_
   std::vector<NodeFacts> facts_;
   std::size_t alive_ = 0;
-  bool several_hosts_ = false;
+  store::Ring ring_;
   Duration last_join_at_{}, called_at_{}, sampled_at_{};
   std::size_t calls_ = 0;
   std::deque<LoadHistory::Sample> load_;

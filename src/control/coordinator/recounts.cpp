@@ -183,7 +183,7 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
       if (!rows) return;
       order.seeds = std::move(*rows);
     }
-    for (Catalog::Stretch& stretch : catalog.stretches(shard, census.view, census.several_hosts))
+    for (Catalog::Stretch& stretch : catalog.stretches(shard, census.view, census.spread()))
       if (stretch.first_leg < leg && leg <= stretch.end_leg) order.holders = std::move(stretch.holders);
     // A holder need not fetch the checkpoint, but a few may hold all of a wave.
     std::vector<NodeId> able = order.holders;

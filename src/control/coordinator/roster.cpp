@@ -24,9 +24,45 @@ void Roster::tick() {
   if (waiting_) return;
   if (!revision_) {
     load();
+  } else if (!changes_.empty()) {
+    write_services();
   } else if (watch_.now() >= poll_at_) {
     poll();
   }
+}
+
+NodeId Roster::id_of(const std::string& address) const {
+  return ids_.contains(address) ? ids_.at(address) : no_node;
+}
+
+membership::Service Roster::service(NodeId node) const {
+  const auto found = services_.find(addresses_.at(node));
+  return found == services_.end() ? membership::Service::serving : found->second;
+}
+
+membership::Service Roster::coming_service(NodeId node) const {
+  const auto found = changes_.find(addresses_.at(node));
+  return found == changes_.end() ? service(node) : found->second;
+}
+
+void Roster::write_services() {
+  Services services = changes_;
+  services.insert(services_.begin(), services_.end());
+  std::erase_if(services, [](const auto& each) { return each.second == membership::Service::serving; });
+  waiting_ = true;
+  tenure_.commit(
+      {.expect = {{keys::services, services_revision_}}, .put = {{keys::services, wire::encode(services)}}},
+      [this, services, written = changes_](const Result<Tenure::Revision>& revision) {
+        if (!revision) {
+          revision_.reset();
+          return load();
+        }
+        services_ = services;
+        services_revision_ = *revision;
+        for (const auto& [address, service] : written)
+          if (changes_.at(address) == service) changes_.erase(address);
+        poll();
+      });
 }
 
 void Roster::load() {
@@ -34,10 +70,16 @@ void Roster::load() {
   tenure_.get(keys::roster, [this](const Result<Tenure::Entries>& entries) {
     waiting_ = false;
     if (!entries) return;
-    revision_ = entries->empty() ? 0 : entries->front().revision;
-    if (!entries->empty()) {
-      // A damaged list is made again, as nodes ask to join.
-      addresses_ = wire::decode<std::vector<std::string>>(entries->front().value).value_or(addresses_);
+    revision_ = services_revision_ = 0;
+    for (const auto& entry : *entries) {
+      if (entry.key == keys::roster) {
+        revision_ = entry.revision;
+        // A damaged list is made again, as nodes ask to join.
+        addresses_ = wire::decode<std::vector<std::string>>(entry.value).value_or(addresses_);
+      } else if (entry.key == keys::services) {
+        services_revision_ = entry.revision;
+        services_ = wire::decode<Services>(entry.value).value_or(services_);
+      }
     }
     for (NodeId node = 0; node < addresses_.size(); ++node) ids_[addresses_[node]] = node;
     poll();

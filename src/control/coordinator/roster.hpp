@@ -1,5 +1,5 @@
-// Gives addresses their ids, for good, and lets in the processes that have asked to join.
-// Nodes ask through the registry, since a thousand at once could not each dial the coordinator.
+// Gives addresses their ids, for good, keeps their services, and lets in the processes that have asked to
+// join. Nodes ask through the registry, since a thousand at once could not each dial the coordinator.
 #pragma once
 
 #include "control/coordinator/tenure.hpp"
@@ -18,9 +18,18 @@ class Roster {
 
   void tick();
   const std::vector<std::string>& addresses() const { return addresses_; }
+  NodeId id_of(const std::string& address) const;  // or no_node
+
+  membership::Service service(NodeId node) const;  // as the registry has it
+  // It is written soon, and is meanwhile the coming one.
+  void set_service(NodeId node, membership::Service service) { changes_[addresses_.at(node)] = service; }
+  membership::Service coming_service(NodeId node) const;
 
  private:
+  using Services = std::map<std::string, membership::Service>;  // by address
+
   void load();
+  void write_services();
   void poll();
   void admit(const Tenure::Entries& joins);
   bool newcomers_have_gathered(std::size_t newcomers);
@@ -35,6 +44,8 @@ class Roster {
   std::optional<Tenure::Revision> revision_;  // nothing while the registry may differ from addresses_
   std::vector<std::string> addresses_;
   std::map<std::string, NodeId> ids_;
+  Services services_, changes_;
+  Tenure::Revision services_revision_ = 0;
   bool waiting_ = false;
   Duration poll_at_{};
   std::size_t newcomers_ = 0;

@@ -11,6 +11,11 @@ constexpr const char* checking_disks = "nodes are checking their disks";
 constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
 constexpr const char* hard_to_copy =
     "some results have only one copy, and a second is slow in coming: look for cut links or slow disks";
+constexpr const char* hard_to_top_up =
+    "its results need more copies on nodes that are not draining, and none is being made: add nodes, free "
+    "disk "
+    "space, or look for cut links";
+constexpr Duration spares_after = 3s;  // of its end, when it is most likely to be read or deleted
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
@@ -23,7 +28,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       clock_(clock),
       log_(log),
       submitted_at_(clock.now() - age),
-      catalog_(outline_.shards(), outline_.legs()),
+      catalog_(outline_.shards(), outline_.legs(), outline_.copies),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
       balancer_(outline_.plan, outline_.field.members),
@@ -102,11 +107,12 @@ void Supervisor::note_crash(job::Crash crash) {
 }
 
 bool Supervisor::take_stock(const Census& census) {
-  if (catalog_.refresh(census.view, census.several_hosts))
+  if (catalog_.refresh(census.view, census.spread()))
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 && *recorded_.digest != digest();
-  if (catalog_.shortfall()[1] > 0) covered_at_.reset();
-  if (catalog_.shortfall()[1] > 0)
+  if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
+    covered_at_.reset();
     return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view));
+  }
   if (covered_at_) return false;
   covered_at_ = census.now;
   return is_open() || state_ == JobState::repairing;
@@ -169,6 +175,8 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
   traced_ = leave.may_trace && can_be_traced();
   if (traced_ || !wants_tracing()) set_aside_for_.clear();
   note_headway(census, leave);
+  is_counted_ |= leave.informed && !leave.checking;
+  is_beyond_repair_ = false;
   if (is_open()) {
     reconcile_open(census, leave, seeds, orders);
   } else if (recorded_.state == JobState::done) {
@@ -176,11 +184,12 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
   } else if (recorded_.state != JobState::deleted) {
     mend_copies(census, leave, orders);
   }
+  if (recorded_.state != JobState::deleted && leave.informed && (traced_ || !leave.checking) && !differs_)
+    copies_.top_up(catalog_, census, orders);
 }
 
 // For a job that is not being traced: what it has stored stays stored twice.
 void Supervisor::mend_copies(const Census& census, const Leave& leave, OrdersByNode& orders) {
-  is_counted_ |= leave.informed && !leave.checking;
   const bool was_mending = std::exchange(mending_, catalog_.has_single_copies());
   if (leave.informed && !leave.checking && (mending_ || was_mending))
     copies_.mend(catalog_, homes_, census, false, orders);
@@ -188,6 +197,8 @@ void Supervisor::mend_copies(const Census& census, const Leave& leave, OrdersByN
 
 std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave) const {
   if (!leave.trouble.empty()) return leave.trouble;
+  if (is_open() && census.ring.size() < catalog_.wanted() && catalog_.shortfall()[1] == 0)
+    return too_few_nodes_for(catalog_.wanted(), census.ring.size());
   if (wants_tracing() && crashes_.verdict()) return *crashes_.verdict();
   if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
     return fmt::format("it was begun by Tidewright {}, and this is {}: submit it again", outline_.engine,
@@ -241,6 +252,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
   if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
+  if (reason_.empty() && copies_.is_top_up_stalled(census)) reason_ = hard_to_top_up;
   if (reason_.empty()) reason_ = unfit_.reason(census.view);
   if (reason_.empty()) reason_ = reason_for_standstill(census);
 }
@@ -261,11 +273,18 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
     return;
   }
   if (short_of_two == 0) {
-    if (state_ == JobState::repairing) copies_ = Copies(recorded_.id, outline_.shards(), outline_.legs());
+    if (state_ == JobState::repairing) copies_.note_mended();
     traced_ = recomputing_ = false;
-    state_ = JobState::done;
-    reason_.clear();
-    if (leave.spare_time && short_of_three > 0) copies_.add_spares(catalog_, census, orders);
+    const bool lacks_third = catalog_.wanted() > 2 && short_of_three > 0;
+    state_ = lacks_third ? JobState::repairing : JobState::done;
+    reason_ = !lacks_third ? ""
+              : census.ring.size() < catalog_.wanted()
+                  ? too_few_nodes_for(catalog_.wanted(), census.ring.size())
+              : copies_.is_top_up_stalled(census)
+                  ? hard_to_top_up
+                  : "some results have only two living copies, and are being copied";
+    if (leave.spare_time && short_of_three > 0 && covered_at_ && census.now - *covered_at_ > spares_after)
+      copies_.add_spares(catalog_, census, orders);
     return;
   }
 
@@ -275,6 +294,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
     return;
   }
   reason_ = reason_to_pause(census, leave);
+  is_beyond_repair_ = missing > 0 && !reason_.empty();
   if (reason_.empty()) {
     reason_ =
         missing > 0 ? being_traced_again : "some results have only one living copy, and are being copied";
@@ -356,6 +376,19 @@ JobStatus Supervisor::status() const {
   status.state = state_;
   status.reason = reason_;
   return status;
+}
+
+JobStatus Supervisor::status(const Census& census) const {
+  JobStatus told = status();
+  const Catalog::Totals& totals = catalog_.totals();
+  Shortage shortage{.is_beyond_repair = is_beyond_repair_};
+  if (recorded_.state == JobState::done)
+    shortage.missing = std::uint64_t{outline_.shards()} * outline_.legs() - totals.legs_traced;
+  // A running job's latest chunks always have copies on their way.
+  if (state_ != JobState::running || copies_.is_overdue(census) || copies_.is_top_up_stalled(census))
+    shortage.under_replicated = totals.legs_short;
+  if (is_counted_ || state_ == JobState::done) told.shortage = shortage;
+  return told;
 }
 
 bool Supervisor::is_surveyed(const Census& census) const {

@@ -17,10 +17,10 @@ class Supervisor {
  public:
   // What the coordinator allows the job, for one pulse.
   struct Leave {
-    bool may_trace = false;  // it is within the bound on jobs traced at once
-    bool informed = false;   // the catalog has had time to fill, so what it lacks is really missing
-    bool checking = false;   // some node is still checking its disk
-    bool spare_time = false;
+    bool may_trace = false;   // it is within the bound on jobs traced at once
+    bool informed = false;    // the catalog has had time to fill, so what it lacks is really missing
+    bool checking = false;    // some node is still checking its disk
+    bool spare_time = false;  // no done job waits for a second copy
     bool may_move_homes = true;
     bool deed_is_safe = false;  // two disks have the job's end in its deed
     std::string trouble;        // of the cluster, which pauses any job
@@ -49,7 +49,7 @@ class Supervisor {
   std::optional<JobStatus> ending(const Census& census) const;
 
   bool is_open() const { return recorded_.state == JobState::queued; }
-  bool is_covered() const { return covered_at_.has_value(); }  // everything is stored twice
+  bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
   bool differs() const { return differs_; }
@@ -77,6 +77,8 @@ class Supervisor {
   JobState state() const { return state_; }
   const std::string& reason() const { return reason_; }
   JobStatus status() const;
+  // With its shortage.
+  JobStatus status(const Census& census) const;
   job::Pulse pulse(const Census& census);  // for one that is about to leave
 
  private:
@@ -137,13 +139,16 @@ class Supervisor {
   std::map<NodeId, std::string> printed_;
   job::Counts retired_;  // of incarnations that are gone
 
-  std::optional<Duration> covered_at_;  // since when everything has been stored twice
+  std::optional<Duration> covered_at_;  // since when everything has had its copies, on nodes that stay
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
   bool traced_ = false, recomputing_ = false, differs_ = false, mending_ = false;
   bool is_counted_ = false;  // every living node has told what it holds
+  bool is_beyond_repair_ = false;
   std::string loss_;
   JobState state_;
   std::string reason_;
 };
+
+using Supervisors = std::map<JobId, Supervisor>;
 
 }  // namespace tidewright::control

@@ -9,6 +9,7 @@ namespace tidewright::control {
 
 // A check costs etcd's members milliseconds, and one serves all who asked before it began.
 constexpr Duration between_checks_min = 40ms, between_checks_max = 3s;
+constexpr Duration between_roll_calls = 1s;
 constexpr std::size_t one_packet_bytes = 512;  // of values, which grow on the way
 
 Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch, std::uint64_t incarnation)
@@ -76,6 +77,16 @@ void Tenure::read_lead(std::function<void()> done) {
       deposed_ = true;
     }
     done();
+  });
+}
+
+void Tenure::call_roll() {
+  if (!roll_due_ || watch_.now() < *roll_due_) return;
+  roll_due_.reset();
+  platform_.registry.call_roll([this, self = std::weak_ptr(self_)](std::vector<std::string> lacking) {
+    if (self.expired()) return;
+    members_lacking_ = std::move(lacking);
+    roll_due_ = watch_.now() + between_roll_calls;
   });
 }
 

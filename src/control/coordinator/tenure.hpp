@@ -21,6 +21,10 @@ class Tenure {
   // Rewrites the vigil if it is due.
   void keep_vigil(const Vigil& vigil);
 
+  // Asks each member of the registry for a sign of life, if that is due.
+  void call_roll();
+  const std::vector<std::string>& members_lacking() const { return members_lacking_; }
+
   // Reads who leads, unless it is doing so already, and then calls `done` if that was answered.
   // If the last check was only a moment ago, it waits first.
   void check(std::function<void()> done);
@@ -52,6 +56,8 @@ class Tenure {
   std::size_t overtaken_bytes_ = 0;  // of the least of them. A smaller one's success proves nothing
   Duration answered_at_;
   platform::Instant held_at_, checked_at_ = held_at_, vigil_due_, check_due_ = vigil_due_;
+  std::optional<Duration> roll_due_ = Duration();  // nothing while one is being called
+  std::vector<std::string> members_lacking_;
   std::unique_ptr<platform::Alarm> check_alarm_;
 };
 

@@ -43,7 +43,7 @@ Census Unfit::apply_to(const Census& census) {
     view_.members[id].standing = rank_of(id) == best ? Standing::present : Standing::slow;
     facts_[id].cannot_store |= nodes_.contains(id);  // so that its shards do not wait for this to pass
   }
-  return {view_, facts_, census.several_hosts, census.now, census.pace};
+  return {view_, facts_, census.ring, census.now, census.pace};
 }
 
 }  // namespace tidewright::control

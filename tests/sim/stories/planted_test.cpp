@@ -22,14 +22,18 @@ constexpr Trajectory victim = 17;
 
 }  // namespace
 
-bool real_stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__real_" STORED_TWICE);
-bool stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__wrap_" STORED_TWICE);
+std::uint32_t real_count_copies(const membership::View&, std::span<const NodeId>,
+                                store::Spread) asm("__real_" COUNT_COPIES);
+std::uint32_t count_copies(const membership::View&, std::span<const NodeId>,
+                           store::Spread) asm("__wrap_" COUNT_COPIES);
 void real_add(store::ChunkBuilder*, Trajectory, std::span<const Step>, ByteView) asm("__real_" ADD_RECORD);
 void add(store::ChunkBuilder*, Trajectory, std::span<const Step>, ByteView) asm("__wrap_" ADD_RECORD);
 
-bool stored_twice(const membership::View& view, std::span<const NodeId> holders, bool several_hosts) {
-  if (planted == Defect::one_copy_is_enough) return !holders.empty();
-  return real_stored_twice(view, holders, several_hosts && planted != Defect::one_host_is_enough);
+std::uint32_t count_copies(const membership::View& view, std::span<const NodeId> holders,
+                           store::Spread spread) {
+  if (planted == Defect::one_host_is_enough) spread = {};
+  const std::uint32_t copies = real_count_copies(view, holders, spread);
+  return planted == Defect::one_copy_is_enough && copies == 1 ? 2 : copies;
 }
 
 // The home still sums the right digest, so only reading the records can tell.

@@ -81,7 +81,7 @@ void Judge::judge_failure(const control::JobStatus& status, const Job& job) {
 }
 
 void Judge::on_view() {
-  if (store::several_hosts_alive(onlooker_.view())) return;
+  if (store::Spread::of(onlooker_.view()).hosts > 1) return;
   for (auto& [id, job] : jobs_) job.saw_one_host = true;
 }
 

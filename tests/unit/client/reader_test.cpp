@@ -79,7 +79,7 @@ class Reading : public testing::Test {
 
   Verification verify() {
     Verifier verifier(client.clock, client.network, sample::id, cluster.job,
-                      {{0, "n0:1"}, {1, "n1:1"}, {2, "n2:1"}, {3, "n3:1"}});
+                      {{0, {"n0:1"}}, {1, {"n1:1"}}, {2, {"n2:1"}}, {3, {"n3:1"}}});
     EXPECT_TRUE(cluster.world.run_until([&] { return verifier.finished(); }, 10s));
     return verifier.result();
   }

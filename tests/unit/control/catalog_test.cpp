@@ -24,7 +24,7 @@ class CatalogTest : public testing::Test {
     catalog.replace(node, 0, {&holding, 1});
   }
   const Catalog::Cover& cover(bool several_hosts = false) {
-    catalog.refresh(view, several_hosts);
+    catalog.refresh(view, {.hosts = several_hosts ? 2U : 1U});
     return catalog.cover(0);
   }
 
@@ -169,11 +169,11 @@ TEST(Catalog, EveryLostShardOfADoneJobCanBeProven) {
     const std::array some{0U, 1U, 65536U, shards - 1};
     for (const std::uint32_t shard : some)
       catalog.replace(0, shard, std::array{store::Holding{1, shard, 0, 1, tally_of(shard)}});
-    catalog.refresh(view, false);
+    catalog.refresh(view, {});
     const Bytes outcomes = catalog.outcomes();
     EXPECT_LT(outcomes.size() + definition_bytes_max + MiB, platform::frame_bytes_max);
     catalog.forget(0);
-    catalog.refresh(view, false);
+    catalog.refresh(view, {});
     catalog.set_done();
     catalog.confirm(outcomes);
     for (const std::uint32_t shard : some) {

@@ -276,6 +276,20 @@ class EtcdRegistry final : public Registry {
         ->ask_next();
   }
 
+  // A member that completes a linearizable read has a vote, and has caught up.
+  void call_roll(const std::function<void(std::vector<std::string>)>& done) override {
+    const auto read = std::make_shared<const std::string>(etcd_range_of("roll").dump());
+    const auto lacking = std::make_shared<std::vector<std::string>>(members_->addresses);
+    const auto left = std::make_shared<std::size_t>(lacking->size());
+    for (const std::string& address : members_->addresses) {
+      members_->gateway.call(address, {"/v3/kv/range", read, answer_within},
+                             [=](const EtcdGateway::Reply& reply) {
+                               if (reply.outcome == Outcome::answered) std::erase(*lacking, address);
+                               if (--*left == 0) done(std::move(*lacking));
+                             });
+    }
+  }
+
  private:
   std::shared_ptr<Members> members_;
 };

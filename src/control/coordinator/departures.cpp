@@ -1,0 +1,97 @@
+#include "control/coordinator/departures.hpp"
+
+#include <fmt/format.h>
+
+namespace tidewright::control {
+
+using membership::Service;
+
+Result<std::set<NodeId>> Departures::ids_of(const std::vector<std::string>& addresses) const {
+  std::set<NodeId> ids;
+  for (const std::string& address : addresses) {
+    const NodeId node = roster_.id_of(address);
+    if (node >= nodes_.view().members.size())
+      return bad_input(fmt::format("there is no node {}: `tidewright status` lists them", abridged(address)));
+    ids.insert(node);
+  }
+  return ids;
+}
+
+Result<> Departures::check_who_stays(const std::set<NodeId>& leaving) const {
+  const membership::View& view = nodes_.view();
+  std::set<DiskId> disks;
+  for (NodeId node = 0; node < view.members.size(); ++node) {
+    if (view.alive(node) && roster_.coming_service(node) != Service::draining && !leaving.contains(node))
+      disks.insert(view.members[node].disk);
+  }
+  if (disks.size() < 2)
+    return failure(fmt::format("results need two nodes, and {} would stay: add nodes first", disks.size()));
+  for (const auto& [id, job] : supervisors_) {
+    if (job.state() == JobState::deleted || job.outline().copies <= disks.size()) continue;
+    return failure(fmt::format("job {} asks for {} copies, and {} nodes would stay: add nodes, or delete it",
+                               job_id_text(id), job.outline().copies, disks.size()));
+  }
+  return {};
+}
+
+Result<> Departures::begin(const ask::SetService& change) {
+  const auto ids = ids_of(change.addresses);
+  TW_TRY(ids);
+  if (change.service > Service::forgotten) return bad_input("a node is serving, draining or forgotten");
+  if (change.service == Service::draining) TW_TRY(check_who_stays(*ids));
+  for (const NodeId node : *ids) {
+    if (change.service != Service::forgotten || !nodes_.view().alive(node)) continue;
+    // One that has just been stopped is soon found absent, so the client asks again.
+    return unavailable(fmt::format("node {} ({}) is alive: drain it and stop it first", node,
+                                   nodes_.view().members[node].address));
+  }
+  for (const NodeId node : *ids) roster_.set_service(node, change.service);
+  return {};
+}
+
+bool Departures::is_made(const ask::SetService& change) const {
+  const auto ids = ids_of(change.addresses);
+  return ids && std::ranges::all_of(*ids, [&](NodeId node) {
+           return nodes_.view().members[node].service == change.service &&
+                  roster_.coming_service(node) == change.service;
+         });
+}
+
+Result<std::string> Departures::hindrance(const ask::Drained& question) const {
+  const auto ids = ids_of(question.addresses);
+  TW_TRY(ids);
+  const Census census = nodes_.census();
+  const auto of = [&](NodeId node, std::string_view what) {
+    return fmt::format("node {} ({}) {}", node, census.view.members[node].address, what);
+  };
+  for (const NodeId node : *ids) {
+    if (census.view.members[node].service != Service::draining)
+      return failure(of(node, "is no longer draining: drain it again"));
+  }
+  for (const NodeId node : *ids) {
+    // What it holds may be unknown, so nothing can be promised.
+    if (!census.view.alive(node)) return of(node, "is absent: start it, or if it is dead, `forget` it");
+    if (!census.nodes[node].status.ready) return of(node, "is checking its disk");
+    if (census.nodes[node].status.homes > 0) return of(node, "is handing over the shards that it traces");
+  }
+
+  std::size_t shards = 0;
+  std::string other;
+  for (const auto& [id, job] : supervisors_) {
+    if (job.state() == JobState::deleted) continue;
+    shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
+    if (job.state() != JobState::running && job.catalog().has_single_copies())
+      other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));
+    if (job.needs_outcomes() || !deeds_.outlasts_drain(id))
+      other = fmt::format("the record of job {} is being copied", job_id_text(id));
+  }
+  if (shards == 0) return other;
+  std::string text = fmt::format("{} shards are yet to be copied", shards);
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const std::string& fault = census.nodes[node].status.disk.fault;
+    if (census.view.stays(node) && !fault.empty()) return text + "; " + of(node, "takes none: " + fault);
+  }
+  return text;
+}
+
+}  // namespace tidewright::control

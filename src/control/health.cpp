@@ -1,0 +1,58 @@
+#include "control/health.hpp"
+
+#include <fmt/format.h>
+
+namespace tidewright::control {
+namespace {
+
+// Of those that `fit`: "job 00ab", or "job 00ab and 3 more". Empty if there are none.
+std::string name_jobs(const ClusterStatus& cluster, const auto& fit) {
+  const auto first = std::ranges::find_if(cluster.jobs, fit);
+  if (first == cluster.jobs.end()) return "";
+  const auto more = std::count_if(first + 1, cluster.jobs.end(), fit);
+  return "job " + job_id_text(first->id) + (more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+// Then copies in one zone count as enough, though the operator meant them to be in two.
+bool is_down_to_one_zone(const membership::View& view) {
+  membership::View expected = view;
+  for (membership::Member& member : expected.members) {
+    if (!member.zone.empty()) member.standing = membership::Standing::present;
+  }
+  return store::Spread::of(view).zones < 2 && store::Spread::of(expected).zones >= 2;
+}
+
+}  // namespace
+
+Health Health::of(const ClusterStatus& cluster) {
+  Health health;
+  if (cluster.view.coordinator == no_node) return health;
+
+  Shortage all;
+  for (const JobStatus& job : cluster.jobs) {
+    all.missing += job.shortage.value_or(Shortage()).missing;
+    all.under_replicated += job.shortage.value_or(Shortage()).under_replicated;
+  }
+  const auto warn = [&](const auto& fit, const std::string& what) {
+    const std::string jobs = name_jobs(cluster, fit);
+    if (!jobs.empty()) health.warnings.push_back(fmt::format("{} ({})", what, jobs));
+  };
+  const auto is_uncounted = [](const JobStatus& job) { return !job.shortage; };
+  warn([](const JobStatus& job) { return job.shortage && job.shortage->missing > 0; },
+       fmt::format("{} chunks have no living copy", all.missing));
+  warn([](const JobStatus& job) { return job.shortage && job.shortage->under_replicated > 0; },
+       fmt::format("{} chunks have too few copies", all.under_replicated));
+  warn([](const JobStatus& job) { return job.state == JobState::repairing && job.shortage == Shortage(); },
+       "a done job is being repaired");
+  warn(is_uncounted, "copies are not counted until the nodes have checked their disks");
+  if (std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
+
+  if (is_down_to_one_zone(cluster.view))
+    health.warnings.emplace_back("only one zone is alive: start the others' nodes, or `forget` them");
+  for (const std::string& member : cluster.etcd_lacks)
+    health.warnings.push_back(fmt::format("etcd lacks its member at {}", member));
+  health.is_healthy = cluster.trouble.empty() && health.warnings.empty();
+  return health;
+}
+
+}  // namespace tidewright::control

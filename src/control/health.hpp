@@ -1,0 +1,16 @@
+// Whether a cluster needs a person's attention, by what it says of itself.
+#pragma once
+
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+struct Health {
+  std::optional<Shortage> shortage;   // of all jobs; nothing unless every one's copies have been counted
+  std::vector<std::string> warnings;  // besides the cluster's `trouble`
+  bool is_healthy = false;            // there is neither
+
+  static Health of(const ClusterStatus& cluster);
+};
+
+}  // namespace tidewright::control
