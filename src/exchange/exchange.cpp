@@ -170,6 +170,7 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   const Duration waited = stalled(link) || !link.ever_answered() ? 0ms : link.unanswered_for(now_);
   answer_time_ += (std::max(answer_time_, waited) - answer_time_) / 8;
   link.hear(header, lanes_with_room(), now_);
+  note_marks(header);
 
   for_each_letter(frame, [&](const Envelope& envelope, ByteView letter) {
     if (envelope.to != self_) {
@@ -221,9 +222,11 @@ void Exchange::on_alarm() {
 
 // Frames can be lost, so a link that waits for an echo or for credit asks again.
 void Exchange::patrol() {
-  next_patrol_ = now_ + patrol_period;
-  answer_time_ -= answer_time_ / 16;
-  routes_.review();
+  // It walks every link, and with long batch delays little has changed after one period.
+  const auto periods = std::clamp<std::int64_t>(news_gap * batch_delay_ / patrol_period, 1, 4);
+  next_patrol_ = now_ + periods * patrol_period;
+  answer_time_ -= answer_time_ / 16 * periods;
+  routes_.review(periods);
   double backlogs_us = usual_backlog_us_, nodes = 1;
   for (const NodeId node : linked_) {
     const auto its = view_->present(node) ? backlog(node) : std::nullopt;
@@ -300,16 +303,20 @@ Duration Exchange::relay_time() const {
   return 50ms + (routes_.uses_gateways() ? 2 * leisure * batch_delay_ + 2 * answer_time_ : 0ms);
 }
 
+void Exchange::note_marks(const FrameHeader& header) {
+  const Instant fresh = now_ - mark_life * batch_delay_;
+  std::erase_if(marks_, [&](const HeardMark& old) { return old.from == header.from || old.at < fresh; });
+  for (const Load::Mark& mark : header.load.marks)
+    if (mark.tag != 0) marks_.push_back({now_, mark, header.from});
+}
+
 std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {
   const Instant fresh = platform_.clock.now() - mark_life * batch_delay_;
   std::optional<std::uint32_t> oldest;
-  for (const NodeId node : linked_) {
-    const Link& link = *links_[node];
-    // A deaf node goes on telling of a window that it will never leave.
-    if (!view_->alive(node) || link.last_heard() < fresh) continue;
-    for (const Load::Mark& mark : link.load().marks)
-      if (mark.tag == tag) oldest = std::min(mark.window, oldest.value_or(mark.window));
-  }
+  // A deaf node goes on telling of a window that it will never leave.
+  for (const auto& [at, mark, from] : marks_)
+    if (mark.tag == tag && at >= fresh && (!oldest || mark.window < *oldest) && view_->alive(from))
+      oldest = mark.window;
   return oldest;
 }
 

@@ -78,6 +78,7 @@ class Exchange final : private platform::Network::Receiver {
   void wake_by(platform::Instant due);
   void on_alarm();
   void patrol();
+  void note_marks(const FrameHeader& header);
 
   platform::Platform platform_;
   std::shared_ptr<const membership::View> view_;
@@ -85,6 +86,13 @@ class Exchange final : private platform::Network::Receiver {
   Routes routes_;
   std::vector<std::unique_ptr<Link>> links_;  // by NodeId
   std::vector<NodeId> linked_;
+  // Apart from the links, since they are looked through before every task.
+  struct HeardMark {
+    platform::Instant at;
+    Load::Mark mark;
+    NodeId from;
+  };
+  std::vector<HeardMark> marks_;
   std::array<Reader*, topic_count> readers_{};
   Load load_;
   double usual_backlog_us_ = 0;

@@ -30,7 +30,7 @@ std::array<NodeId, 2> Routes::gateways(NodeId to) const {
           groups_.node(groups_.group_of(to), groups_.rank_of(self_))};
 }
 
-void Routes::review() {
+void Routes::review(std::uint64_t tenths) {
   std::uint64_t total = 0;
   std::vector<std::pair<std::uint64_t, NodeId>> streams, bulk;
   for (NodeId node = 0; node < ways_.size(); ++node) {
@@ -44,8 +44,8 @@ void Routes::review() {
   for (Way& way : ways_) {
     way.direct = way.neighbour;
     way.heavy = way.particle_bytes * heavy_share >= total;
-    way.particle_bytes -= (way.particle_bytes + 15) / 16;
-    way.bytes -= (way.bytes + 15) / 16;
+    way.particle_bytes -= (way.particle_bytes * tenths + 15) / 16;
+    way.bytes -= (way.bytes * tenths + 15) / 16;
   }
   const auto keep_largest = [](auto& list, std::size_t count) {
     std::ranges::sort(list, std::greater());

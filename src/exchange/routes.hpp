@@ -28,12 +28,12 @@ class Routes {
   std::array<NodeId, 2> gateways(NodeId to) const;
 
   // Streams that fill frames by themselves go direct, and so do this node's largest streams of particles.
-  // `review` picks them, from the traffic since it was last called. Call it about ten times a second.
+  // `review` picks them, from the traffic since it was last called, a few `tenths` of a second ago.
   void count_stream(NodeId to, std::size_t bytes, bool of_particles) {
     ways_[to].bytes += bytes;
     if (of_particles) ways_[to].particle_bytes += bytes;
   }
-  void review();
+  void review(std::uint64_t tenths);
 
  private:
   struct Way {

@@ -16,6 +16,9 @@ constexpr std::size_t held_queues_max = 256;
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
 constexpr std::size_t unfelt_wind_bytes = 64 * MiB;
 constexpr std::uint32_t lead_windows_max = 6;
+// Where very many nodes share cores, visits and letters are tiny, and one that waits leaves its core to
+// others.
+constexpr std::uint32_t crowded_lead_windows_max = 1;
 
 }  // namespace
 
@@ -103,6 +106,9 @@ bool Scheduler::owes_own_steps() const {
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
   if (key.window > frontier_.at(key.member) + lead_windows_max && holds_much_wind()) return false;
+  if (key.window > frontier_.at(key.member) + crowded_lead_windows_max && generates_on_shared_core() &&
+      exchange_.routes().uses_gateways())
+    return false;
   const auto bricks = bricks_of(key);
   const auto is_live = [&](field::BrickKey brick) { return live_.contains(live_brick(brick)); };
   if (!even_without_room && key.window > frontier_.at(key.member) && !has_room() &&
