@@ -165,7 +165,23 @@ Result<> check_bricks(const Job& job) {
   return {};
 }
 
+// While it is read it takes twice as much, but no wind is held yet.
+Result<> check_mesh(const Job& job, const ClusterShape& cluster) {
+  if (2 * mesh_bytes(job) <= cluster.field_memory_bytes) return {};
+  return bad_input(
+      fmt::format("every node must hold the whole mesh ({}), which needs a --field-memory of {}MiB; "
+                  "give the nodes that, or use fewer nodes with more --threads",
+                  job.field.mesh->origin, divide_up(2 * mesh_bytes(job), MiB)));
+}
+
 }  // namespace
+
+std::uint64_t mesh_bytes(const Job& job) {
+  constexpr std::uint64_t point_bytes = 32, unfelt_bytes = 16 * MiB;
+  if (!job.field.mesh) return 0;
+  const std::uint64_t bytes = point_bytes * job.field.axes[0].points.size() * job.field.axes[1].points.size();
+  return bytes - std::min(bytes, unfelt_bytes);
+}
 
 std::uint64_t leg_bytes(const Job& job) { return leg_bytes(job, job.plan.leg_steps); }
 
@@ -210,6 +226,7 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   if (job.seeding.count > std::numeric_limits<std::uint32_t>::max())
     return bad_input("particles.count: a member may have 4,294,967,295 particles at most; split the job");
   TW_TRY(check_bricks(job));
+  TW_TRY(check_mesh(job, cluster));
   plan.grid = grid_of(job, cluster);
   return {};
 }

@@ -40,4 +40,7 @@ std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes);
 // A plan that would overwhelm a node is bad input.
 Result<> complete_plan(Job& job, const ClusterShape& cluster);
 
+// What the job's mesh takes of each node's field memory. A small one is part of the node's overhead.
+std::uint64_t mesh_bytes(const Job& job);
+
 }  // namespace tidewright::job

@@ -1,5 +1,6 @@
 #include "supply/supply.hpp"
 
+#include "job/plan.hpp"
 #include "supply/fetcher.hpp"
 #include "supply/grid_reader.hpp"
 #include "supply/sessions.hpp"
@@ -55,14 +56,25 @@ struct Supply::Parts {
         });
   }
 
+  // Jobs on one mesh share it.
+  std::size_t memory_beside_meshes() const {
+    std::map<std::uint64_t, std::size_t> meshes;
+    for (const auto& [id, shelf] : shelves)
+      if (const auto& mesh = shelf->field().mesh) meshes[mesh->hash] = job::mesh_bytes(*shelf->job);
+    std::size_t left = settings.memory_bytes;
+    for (const auto& [hash, bytes] : meshes) left -= std::min(left, bytes);
+    return std::max(left, settings.memory_bytes / 4);
+  }
+
   void divide_memory() {
+    const std::size_t memory_bytes = memory_beside_meshes();
     double share = 0;
     for (const auto& [id, shelf] : shelves)
       if (shelf->dataset)
         share = std::max(
             share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : slab_share);
-    const auto slab_bytes = static_cast<std::size_t>(share * static_cast<double>(settings.memory_bytes));
-    brick_bytes = settings.memory_bytes - slab_bytes;
+    const auto slab_bytes = static_cast<std::size_t>(share * static_cast<double>(memory_bytes));
+    brick_bytes = memory_bytes - slab_bytes;
     fetcher.set_slab_bytes(slab_bytes);
     cache->set_capacity(brick_bytes);
   }

@@ -108,12 +108,22 @@ def test_a_reader_of_very_many_legs_keeps_to_its_bound(start_cluster, tmp_path):
         raise MemoryError(f"it took {peak} MiB")
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="core-46")
-def test_a_node_with_a_large_mesh_keeps_to_its_overhead(start_cluster, tmp_path):
+def test_a_large_mesh_counts_as_field_memory(start_cluster, tmp_path):
     sea = ocean_files.mitgcm(lambda i, j: ocean_files.patch(i / 30, j / 35), 2400, 2400)
     job = ocean_files.write_job(tmp_path, ocean_files.saved(tmp_path, sea), ocean_files.seeds_through(ocean_files.patch, (30, 50), (25, 45), 4))
-    cluster = start_cluster(2, threads=1, field_memory=f"{FIELD_MIB}MiB", particle_memory="4MiB")
+    small = start_cluster(2, threads=1, field_memory=f"{FIELD_MIB}MiB", particle_memory="4MiB")
+    needed_mib = int(re.search(r"needs a --field-memory of (\d+)MiB", small("submit", job, expect=2).stderr)[1])
+    assert needed_mib < 360
+    cluster = start_cluster(2, threads=1, field_memory=f"{needed_mib}MiB", particle_memory="4MiB")
     cluster.trace(job)
     (tmp_path / "sea.nc").unlink()
-    if (peak := max(map(peak_mib, cluster.pids()))) > FIELD_MIB * 19 / 16 + 4 + OVERHEAD_MIB:
+    assert max(map(peak_mib, cluster.pids())) <= needed_mib + 4 + OVERHEAD_MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="core-46")
+def test_a_coordinator_of_very_many_shards_keeps_to_its_overhead(start_cluster, tmp_path):
+    job = write_job(tmp_path, time={"end": 0.01, "record_every": None}, particles={"count": 150_000}, tuning={"shard_size": 1})
+    cluster = start_cluster(4, threads=1, field_memory="1MiB", particle_memory="4MiB")
+    cluster.trace(job)
+    if (peak := max(map(peak_mib, cluster.pids()))) > 1 + 4 + OVERHEAD_MIB:
         raise MemoryError(f"it took {peak} MiB")
