@@ -111,7 +111,8 @@ bool Supervisor::take_stock(const Census& census) {
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 && *recorded_.digest != digest();
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
-    return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view));
+    return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view) ||
+                       (recounts_.awaits_short_wave(census) && is_surveyed(census)));
   }
   if (covered_at_) return false;
   covered_at_ = census.now;
