@@ -32,7 +32,7 @@ struct Load {
 
   std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread
   std::uint32_t usual_backlog_us = 0;  // the same, averaged over the last few rounds
-  std::array<Mark, 3> marks{};
+  std::array<Mark, 8> marks{};
 };
 
 // Totals for one direction of a link. They wrap round, and only their differences mean anything.

@@ -266,7 +266,7 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
     if (node.workload.cut >= cut_.version) stepping_s += sane(node.workload.stepping_s);
   }
   std::optional<TileCutter::Proposal> next =
-      cutter.propose(cut_, lacks_a_member(view) || reviews_since_move_ >= reviews_between_moves);
+      cutter.propose(cut_, reviews_since_move_ >= reviews_between_moves);
   if (!next) return nullptr;
   excess_ += excess_learning * (next->cost_now_s / next->cost_s - 1 - excess_);
   if (reason == nullptr && excess_ > excess_min && stepping_s >= stepping_per_shedding * moving_s &&

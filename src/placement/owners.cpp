@@ -10,7 +10,7 @@ namespace {
 
 constexpr int draws_max = 24;
 // Multiples of these, in turns of the span, stay far apart.
-constexpr double layer_turn = 0.381966, column_turn = 0.754878;
+constexpr double layer_turn = 0.381966, column_turn = 0.754878, member_turn = 0.414214;
 
 std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
@@ -46,28 +46,31 @@ bool lies_within(job::NodeSpan span, std::size_t nodes) {
   return span.from >= 0 && span.from < span.to && span.to <= static_cast<double>(nodes);
 }
 
-}  // namespace
-
-job::NodeSpan equal_span(std::uint32_t first, std::uint32_t end, std::uint32_t members, std::size_t nodes) {
-  const auto count = static_cast<double>(nodes);
-  return {first * count / members, end * count / members};
-}
-
 NodeId draw_node(std::uint64_t hash, job::NodeSpan span, std::size_t nodes, const NodeFilter& can_serve) {
   if (nodes == 0) return no_node;
   const NodeId near = lies_within(span, nodes) ? draw_within(hash, span, can_serve) : no_node;
   return near != no_node ? near : draw_within(mix(hash, 1), {0, static_cast<double>(nodes)}, can_serve);
 }
 
-NodeId owner_of(const job::BrickGrid& grid, field::Index cell, job::NodeSpan span, std::size_t nodes,
-                const NodeFilter& can_serve) {
-  const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
+}  // namespace
+
+NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, std::size_t nodes,
+                    const NodeFilter& can_serve) {
   if (lies_within(span, nodes)) {
-    const double start = std::round(span.size() * std::fmod(tile[2] * layer_turn + tile[0] * column_turn, 1));
-    const auto node = static_cast<NodeId>(span.from + std::fmod(start + tile[1] + 0.5, span.size()));
+    const auto node =
+        static_cast<NodeId>(span.from + std::fmod(static_cast<double>(turn) + 0.5, span.size()));
     if (can_serve(node)) return node;
   }
-  return draw_node(XXH3_64bits(tile.data(), sizeof tile), span, nodes, can_serve);
+  return draw_node(hash, span, nodes, can_serve);
+}
+
+NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell, job::NodeSpan span,
+                std::size_t nodes, const NodeFilter& can_serve) {
+  const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
+  const double turns = tile[2] * layer_turn + tile[0] * column_turn + member * member_turn;
+  const double start = lies_within(span, nodes) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
+  return node_in_turn(static_cast<std::uint64_t>(start) + tile[1], XXH3_64bits(tile.data(), sizeof tile),
+                      span, nodes, can_serve);
 }
 
 field::Index middle_of(const job::Plan& plan, field::BrickIndex brick) {

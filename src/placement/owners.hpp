@@ -2,9 +2,9 @@
 // particles in it unless a cut sheds them. Ownership follows from the field and the view, so it needs no
 // agreement: a node that takes another for the owner only spends more time.
 //
-// Each member has a span of the nodes. Its tiles go round that span, row by row, and each layer begins
-// elsewhere, so that a plume has many owners. The tiles of a node that cannot serve are scattered over the
-// others, and no other tile moves.
+// Each member has a span of the nodes. Its tiles go round that span, row by row, and each layer and member
+// begins elsewhere, so that a plume has many owners. The tiles of a node that cannot serve are scattered over
+// the others, and no other tile moves.
 #pragma once
 
 #include <functional>
@@ -16,15 +16,14 @@ namespace tidewright::placement {
 
 using NodeFilter = std::function<bool(NodeId)>;
 
-// The members [first, end) have this span if all lie in a row over the nodes, with equal parts.
-job::NodeSpan equal_span(std::uint32_t first, std::uint32_t end, std::uint32_t members, std::size_t nodes);
-
-// A node that `can_serve`, chosen by the hash: from the span if possible. no_node if none is found.
-NodeId draw_node(std::uint64_t hash, job::NodeSpan span, std::size_t nodes, const NodeFilter& can_serve);
+// Turns go round the span. If that node cannot serve, the hash chooses another: from the span if possible.
+// no_node if none is found.
+NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, std::size_t nodes,
+                    const NodeFilter& can_serve);
 
 // The owner of the tile that has this cell. no_node if none is found.
-NodeId owner_of(const job::BrickGrid& grid, field::Index cell, job::NodeSpan span, std::size_t nodes,
-                const NodeFilter& can_serve);
+NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell, job::NodeSpan span,
+                std::size_t nodes, const NodeFilter& can_serve);
 
 // The cell by which a brick belongs to a tile.
 field::Index middle_of(const job::Plan& plan, field::BrickIndex brick);

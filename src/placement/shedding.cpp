@@ -9,8 +9,6 @@ namespace {
 // Of the level. Less room than this would not pay for the wind that comes with the work.
 constexpr double room_min = 0.08;
 constexpr int bisections = 16;
-constexpr double span_excess_max = 1.5;
-constexpr double span_min = 1e-6;  // of the nodes
 
 class Leveller {
  public:
@@ -83,29 +81,6 @@ class Leveller {
 Shedding plan_shedding(std::vector<OwnedBrick> bricks, std::span<const Share> nodes,
                        const std::map<NodeId, double>& fixed) {
   return Leveller(std::move(bricks), nodes, fixed).run();
-}
-
-std::map<std::uint32_t, job::NodeSpan> plan_spans(std::map<std::uint32_t, job::NodeSpan> spans,
-                                                  const std::map<std::uint32_t, double>& work,
-                                                  std::size_t nodes) {
-  double all = 0;
-  std::vector<double> by_node(nodes);
-  for (const auto& [member, its_work] : work) {
-    const job::NodeSpan span = spans.at(member);
-    all += its_work;
-    for (auto node = static_cast<std::size_t>(span.from); node < nodes && double(node) < span.to; ++node) {
-      const auto at = static_cast<double>(node);
-      by_node[node] += its_work * (std::min(span.to, at + 1) - std::max(span.from, at)) / span.size();
-    }
-  }
-  const auto count = static_cast<double>(nodes);
-  if (std::ranges::max(by_node) * count <= span_excess_max * all) return spans;
-  const double least = span_min * all, whole = all + least * static_cast<double>(work.size());
-  for (double before = 0; const auto& [member, its_work] : work) {
-    spans[member] = {count * before / whole, std::min(count * (before + its_work + least) / whole, count)};
-    before += its_work + least;
-  }
-  return spans;
 }
 
 }  // namespace tidewright::placement

@@ -29,10 +29,4 @@ struct Shedding {
 Shedding plan_shedding(std::vector<OwnedBrick> bricks, std::span<const Share> nodes,
                        const std::map<NodeId, double>& fixed);
 
-// The members' spans of the nodes. They keep those that they have, unless that would leave some node with far
-// more than its part of the work. Then they are laid in a row by their work.
-std::map<std::uint32_t, job::NodeSpan> plan_spans(std::map<std::uint32_t, job::NodeSpan> spans,
-                                                  const std::map<std::uint32_t, double>& work,
-                                                  std::size_t nodes);
-
 }  // namespace tidewright::placement

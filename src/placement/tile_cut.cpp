@@ -6,6 +6,7 @@
 
 #include "placement/members.hpp"
 #include "placement/owners.hpp"
+#include "placement/spans.hpp"
 
 namespace tidewright::placement {
 namespace {
@@ -51,10 +52,8 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
   std::map<std::uint32_t, job::NodeSpan> spans;
   std::map<std::uint32_t, double> costs;
   for (const auto& [member, its] : work_) {
-    const auto tree = before.trees.find(member);
-    spans[member] = tree != before.trees.end() && members_ > 1
-                        ? tree->second.owners
-                        : equal_span(member, member + 1, members_, nodes);
+    if (const auto tree = before.trees.find(member); tree != before.trees.end() && members_ > 1)
+      spans[member] = tree->second.owners;
     double& cost = costs[member];
     for (const auto& [node, stepping] : its.unlisted) cost += stepping;
     for (std::size_t i = 0; i < its.holdings.size(); ++i) {
@@ -62,7 +61,13 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
       cost += its.holdings[i].stepping + (is_new ? reading_share * its.loading : 0);
     }
   }
-  return may_move ? plan_spans(std::move(spans), costs, nodes) : spans;
+  const job::Pools pools(plan_.teams > 0 ? std::min(plan_.teams, members_) : members_, nodes);
+  for (const auto& [member, its] : work_)
+    if (!spans.contains(member) || pools.is_one()) spans[member] = first_span(pools, member, spans);
+  double threads = 0;
+  for (const Share& node : shares_) threads += node.size;
+  const double moving_s = 2 * plan_.grid.settling_s * threads / static_cast<double>(shares_.size());
+  return may_move ? plan_spans(std::move(spans), costs, nodes, moving_s) : spans;
 }
 
 void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
@@ -74,7 +79,7 @@ void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vect
   for (const auto [brick, node, stepping] : its.holdings) {
     if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
       const NodeId owner =
-          owner_of(plan_.grid, middle_of(plan_, brick), span, view_.members.size(), can_step);
+          owner_of(plan_.grid, member, middle_of(plan_, brick), span, view_.members.size(), can_step);
       bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading});
       costs_now[owner] += bricks.back().reading;
     }
@@ -120,7 +125,7 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
   std::vector<OwnedBrick> bricks;
   std::map<NodeId, double> unlisted, costs_now;
   for (const auto& [member, span] : place_members(before, may_move_members)) {
-    next.moves_members |= before.trees.contains(member) && before.trees.at(member).owners != span;
+    next.moves_members |= !before.trees.contains(member) || before.trees.at(member).owners != span;
     next.cut.trees[member].owners = span;
     list_bricks(member, span, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;

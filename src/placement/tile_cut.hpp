@@ -21,7 +21,7 @@ class TileCutter {
   struct Proposal {
     job::Cut cut;  // with no version
     double cost_s = 0, cost_now_s = 0;
-    bool moves_members = false;  // to other owners
+    bool moves_members = false;  // to their first owners, or to others
   };
   // Nothing if no member has particles.
   std::optional<Proposal> propose(const job::Cut& before, bool may_move_members);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "job/pools.hpp"
 #include "placement/owners.hpp"
 
 namespace tidewright::supply {
@@ -13,6 +14,8 @@ namespace {
 // Neighbouring slabs go to one reader, who can read them at once, up to this much of each variable.
 constexpr std::size_t run_bytes_max = 512 * KiB;
 constexpr std::size_t runs_per_snapshot_min = 16;
+// Where each snapshot and member begins. Multiples of these, in turns of the span, stay far apart.
+constexpr double snapshot_turn = 0.618034, member_turn = 0.414214;
 
 std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
@@ -20,22 +23,34 @@ std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
 
 }  // namespace
 
-Readers::Readers(const job::Job& job) : field_(job.field), grid_(job.plan.grid) {
+Readers::Readers(const job::Job& job) : field_(job.field), grid_(job.plan.grid), teams_(job.teams()) {
   for (const field::Variable& variable : field_.variables)
     name_hashes_.push_back(XXH3_64bits(variable.name.data(), variable.name.size()));
 }
 
-std::uint64_t Readers::hash_of(const field::Slabs& slabs) const {
+// It goes by time and name, since jobs that take different files or scalars number them differently.
+std::uint64_t Readers::turn_of(const field::Slabs& slabs, double nodes) const {
   const field::SlabKey leader = slabs.leader();
+  const field::Layout& layout = slabs.layout();
+  const field::Box own = slabs.box_in_file(leader.slab), last = slabs.box_in_file(slabs.count() - 1);
+  std::uint64_t piece = 0, pieces = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    piece += pieces * (own.first[axis] / layout.slab[axis] / layout.piece_slabs[axis]);
+    pieces *= last.first[axis] / layout.slab[axis] / layout.piece_slabs[axis] + 1;
+  }
   const std::size_t slab_bytes = slabs.box(0).points() * sizeof(float);
   const std::size_t run =
-      std::max<std::size_t>(std::min(run_bytes_max / slab_bytes, slabs.count() / runs_per_snapshot_min), 1);
-
-  // By time and name, since jobs that take different files or variables number them differently.
-  std::uint64_t hash = mix(leader.member, std::bit_cast<std::uint64_t>(field_.times[leader.snapshot]));
-  hash = mix(hash, leader.slab / run);
+      std::max<std::size_t>(std::min(run_bytes_max / slab_bytes, pieces / runs_per_snapshot_min), 1);
   // Where slabs are many and small, the variables stay together, so that a brick has fewer readers.
-  return run == 1 ? mix(hash, name_hashes_[leader.variable]) : hash;
+  const std::uint64_t before = run > 1 ? 0
+                               : leader.variable < field_.wind_components
+                                   ? leader.variable * pieces
+                                   : name_hashes_[leader.variable] >> 48;
+  const std::vector<double>& times = field_.times;
+  const double interval = times.size() > 1 ? (times[1] - times[0]) * layout.slab_snapshots : 1;
+  const double turns =
+      std::floor(times[leader.snapshot] / interval) * snapshot_turn + leader.member * member_turn;
+  return before + piece / run + static_cast<std::uint64_t>(nodes * (turns - std::floor(turns)));
 }
 
 // The middle of the piece, if that is not much larger than a tile.
@@ -65,11 +80,13 @@ NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Span
   const job::NodeSpan span =
       moved != spans.end()
           ? moved->second
-          : placement::equal_span(first, std::min(first + together, field_.members), field_.members, nodes);
+          : job::Pools(teams_, nodes).span_of(first, std::min(together, field_.members - first));
   const auto can_read = [&](NodeId node) { return node != avoided && view.present(node); };
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
-    return placement::owner_of(grid_, *cell, span, nodes, can_read);
-  return placement::draw_node(hash_of(slabs), span, nodes, can_read);
+    return placement::owner_of(grid_, first, *cell, span, nodes, can_read);
+  const std::uint64_t turn = turn_of(slabs, span.size());
+  const double time = field_.times[slabs.leader().snapshot];
+  return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), span, nodes, can_read);
 }
 
 }  // namespace tidewright::supply

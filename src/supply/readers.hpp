@@ -2,7 +2,7 @@
 // later job finds the slab in the same node's disk cache.
 //
 // The owner of a tile reads the slabs in it. Pieces that are much larger than a tile, such as whole levels,
-// are dealt among the member's nodes by a hash, which changes with the snapshot.
+// go to the member's nodes in turn, and each snapshot begins elsewhere.
 #pragma once
 
 #include "field/slab.hpp"
@@ -20,16 +20,17 @@ class Readers {
   explicit Readers(const job::Job& job);
 
   // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
-  // Members that `spans` lacks have equal ones.
+  // Members that `spans` lacks have those of their pools.
   NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
             NodeId avoided = no_node) const;
 
  private:
   std::optional<field::Index> cell_in_tile(const field::Slabs& slabs) const;
-  std::uint64_t hash_of(const field::Slabs& slabs) const;
+  std::uint64_t turn_of(const field::Slabs& slabs, double nodes) const;
 
   const field::Description& field_;
   const job::BrickGrid& grid_;
+  std::uint32_t teams_;
   std::vector<std::uint64_t> name_hashes_;  // by variable
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
+#include "job/pools.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -53,11 +54,17 @@ class Homes::Chooser {
     return node;
   }
 
-  // The first members lie in a row along the nodes, as in a cut, so that most results have not far to go.
+  // The first members have their homes where they will be stepped, so that results have not far to go.
   NodeId choose_first(std::uint32_t shard) {
     const std::uint32_t shards = homes_.outline_.shards_at_once();
     if (homes_.outline_.teams() == 1 || shard >= shards) return choose(shard, {}, no_node);
-    const NodeId node = row_[(2 * std::uint64_t{shard} + 1) * row_.size() / (2 * std::uint64_t{shards})];
+    const job::Job& job = homes_.outline_;
+    const std::uint32_t each = job.shards_per_member();
+    const double place =
+        job.plan.grid.has_owners()
+            ? job::Pools(job.teams(), shards_.size()).home_of(shard / each, shard % each, each)
+            : (shard + 0.5) / shards;
+    const NodeId node = row_[static_cast<std::size_t>(place * static_cast<double>(row_.size()))];
     if (is_full(node, shard) || is_stocked(node, shard)) return choose(shard, {}, no_node);
     add(node, shard, 1);
     return node;

@@ -101,13 +101,16 @@ TEST_F(FourOwners, ANodeThatMayNotStepIsPassedOver) {
 }
 
 TEST_F(FourOwners, MembersKeepTheirSpansUntilTheirWorkDiffersMuch) {
-  hold(0, 0, 100, 0);
-  hold(2, 0, 120, 1);
-  const job::Cut first = propose(2).cut;
-  EXPECT_EQ(first.trees.at(0).owners, (job::NodeSpan{0, 2}));
-  EXPECT_EQ(first.trees.at(1).owners, (job::NodeSpan{2, 4}));
+  for (NodeId member = 0; member < 4; ++member) hold(member, 0, member == 1 ? 120 : 100, member);
+  const job::Cut first = propose(4).cut;
+  EXPECT_EQ(first.trees.at(0).owners, (job::NodeSpan{0, 1}));
+  EXPECT_EQ(first.trees.at(1).owners, (job::NodeSpan{1, 2}));
   reports.erase(0);
-  EXPECT_EQ(propose(2, first).cut.trees.at(1).owners, (job::NodeSpan{0, 4}));
+  reports.erase(2);
+  const job::Cut second = propose(4, first).cut;
+  for (const std::uint32_t member : {1, 3}) EXPECT_EQ(second.trees.at(member).owners, (job::NodeSpan{0, 4}));
+  reports.erase(3);
+  EXPECT_FALSE(propose(4, second).moves_members);
 }
 
 }  // namespace

@@ -372,12 +372,12 @@ TEST_F(SupplyTest, WhatMakesNoSenseIsNotAnswered) {
 }
 
 struct WhoReads : testing::Test {
-  std::vector<NodeId> deal(std::uint32_t member) const {
+  std::vector<NodeId> deal(std::uint32_t member, const Spans& spans = {}) const {
     std::vector<NodeId> dealt;
     for (field::SlabKey key{member}; key.snapshot < WindFiles::snapshots; ++key.snapshot)
       for (key.variable = 0; key.variable < WindFiles::variables; ++key.variable)
         for (key.slab = 0; key.slab < field::Slabs(job->field, key).count(); ++key.slab)
-          dealt.push_back(readers.of(key, view, {}));
+          dealt.push_back(readers.of(key, view, spans));
     return dealt;
   }
   void set_nodes(std::size_t nodes) {
@@ -390,11 +390,11 @@ struct WhoReads : testing::Test {
   membership::View view;
 };
 
-TEST_F(WhoReads, MembersLieInARowOverTheNodes) {
-  set_nodes(5);
+TEST_F(WhoReads, MembersWithFewNodesLieInARowOverThem) {
+  set_nodes(3);
   const auto first = deal(0), second = deal(1);
-  EXPECT_EQ(std::set(first.begin(), first.end()), (std::set<NodeId>{0, 1, 2}));
-  EXPECT_EQ(std::set(second.begin(), second.end()), (std::set<NodeId>{2, 3, 4}));
+  EXPECT_EQ(std::set(first.begin(), first.end()), (std::set<NodeId>{0, 1}));
+  EXPECT_EQ(std::set(second.begin(), second.end()), (std::set<NodeId>{1, 2}));
 }
 
 TEST_F(WhoReads, TheOwnerOfATileReadsItsSlabsAtEverySnapshot) {
@@ -410,9 +410,9 @@ TEST_F(WhoReads, TheOwnerOfATileReadsItsSlabsAtEverySnapshot) {
       for (int axis = 0; axis < 3; ++axis)
         cell[axis] = std::min(cell[axis], tiled.field.axes[axis].cells() - 1);
       const auto owner_within = [&](job::NodeSpan span) {
-        return placement::owner_of(tiled.plan.grid, cell, span, 8, [](NodeId) { return true; });
+        return placement::owner_of(tiled.plan.grid, 0, cell, span, 8, [](NodeId) { return true; });
       };
-      EXPECT_EQ(Readers(tiled).of(key, view, {}), owner_within({0, 4}));
+      EXPECT_EQ(Readers(tiled).of(key, view, {}), owner_within({0, 8}));
       EXPECT_EQ(Readers(tiled).of(key, view, moved), owner_within({5, 8}));
     }
   }
@@ -424,19 +424,20 @@ TEST_F(WhoReads, WholeLevelsAreDealtAmongTheMembersNodes) {
   tiled.plan.grid.tile = {WindFiles::nx, 4, 2};
   std::set<NodeId> of_one_level;
   for (field::SlabKey key; key.snapshot < WindFiles::snapshots; ++key.snapshot)
-    of_one_level.insert(Readers(tiled).of(key, view, {}));
+    of_one_level.insert(Readers(tiled).of(key, view, {{0, {0, 4}}}));
   EXPECT_EQ(of_one_level, (std::set<NodeId>{0, 1, 2, 3}));
 }
 
 TEST_F(WhoReads, ALostNodeMovesOnlyItsOwnSlabs) {
   set_nodes(8);
-  const auto before = deal(0);
+  const Spans half{{0, {0, 4}}};
+  const auto before = deal(0, half);
   view.members[1].standing = membership::Standing::absent;
-  const auto after = deal(0);
+  const auto after = deal(0, half);
   for (std::size_t i = 0; i < before.size(); ++i) EXPECT_EQ(before[i] != after[i], before[i] == 1);
   for (const NodeId node : {0, 2, 3}) view.members[node].standing = membership::Standing::absent;
-  EXPECT_GE(std::ranges::min(deal(0)), 4);
-  EXPECT_LT(std::ranges::max(deal(0)), 8);
+  EXPECT_GE(std::ranges::min(deal(0, half)), 4);
+  EXPECT_LT(std::ranges::max(deal(0, half)), 8);
 }
 
 }  // namespace
