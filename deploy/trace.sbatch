@@ -1,56 +1,122 @@
 #!/bin/bash
 #SBATCH --job-name=tidewright
 #SBATCH --no-kill
+#SBATCH --exclusive
 #
 # Usage: sbatch --nodes=N trace.sbatch STATE JOB.toml OUT [OPTIONS OF `tidewright node`]
 #
-# Starts a node on each machine of the allocation, traces the job, and exports it to OUT.
-# If the allocation ends first, submit it again on the same machines: it goes on from what was stored.
+# Fills the machines of the allocation with nodes, traces the job, and exports it to OUT.
+# If the allocation ends first, submit it again, on any number of any machines: it goes on from what was stored.
 # If the job, its physics, its seeds or its wind have changed meanwhile, it is traced as a new job.
 #
-#   STATE            a folder that all the machines share, for the cluster file, the job's id and the logs
-#   TIDEWRIGHT_DATA  where to put the nodes' data folders, best on local disks (default STATE/data)
+# A machine gets a node for every 8 cores.
+# With --threads, --field-memory or --particle-memory, it gets one node, just as you describe it.
+#
+#   STATE            a folder that all the machines share, for the results, the cluster file and the logs
+#   TIDEWRIGHT_DATA  to keep the results on the machines' own disks instead. Only the same machines can then go on
 #   TIDEWRIGHT_PORT  the first node's port; the others count up from it (default 7400)
 #   TIDEWRIGHT       the program (default tidewright, on PATH)
 set -euo pipefail
 STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
-export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright} TIDEWRIGHT_DATA=${TIDEWRIGHT_DATA:-$STATE/data}
-export TIDEWRIGHT_CLUSTER=$STATE/cluster.toml
-(umask 077 && mkdir -p "$STATE" "$STATE/logs")
+export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright}
+(umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data")
 
-# One line for each machine: Slurm's name for it, which need not be a name on the network, and its address.
-machines=$(scontrol --oneliner show node "$SLURM_JOB_NODELIST" |
-  sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' |
-  awk -v port="${TIDEWRIGHT_PORT:-7400}" '{ print $1, $2 ":" port++ }')
-count=$(wc -l <<<"$machines")
-
-if [[ ! -e $TIDEWRIGHT_CLUSTER ]]; then
-  echo "$machines" >"$STATE/machines"
-  etcd=$(head -n $((count < 3 ? 1 : 3)) "$STATE/machines" | cut -d' ' -f2 | paste -sd,)
-  "$TIDEWRIGHT" init --cluster "$TIDEWRIGHT_CLUSTER" --etcd "$etcd"
-elif [[ $machines != "$(<"$STATE/machines")" ]]; then
-  echo "The cluster in $STATE lives on other machines or ports." \
-    "Give sbatch --nodelist=$(cut -d' ' -f1 "$STATE/machines" | paste -sd,)" >&2
+# Allocations take turns, and each turn is a link to Slurm's id. Making one needs no lock on any file system.
+turn=0
+while [[ -L $STATE/allocations/$((turn + 1)) ]]; do turn=$((turn + 1)); done
+if ((turn > 0)); then
+  holder=$(readlink "$STATE/allocations/$turn")
+  active=$(squeue --noheader --user="$(id -u)" --states=running,suspended,stopped --format=%A)
+  if [[ $holder != "$SLURM_JOB_ID" ]] && grep -qx "$holder" <<<"$active"; then turn=$((turn - 1)); fi
+fi
+export TURN=$STATE/allocations/$((turn + 1))
+if ! ln -sT "$SLURM_JOB_ID" "$TURN"; then
+  holder=$(readlink "$TURN")
+  echo "Allocation $holder is using $STATE. To go on after it, give sbatch --dependency=afterany:$holder" >&2
   exit 2
 fi
 
+export FILLS=1
+if [[ " $*" =~ \ --(threads|field-memory|particle-memory) ]]; then FILLS=0; fi
+
+# One line for each node: Slurm's name for its machine, which need not be a name on the network, its address,
+# and its folder. Slurm gives the machines' cores as in "128(x3),64".
+scontrol --oneliner show node "$SLURM_JOB_NODELIST" |
+  sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' |
+  awk -v port="${TIDEWRIGHT_PORT:-7400}" -v runs="$SLURM_JOB_CPUS_PER_NODE" -v fills=$FILLS -v own="${TIDEWRIGHT_DATA:+1}" '
+    BEGIN {
+      for (i = 1; i <= split(runs, run, ","); i++)
+        for (left = split(run[i], part, /[(x)]+/) > 1 ? part[2] : 1; left > 0; left--) cores[++machines] = part[1]
+    }
+    {
+      each = fills ? int((cores[NR] + 7) / 8) : 1
+      while (each > 1 && each * machines > 4096) each--
+      if (each * machines < 2) each = 2
+      for (i = 0; i < each; i++) print $1, $2 ":" port++, own ? $1 (i ? "." i : "") : number++
+    }' >"$TURN.nodes"
+
+if [[ -n ${TIDEWRIGHT_DATA:-} ]]; then
+  [[ -e $STATE/cluster.toml ]] || cp "$TURN.nodes" "$STATE/machines"
+  names() { cut -d' ' -f1 "$1" | uniq | paste -sd,; }
+  if [[ ! -e $STATE/machines ]]; then
+    echo "The cluster in $STATE has its results in $STATE/data. Unset TIDEWRIGHT_DATA." >&2
+    exit 2
+  elif [[ $(names "$TURN.nodes") != "$(names "$STATE/machines")" ]]; then
+    echo "The cluster in $STATE lives on other machines' disks. Give sbatch --nodelist=$(names "$STATE/machines")" >&2
+    exit 2
+  fi
+  cp "$STATE/machines" "$TURN.nodes"
+elif [[ -e $STATE/machines && -z $(ls "$STATE/data") ]]; then
+  echo "The cluster in $STATE has no results in $STATE/data. Set TIDEWRIGHT_DATA as before, or give a new STATE." >&2
+  exit 2
+fi
+
+count=$(wc -l <"$TURN.nodes")
+etcd=$(awk -v most=$((SLURM_JOB_NUM_NODES < 3 ? 1 : 3)) '!seen[$1]++ && found++ < most { print $2 }' "$TURN.nodes" | paste -sd,)
+if [[ ! -e $STATE/cluster.toml ]]; then
+  "$TIDEWRIGHT" init --cluster "$STATE/cluster.toml" --etcd "$etcd"
+elif [[ -z ${TIDEWRIGHT_DATA:-} ]]; then
+  rm -f "$STATE/machines"
+  # The last allocation's nodes may still be ending, and a file system takes a while to drop a dead one's locks.
+  until "$TIDEWRIGHT" move --cluster "$STATE/cluster.toml" --etcd "$etcd" --nodes "$count" --data "$STATE/data"; do
+    status=$?
+    ((status == 1 && SECONDS < 180)) || exit $status
+    sleep 5
+  done
+fi
+# With a copy, a node that outlasts this allocation cannot get the next one's keys.
+export TIDEWRIGHT_CLUSTER=$TURN.toml
+(umask 077 && cp "$STATE/cluster.toml" "$TIDEWRIGHT_CLUSTER")
+SECONDS=0
+
 # A node that crashes is started again. A task that is lost altogether is done without.
 keep_node_running() {
-  local name=$SLURMD_NODENAME address status
-  address=$(awk -v name="$name" '$1 == name { print $2 }' "$STATE/machines")
+  local address=$1 folder=$2 status
+  shift 2
   while true; do
-    "$TIDEWRIGHT" node --data "$TIDEWRIGHT_DATA/$name" --listen "$address" --host "$name" \
-      --log "$STATE/logs/$name.log" "$@"
+    "$TIDEWRIGHT" node --data "${TIDEWRIGHT_DATA:-$STATE/data}/$folder" --listen "$address" --host "$SLURMD_NODENAME" \
+      --log "$STATE/logs/$folder.log" "$@"
     status=$?
     ((status != 0 && status != 2)) || return $status
     sleep 1
   done
 }
+run_machine() {
+  local own nth name address folder threads share=()
+  mapfile -t own < <(awk -v name="$SLURMD_NODENAME" '$1 == name' "$TURN.nodes")
+  for nth in "${!own[@]}"; do
+    read -r name address folder <<<"${own[nth]}"
+    threads=$(((SLURM_CPUS_ON_NODE + nth) / ${#own[@]}))
+    if ((FILLS)); then share=(--threads $((threads > 0 ? threads : 1))); fi
+    keep_node_running "$address" "${folder:-$name}" --nodes-here ${#own[@]} "${share[@]}" "$@" &
+  done
+  wait
+}
 # Both counts are given, or srun would take those of `sbatch --ntasks`, and start several nodes on one folder.
-srun --export=ALL --nodes="$count" --ntasks="$count" --ntasks-per-node=1 --whole \
+srun --export=ALL --nodes="$SLURM_JOB_NUM_NODES" --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --whole \
   --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
-  bash -c "$(declare -f keep_node_running); keep_node_running \"\$@\"" node "$@" &
+  bash -c "$(declare -f keep_node_running run_machine); run_machine \"\$@\"" node "$@" &
 nodes=$!
 trap 'kill $nodes $(jobs -p) 2>/dev/null || true; wait' EXIT
 

@@ -1,4 +1,4 @@
-// up, down, init, share, node, and the message that a crashed node sends.
+// up, down, init, move, share, node, and the message that a crashed node sends.
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -12,8 +12,11 @@
 #include "client/results.hpp"
 #include "deploy/etcd/data_folder.hpp"
 #include "deploy/etcd/supervisor.hpp"
+#include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
+#include "deploy/generation.hpp"
 #include "deploy/local_cluster.hpp"
+#include "deploy/move.hpp"
 #include "deploy/process.hpp"
 #include "export/scribe.hpp"
 #include "node/crash_notes.hpp"
@@ -109,6 +112,7 @@ Result<> run_node(NodeOptions options) {
   TW_TRY(data);
   const auto lock = platform::lock_against_other_machines(*data);
   TW_TRY(lock);
+  TW_TRY(deploy::enter_generation(*data, *cluster));
   std::error_code ignored;
   const bool cache_is_gone =
       fs::is_symlink(*data / "cache", ignored) && !fs::exists(*data / "cache", ignored);
@@ -120,19 +124,23 @@ Result<> run_node(NodeOptions options) {
   node::keep_crash_notes(
       *data, {deploy::own_program(), "crashed", "--cluster", options.cluster_file, options.settings.address});
 
+  const std::jthread watch =
+      cluster->etcd.front().node.empty() ? std::jthread() : deploy::end_when_superseded(*data, *cluster);
   std::unique_ptr<deploy::EtcdSupervisor> etcd;
   const auto member =
       std::ranges::find(cluster->etcd, options.settings.address, &ClusterFile::EtcdMember::node);
   if (member != cluster->etcd.end()) {
-    TW_TRY(deploy::claim_folder(*data / "etcd"));
-    auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(), *data / "etcd",
+    const fs::path folder = deploy::generation_folder(*data, *cluster) / "etcd";
+    TW_TRY(deploy::check_etcd_version());
+    TW_TRY(deploy::claim_folder(folder));
+    auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(), folder,
                                                  options.trust_etcd_disk, *spdlog::default_logger_raw());
     TW_TRY(started);
     etcd = std::move(*started);
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
     options.settings.etcd_room =
-        std::bind_front(room_in, *data / "etcd", std::vector{*data / "etcd" / "data"}, cluster->etcd.size());
+        std::bind_front(room_in, folder, std::vector{folder / "data"}, cluster->etcd.size());
   }
   const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");
   if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored)) {
@@ -157,6 +165,15 @@ Result<> write_cluster_file(const std::string& path, const std::vector<std::stri
   TW_TRY(etcd);
   TW_TRY(ClusterFile::create(path, *etcd, etcd_nodes));
   return {};
+}
+
+void add_etcd_option(CLI::App& command, std::vector<std::string>& nodes) {
+  command
+      .add_option("--etcd", nodes,
+                  "The 1, 3 or 5 nodes that also run etcd, on ports 1000, 2000 and 3000 above their own")
+      ->required()
+      ->delimiter(',')
+      ->type_name("HOST:PORT");
 }
 
 }  // namespace
@@ -194,12 +211,30 @@ void add_init(CLI::App& app, Action& action) {
       "Example: tidewright init --cluster cluster.toml --etcd a:7400,b:7400,c:7400\n"
       "Then run `tidewright node` on each machine.");
   init.add_option("--cluster", options->path, "The file to write")->required()->type_name("FILE");
-  init.add_option("--etcd", options->etcd_nodes,
-                  "The 1, 3 or 5 nodes that also run etcd, on ports 1000, 2000 and 3000 above their own")
-      ->required()
-      ->delimiter(',')
-      ->type_name("HOST:PORT");
+  add_etcd_option(init, options->etcd_nodes);
   when_chosen(init, action, [options] { return write_cluster_file(options->path, options->etcd_nodes); });
+}
+
+void add_move(CLI::App& app, Action& action) {
+  const auto move = std::make_shared<deploy::Move>();
+  CLI::App& command = *app.add_subcommand("move", "Give a stopped cluster, or a back-up, to other machines");
+  command.footer(
+      "Example: tidewright move --cluster cluster.toml --etcd x:7400,y:7400,z:7400 --nodes 5 --data "
+      "/shared/tw\n"
+      "Then run `tidewright node` with the new file, on /shared/tw/0 to /shared/tw/4.");
+  command.add_option("--cluster", move->cluster_file, "The cluster file, which is rewritten with new keys")
+      ->required()
+      ->type_name("FILE");
+  add_etcd_option(command, move->etcd_nodes);
+  command.add_option("--nodes", move->nodes, "How many nodes you will start, in all")
+      ->required()
+      ->check(CLI::Range(2, 16384));
+  command
+      .add_option("--data", move->data, "If one folder holds all the data folders: deal them to that many")
+      ->type_name("DIR");
+  command.add_flag("--backup", move->is_backup,
+                   "The file and the folders are copies, whose cluster may still run");
+  when_chosen(command, action, [move] { return deploy::move_cluster(*move); });
 }
 
 void add_share(CLI::App& app, Action& action) {
@@ -245,7 +280,9 @@ void add_node(CLI::App& app, Action& action) {
   CLI::App& node = *app.add_subcommand("node", "Run one node in the foreground");
   node.footer("Example: tidewright node --cluster cluster.toml --data /scratch/tw --listen $(hostname):7400");
   add_cluster_option(node, options->cluster_file);
-  node.add_option("--data", options->data, "Its own folder, on a local disk")->required()->type_name("DIR");
+  node.add_option("--data", options->data, "Its own folder, best on a local disk")
+      ->required()
+      ->type_name("DIR");
   node.add_option("--listen", options->settings.address, "Where the others reach it")
       ->required()
       ->type_name("HOST:PORT");

@@ -10,6 +10,7 @@
 #include "client/client.hpp"
 #include "client/enquirer.hpp"
 #include "deploy/etcd/warden.hpp"
+#include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/local_settings.hpp"
 #include "deploy/ports.hpp"
@@ -239,6 +240,7 @@ Result<> end_all(const fs::path& folder) {
 }  // namespace
 
 Result<> up(const fs::path& given, const LocalOptions& options) {
+  TW_TRY(check_etcd_version());
   const auto claimed = claim_folder(given);
   TW_TRY(claimed);
   const fs::path& folder = *claimed;

@@ -62,7 +62,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
     anew |= !loop.stopped();
     loop.stop();
   };
-  settings.cluster_id = cluster.credentials.cluster_id();
+  settings.cluster_id = cluster.id();
   settings.visit_time_max = std::chrono::milliseconds(10);
   platform::Overlay overlay(*clock, **network, settings.address, 0);
   Threads threads(loop, *clock);

@@ -20,9 +20,6 @@ constexpr std::uint64_t reserve_bytes_min = 64 * KiB, reserve_bytes_max = 128 * 
 std::string identity_name(DiskId disk, std::uint32_t format = stored::format) {
   return format == 0 ? fmt::format("{:016x}.disk", disk) : fmt::format("{:016x}.v{:x}.disk", disk, format);
 }
-std::string log_name(JobId job, std::uint64_t number) {
-  return fmt::format("{:016x}-{:08x}.chunks", job, number);
-}
 
 std::uint64_t hex_at(std::string_view name, std::size_t at) {
   std::uint64_t value = 0;
@@ -39,6 +36,10 @@ std::optional<std::uint32_t> format_named_by(const std::string& name) {
     if (name == identity_name(hex_at(name, 0), format)) return format;
   }
   return std::nullopt;
+}
+
+std::string log_name(JobId job, std::uint64_t number) {
+  return fmt::format("{:016x}-{:08x}.chunks", job, number);
 }
 
 std::optional<JobId> job_named_by(const std::string& name) {

@@ -15,6 +15,7 @@ namespace tidewright::store {
 // The format of a data folder, if this is the name of the file that tells it.
 std::optional<std::uint32_t> format_named_by(const std::string& name);
 
+std::string log_name(JobId job, std::uint64_t number);
 // The job whose chunks a file holds, if it is such a file.
 std::optional<JobId> job_named_by(const std::string& name);
 

@@ -1,11 +1,6 @@
 #include "store/papers.hpp"
 
-#include <fmt/format.h>
-#include <xxhash.h>
-
-#include <charconv>
-
-#include "base/stored.hpp"
+#include "store/paper_files.hpp"
 
 namespace tidewright::store {
 namespace {
@@ -16,86 +11,6 @@ constexpr std::size_t reads_max = 8;
 constexpr std::size_t sector_bytes = 4 * KiB;
 // Papers may use the room that chunks leave free, but not the last of it.
 constexpr std::uint64_t room_left_bytes = 16 * KiB;
-
-const std::string burials_name = "deleted.jobs";
-constexpr std::size_t burial_bytes = 33;
-
-std::string name_of(JobId job) { return fmt::format("{:016x}.job", job); }
-
-JobId id_in(std::string_view text) {
-  JobId job = 0;
-  std::from_chars(text.data(), text.data() + std::min<std::size_t>(text.size(), 16), job, 16);
-  return job;
-}
-
-// Each line checks itself, so damage costs only the lines that it touches.
-std::string burial_of(JobId job, ClusterId cluster) {
-  return fmt::format("{:016x}{:016x}\n", job, XXH3_64bits_withSeed(&job, sizeof job, cluster));
-}
-
-std::set<JobId> burials_in(ByteView bytes, ClusterId cluster) {
-  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  std::set<JobId> jobs;
-  for (std::size_t at = 0; at + burial_bytes <= text.size(); ++at) {
-    if (text[at + burial_bytes - 1] != '\n') continue;
-    const std::string_view line = text.substr(at, burial_bytes);
-    if (line == burial_of(id_in(line), cluster)) jobs.insert(id_in(line));
-  }
-  return jobs;
-}
-
-// A job's file is a run of these, each behind a Head. After damage the next Head is searched for.
-struct Page {
-  ClusterId cluster = 0;
-  JobId job = 0;
-  Deed part;
-
-  void fields(auto& visit) {
-    visit(1, cluster);
-    visit(2, job);
-    visit(3, part);
-  }
-};
-
-struct Head {
-  static constexpr std::uint64_t signature = 0x3172657061507754;  // "TwPaper1"
-
-  std::uint64_t magic = signature;
-  std::uint64_t bytes = 0;
-};
-
-void add_page(Bytes& to, const Page& page) {
-  const Bytes bytes = stored::encode(page);
-  append(to, bytes_of(Head{.bytes = bytes.size()}));
-  append(to, bytes);
-}
-
-void merge(Deed& deed, Deed part) {
-  if (!part.definition.empty()) deed.definition = std::move(part.definition);
-  if (part.record.empty() || !part.stamp.replaces(deed.stamp)) return;
-  deed.record = std::move(part.record);
-  deed.stamp = part.stamp;
-}
-
-struct Contents {
-  Deed deed;
-  bool foreign = false;
-};
-
-Contents contents_of(ByteView rest, JobId job, ClusterId cluster) {
-  Contents contents;
-  const ByteView signature = bytes_of(Head::signature);
-  while ((rest = {std::ranges::search(rest, signature).begin(), rest.end()}).size() >= sizeof(Head)) {
-    const std::uint64_t bytes = load<Head>(rest.data()).bytes;
-    auto page = stored::decode<Page>(
-        rest.subspan(sizeof(Head), std::min<std::uint64_t>(bytes, rest.size() - sizeof(Head))));
-    rest = rest.subspan(page ? std::min<std::uint64_t>(sizeof(Head) + bytes, rest.size()) : 1);
-    if (!page || page->job != job) continue;
-    contents.foreign |= page->cluster != cluster;
-    if (page->cluster == cluster) merge(contents.deed, std::move(page->part));
-  }
-  return contents;
-}
 
 struct Salvage {
   Bytes bytes;
@@ -136,9 +51,10 @@ void Papers::on_listing(const Log::Listing& listing) {
   std::set<JobId> there;
   burials_listed_size_ = 0;
   for (const auto& [name, size] : listing) {
-    const JobId job = id_in(name);
     if (name == burials_name) burials_listed_size_ = size;
-    if (!name.ends_with(".job") || name != name_of(job)) continue;
+    const std::optional<JobId> named = deed_named_by(name);
+    if (!named) continue;
+    const JobId job = *named;
     there.insert(job);
     const auto known = sizes_.find(job);
     if (known == sizes_.end() || known->second != size || buried_.contains(job)) unread_.insert(job);
@@ -165,7 +81,7 @@ void Papers::on_listing(const Log::Listing& listing) {
 void Papers::check(JobId job) {
   const auto file = sizes_.find(job);
   if (file == sizes_.end()) return;
-  platform_.disk.uncache(name_of(job), 0, file->second);
+  platform_.disk.uncache(deed_name(job), 0, file->second);
   unread_.insert(job);
   next();
 }
@@ -240,11 +156,7 @@ void Papers::write_burials() {
   if (unrecorded_.empty() || shelf_.log().failing() ||
       platform_.disk.all_free_bytes() < unrecorded_.size() * burial_bytes + room_left_bytes)
     return;
-  Bytes lines;
-  for (const JobId job : unrecorded_) {
-    const std::string line = burial_of(job, cluster_);
-    tidewright::append(lines, std::as_bytes(std::span(line)));
-  }
+  Bytes lines = burial_lines(unrecorded_, cluster_);
   const std::size_t bytes = lines.size();
   append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
     if (burials_size_) *burials_size_ += bytes;
@@ -257,7 +169,7 @@ void Papers::load(JobId job) {
   if (buried_.contains(job)) return remove(job);
   busy_ = true;
   const auto take = [this, job](const Salvage& got) {
-    const Contents contents = contents_of(got.bytes, job, cluster_);
+    const DeedFile contents = deed_file_in(got.bytes, job, cluster_);
     if (contents.foreign && !sizes_.contains(job))
       platform_.log.warn("store: job {:016x} is another cluster's, and its files are left alone", job);
     if (got.whole) {
@@ -272,24 +184,18 @@ void Papers::load(JobId job) {
     set(job, is_news && unsure_.contains(job) ? Filed() : found);
     finish();
   };
-  const auto read = [this, job, take](const Result<>&) { read_file(platform_.disk, name_of(job), take); };
+  const auto read = [this, job, take](const Result<>&) { read_file(platform_.disk, deed_name(job), take); };
   if (sizes_.contains(job) && !flawed_.contains(job)) return read({});
-  platform_.disk.sync(name_of(job), read);  // it may be a copy that someone has just put back
+  platform_.disk.sync(deed_name(job), read);  // it may be a copy that someone has just put back
 }
 
 void Papers::write(JobId job, Deed deed) {
   if (buried_.contains(job)) return;
   Filed filed = filed_.contains(job) ? filed_.at(job) : Filed();
-  Bytes pages;
-  if (!deed.definition.empty() && !std::exchange(filed.defined, true))
-    add_page(pages, {cluster_, job, {.definition = std::move(deed.definition)}});
-  if (!deed.record.empty() && deed.stamp.replaces(filed.stamp)) {
-    filed.stamp = deed.stamp;
-    add_page(pages, {cluster_, job, {.record = std::move(deed.record), .stamp = deed.stamp}});
-  }
+  Bytes pages = pages_to_add(std::move(deed), filed, job, cluster_);
   const std::uint64_t size = pages.size() + (sizes_.contains(job) ? sizes_.at(job) : 0);
   if (pages.empty() || size > file_bytes_max || !has_room(pages.size())) return;
-  append(name_of(job), std::move(pages), [this, job, filed, size](bool synced) {
+  append(deed_name(job), std::move(pages), [this, job, filed, size](bool synced) {
     sizes_[job] = size;
     if (!synced) return void(unsure_.insert(job));
     unsure_.erase(job);
@@ -299,7 +205,7 @@ void Papers::write(JobId job, Deed deed) {
 
 void Papers::remove(JobId job) {
   busy_ = true;
-  platform_.disk.remove(name_of(job), [this, job](const Result<>&) {
+  platform_.disk.remove(deed_name(job), [this, job](const Result<>&) {
     sizes_.erase(job);
     unsure_.erase(job);
     set(job, {});
@@ -335,9 +241,9 @@ void Papers::read(JobId job, std::function<void(Deed)> done) {
   if (!filed_.contains(job) || buried_.contains(job)) return later_([done = std::move(done)] { done({}); });
   if (reads_ >= reads_max) return;
   ++reads_;
-  read_file(platform_.disk, name_of(job), [this, job, done = std::move(done)](const Salvage& got) {
+  read_file(platform_.disk, deed_name(job), [this, job, done = std::move(done)](const Salvage& got) {
     --reads_;
-    Deed deed = contents_of(got.bytes, job, cluster_).deed;
+    Deed deed = deed_file_in(got.bytes, job, cluster_).deed;
     if (filed_.contains(job) && filed_.at(job) != Filed{!deed.definition.empty(), deed.stamp}) check(job);
     done(std::move(deed));
   });

@@ -4,6 +4,7 @@ import shutil
 
 import machines
 import pytest
+from allocations import Allocations
 from product import ROOT
 from rig import LocalRig
 from trial import Trial
@@ -63,6 +64,12 @@ def judged(trial):
 def local(begin, tmp_path):
     """`with local(nodes, threads=) as trial`: a cluster made by `up`."""
     return contextlib.contextmanager(lambda nodes, threads=1: judged(begin(LocalRig(tmp_path, nodes, threads))))
+
+
+@pytest.fixture
+def allocated(begin, tmp_path):
+    """`with allocated(nodes) as trial`: a cluster that can be moved."""
+    return contextlib.contextmanager(lambda nodes: judged(begin(Allocations(tmp_path, nodes))))
 
 
 @pytest.fixture

@@ -1,8 +1,9 @@
-"""deploy/trace.sbatch, against a real Slurm with four nodes on this machine."""
+"""deploy/trace.sbatch, against a real Slurm with five nodes on this machine."""
 
 import contextlib
 import functools
 import os
+import re
 import shutil
 import signal
 import socket
@@ -15,7 +16,7 @@ import pytest
 import stores
 import tomli_w
 import wind_files
-from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, Reference, until, write_drifters
+from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, Reference, until, write_drifters, write_job
 from other_formats import exact_winds
 from ports import free_ports
 
@@ -34,7 +35,9 @@ SelectType=select/cons_tres
 SlurmdParameters=config_overrides
 ReturnToService=2
 NodeName=n[1-4] NodeHostname={host} NodeAddr=127.0.0.1 Port=[{ports[1]}-{ports[4]}] CPUs=1
-PartitionName=all Nodes=ALL Default=YES
+NodeName=large NodeHostname={host} NodeAddr=127.0.0.1 Port={ports[5]} CPUs=128
+PartitionName=all Nodes=n[1-4] Default=YES
+PartitionName=large Nodes=large
 """
 
 
@@ -47,9 +50,9 @@ def slurm():
         folder = Path(name)  # short, since it holds sockets
         environment = os.environ | {"SLURM_CONF": str(folder / "slurm.conf"), "TIDEWRIGHT": str(BINARY)}
         host = socket.gethostname().partition(".")[0]
-        (folder / "slurm.conf").write_text(CONFIGURATION.format(host=host, folder=folder, ports=free_ports(5)))
+        (folder / "slurm.conf").write_text(CONFIGURATION.format(host=host, folder=folder, ports=free_ports(6)))
         (folder / "key").write_bytes(os.urandom(64))
-        environment["TIDEWRIGHT_PORT"] = str(free_ports(4)[0])
+        environment["TIDEWRIGHT_PORT"] = str(free_ports(16)[0])
 
         def start(*line):
             daemon = daemons.enter_context(subprocess.Popen(line, env=environment, stdin=subprocess.DEVNULL))
@@ -63,9 +66,9 @@ def slurm():
         start("munged", "-F", "-f", *(f"--{option}={folder / file}" for option, file in files.items()))
         until((folder / "munge.sock").exists, "munge is up")
         start("slurmctld", "-D")
-        for node in range(1, 5):
-            start("slurmd", "-D", "-N", f"n{node}")
-        until(lambda: command("sinfo", "--noheader", "--format=%D %T") == "4 idle", "Slurm's nodes are up")
+        for node in ("n1", "n2", "n3", "n4", "large"):
+            start("slurmd", "-D", "-N", node)
+        until(lambda: command("sinfo", "--noheader", "--format=%D %T") == "5 idle", "Slurm's nodes are up")
         yield command
         command("scancel", "--user=root")
         until(lambda: not command("squeue", "--noheader"), "Slurm's jobs have ended")
@@ -85,7 +88,7 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     cluster = Cluster(state)
 
     def allocate(nodes):
-        options = ["--parsable", f"--nodes={nodes}", f"--output={tmp_path}/%j.out"]
+        options = ["--parsable", f"--nodelist={nodes}", f"--output={tmp_path}/%j.out"]
         return slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", state, job.file, out, "--threads", "1")
 
     def await_end(allocation):
@@ -95,27 +98,29 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     def ready():
         return [node["host"] for node in cluster.status()["nodes"] if node["ready"]]
 
-    first = allocate(4)
+    first = allocate("n3,n4")
     job_id = until(lambda: (state / "job").exists() and (state / "job").read_text().strip(), "the job is submitted")
     until(lambda: cluster.status(job_id)["stored_until"] > 0, "something is stored")
+    rival = tmp_path / f"{allocate('n1,n2')}.out"
+    until(lambda: rival.exists() and f"--dependency=afterany:{first}" in rival.read_text(), "a rival is refused")
     slurm("scancel", first)
     await_end(first)
     assert not out.exists()
-    assert "--nodelist=n1,n2,n3,n4" in await_end(allocate(3))
 
-    second = allocate(4)
+    second = allocate("n[1-4]")
+    until(lambda: "[move]" in cluster.file.read_text(), "the cluster has moved")
     until(lambda: "running" in cluster("status", job_id, expect=None).stdout and len(ready()) == 4, "it has resumed")
-    crashed, _ = node_process(state / "data/n2")
+    crashed, _ = node_process(state / "data/1")
     os.kill(crashed, signal.SIGKILL)
-    until(lambda: (node_process(state / "data/n2") or [crashed])[0] != crashed, "the node is started again")
-    for pid in reversed(node_process(state / "data/n4")):
+    until(lambda: (node_process(state / "data/1") or [crashed])[0] != crashed, "the node is started again")
+    for pid in reversed(node_process(state / "data/3")):
         os.kill(pid, signal.SIGKILL)
     job.let_through()
     print(await_end(second))
 
     assert (state / "job").read_text().strip() == job_id
     assert job.reference().digest.encode() in subprocess.check_output(["ncdump", "-h", out])
-    assert not any(node_process(state / f"data/n{node}") for node in range(1, 5))
+    assert not any(node_process(state / f"data/{node}") for node in range(4))
     shutil.rmtree(state)
 
 
@@ -180,6 +185,31 @@ def test_a_count_of_tasks_starts_no_more_nodes(slurm, tmp_path):
     shutil.rmtree(tmp_path / "state")
 
 
+def test_a_large_machine_is_filled_with_nodes_that_share_its_cores_and_memory(slurm, tmp_path):
+    noted = tmp_path / "noted"
+    noted.write_text(f'#!/bin/sh\n[ "$1" = node ] && echo "$@" >>{tmp_path}/starts\nexec {BINARY} "$@"\n')
+    noted.chmod(0o755)
+    job, out = write_job(tmp_path), tmp_path / "out.nc"
+    options = ["--partition=large", f"--export=ALL,TIDEWRIGHT={noted}", f"--output={tmp_path}/%j.out"]
+    slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", tmp_path / "state", job, out)
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
+    assert re.findall(r"--nodes-here (\d+) --threads (\d+)", (tmp_path / "starts").read_text()) == [("16", "8")] * 16
+    shutil.rmtree(tmp_path / "state")
+
+
+def test_results_on_the_machines_own_disks_need_the_same_machines(slurm, tmp_path):
+    state, job = tmp_path / "state", write_job(tmp_path)
+    own = f"--export=ALL,TIDEWRIGHT_DATA={state}/own"
+    first = trace_to_its_end(slurm, state, job, [own, "--nodelist=n1,n2"])
+    line = [ROOT / "deploy/trace.sbatch", state, job, tmp_path / "out.nc"]
+    slurm("sbatch", own, "--nodelist=n2,n3", f"--output={tmp_path}/refusal", *line)
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    assert "--nodelist=n1,n2" in (tmp_path / "refusal").read_text()
+    assert trace_to_its_end(slurm, state, job, [own, "--nodelist=n1,n2"]) == first
+    shutil.rmtree(state)
+
+
 def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path):
     state, job = tmp_path / "state", GatedJob(tmp_path)
     (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0\n" * 500)
@@ -188,10 +218,10 @@ def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path
     line = [ROOT / "deploy/trace.sbatch", state, job.file, tmp_path / "out.nc", "--threads", "1"]
     allocation = slurm("sbatch", "--parsable", "--nodes=2", f"--output={tmp_path}/%j.out", *line)
     first = until(lambda: (state / "job").exists() and (state / "job").read_text().strip(), "the job is submitted")
-    until(lambda: Cluster(state).status(first)["stored_until"] > 0 and list(state.glob("data/n2/*.job")), "it is kept")
+    until(lambda: Cluster(state).status(first)["stored_until"] > 0 and list(state.glob("data/1/*.job")), "it is kept")
     slurm("scancel", allocation)
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
-    shutil.rmtree(state / "data/n1")
+    shutil.rmtree(state / "data/0")
     job.let_through()
     assert trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() != first
     shutil.rmtree(state)

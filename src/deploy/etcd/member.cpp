@@ -8,9 +8,8 @@
 #include <csignal>
 #include <limits>
 #include <random>
-#include <sstream>
 
-#include "base/own_files.hpp"
+#include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
@@ -25,18 +24,6 @@ constexpr unsigned failed_starts_max = 3;
 constexpr auto failures_forgotten_after = 20s;  // the cause, such as a full disk, may have passed
 constexpr auto patience_with_reading = 30s;
 
-// A bundle has etcd beside our own program.
-Result<fs::path> find_etcd() {
-  if (const auto own = own_file("etcd"); own && ::access(own->c_str(), X_OK) == 0) return *own;
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(std::string(path ? path : "") + ":/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const fs::path program = fs::path(folder) / "etcd";
-    if (program.is_absolute() && ::access(program.c_str(), X_OK) == 0) return program;
-  }
-  return failure("etcd is not installed; install etcd-server, or use the folder that `make bundle` makes");
-}
-
 Result<std::string> listen_url(const std::string& address) {
   const auto local = platform::Address::parse(address).and_then(platform::listening_address);
   TW_TRY(local);
@@ -45,7 +32,8 @@ Result<std::string> listen_url(const std::string& address) {
   return "https://" + local->text();
 }
 
-std::vector<std::string> security_flags(const std::string& certificate, const std::string& key) {
+std::vector<std::string> security_flags(const fs::path& folder) {
+  const std::string certificate = folder / "certificate.pem", key = folder / "key.pem";
   std::vector<std::string> flags{
       // etcd 3.4 cannot be told to refuse TLS 1.2. This leaves TLS 1.2 only a suite that needs an RSA
       // key, which we do not have. TLS 1.3 has suites of its own.
@@ -54,7 +42,7 @@ std::vector<std::string> security_flags(const std::string& certificate, const st
       "--experimental-peer-skip-client-san-verification"};
   for (const char* port : {"", "peer-"}) {
     flags.push_back(fmt::format("--{}client-cert-auth", port));
-    flags.push_back(fmt::format("--{}cert-file={}", port, certificate));
+    flags.push_back(fmt::format("--{0}cert-file={1}/{0}certificate.pem", port, folder.string()));
     flags.push_back(fmt::format("--{}key-file={}", port, key));
     flags.push_back(fmt::format("--{}trusted-ca-file={}", port, certificate));
   }
@@ -351,8 +339,11 @@ Result<> EtcdMember::begin_new_data(std::uint64_t token) {
 }
 
 Result<> EtcdMember::write_credentials() const {
-  for (const auto& [name, text] : {std::pair("certificate.pem", &cluster_.credentials.certificate),
-                                   std::pair("key.pem", &cluster_.credentials.private_key)}) {
+  const std::string own =
+      cluster_.credentials.certificate_for(platform::Address::parse(cluster_.etcd[index_].peer)->host);
+  for (const auto& [name, text] :
+       {std::pair("certificate.pem", &cluster_.credentials.certificate),
+        std::pair("peer-certificate.pem", &own), std::pair("key.pem", &cluster_.credentials.private_key)}) {
     TW_TRY(platform::write_private(process_.folder() / name, *text));
   }
   return {};
@@ -365,7 +356,6 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
   TW_TRY(program);
   TW_TRY(for_clients);
   TW_TRY(for_peers);
-  const fs::path certificate = process_.folder() / "certificate.pem", key = process_.folder() / "key.pem";
   TW_TRY(platform::create_folder(process_.data()));
   if (::chmod(process_.data().c_str(), 0700) != 0)
     return platform::system_failure("protect", process_.data());
@@ -399,7 +389,7 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
       .environment = {"GOMAXPROCS=4"},
       .ends_with_caller = ends_with_caller_,
       .works_in_folder = true};
-  std::ranges::copy(security_flags(certificate, key), std::back_inserter(command.arguments));
+  std::ranges::copy(security_flags(process_.folder()), std::back_inserter(command.arguments));
   ++failed_starts_;
   set_aside_.reset();
   known_as_ = Known::nothing;

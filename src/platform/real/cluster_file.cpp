@@ -49,6 +49,14 @@ Result<ClusterFile> from_table(const toml::table& table) {
   if (!as_drawn && !cluster.credentials.certificate_fits_private_key()) {
     return bad_input("credentials.certificate and credentials.private_key are not a pair");
   }
+  if (const auto move = table["move"]) {
+    const std::string id = move["cluster"].value_or("");
+    cluster.first_id = std::strtoull(id.c_str(), nullptr, 16);
+    cluster.generation = move["generation"].value_or(0);
+    cluster.nodes = move["nodes"].value_or(0U);
+    if (cluster.generation < 1 || id != fmt::format("{:016x}", cluster.first_id))
+      return bad_input("its [move] is not as it was written");
+  }
   return cluster;
 }
 
@@ -74,11 +82,25 @@ std::string to_text(const ClusterFile& cluster) {
     if (!member.node.empty())
       text += fmt::format("node = \"{}\"\nwarden = \"{}\"\n", member.node, member.warden);
   }
+  if (cluster.generation > 0) {
+    text += fmt::format("\n[move]\ncluster = \"{:016x}\"\ngeneration = {}\nnodes = {}\n", cluster.first_id,
+                        cluster.generation, cluster.nodes);
+  }
   if (secrets.read_only) return text + fmt::format("\n[credentials]\nreader_key = \"{}\"\n", secrets.key);
   return text + fmt::format(
                     "\n[credentials]\nkey = \"{}\"\npair_checksum = \"{}\"\n"
                     "certificate = '''\n{}'''\nprivate_key = '''\n{}'''\n",
                     secrets.key, checksum_of_pair(secrets), secrets.certificate, secrets.private_key);
+}
+
+Result<ClusterFile> draw(std::vector<ClusterFile::EtcdMember> etcd, std::vector<std::string> contacts) {
+  std::vector<std::string> hosts;
+  for (const ClusterFile::EtcdMember& member : etcd) {
+    const auto address = Address::parse(member.peer);
+    TW_TRY(address);
+    hosts.push_back(address->host);
+  }
+  return ClusterFile{std::move(etcd), std::move(contacts), Credentials::draw(hosts)};
 }
 
 }  // namespace
@@ -95,15 +117,23 @@ Result<ClusterFile> ClusterFile::load(const std::filesystem::path& path) {
 
 Result<ClusterFile> ClusterFile::create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,
                                         std::vector<std::string> contacts) {
-  std::vector<std::string> hosts;
-  for (const EtcdMember& member : etcd) {
-    const auto address = Address::parse(member.peer);
-    TW_TRY(address);
-    hosts.push_back(address->host);
-  }
-  ClusterFile cluster{std::move(etcd), std::move(contacts), Credentials::draw(hosts)};
-  TW_TRY(write_private(path, to_text(cluster)));
+  Result<ClusterFile> cluster = draw(std::move(etcd), std::move(contacts));
+  if (cluster) TW_TRY(cluster->write(path));
   return cluster;
+}
+
+Result<ClusterFile> ClusterFile::moved(std::vector<EtcdMember> members, std::uint32_t node_count) const {
+  Result<ClusterFile> next = draw(std::move(members), {});
+  TW_TRY(next);
+  for (const EtcdMember& member : next->etcd) next->contacts.push_back(member.node);
+  next->generation = generation + 1;
+  next->first_id = id();
+  next->nodes = node_count;
+  return next;
+}
+
+Result<> ClusterFile::write(const std::filesystem::path& path) const {
+  return write_private(path, to_text(*this));
 }
 
 Result<> ClusterFile::write_for_readers(const std::filesystem::path& path) const {
@@ -112,7 +142,7 @@ Result<> ClusterFile::write_for_readers(const std::filesystem::path& path) const
     if (!member.node.empty() && std::ranges::count(shared.contacts, member.node) == 0)
       shared.contacts.push_back(member.node);
   }
-  return write_private(path, to_text(shared));
+  return shared.write(path);
 }
 
 }  // namespace tidewright::platform

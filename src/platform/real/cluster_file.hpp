@@ -23,12 +23,23 @@ struct ClusterFile {
   std::vector<std::string> contacts;
   Credentials credentials;
   std::int64_t format = stored::format;  // of what its etcd holds
+  // Since a `move`: how many there have been, the id that the first keys gave, and how many nodes were to
+  // start.
+  std::int64_t generation = 0;
+  std::uint64_t first_id = 0;
+  std::uint32_t nodes = 0;
+
+  // Tells this cluster's data from another's.
+  std::uint64_t id() const { return generation > 0 ? first_id : credentials.cluster_id(); }
 
   // Any fault is bad input.
   static Result<ClusterFile> load(const std::filesystem::path& path);
   // Draws new credentials, and writes the file durably, for its owner's eyes only.
   static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,
                                     std::vector<std::string> contacts);
+  // The next generation: the same cluster, with new credentials, and an etcd that these nodes run.
+  Result<ClusterFile> moved(std::vector<EtcdMember> members, std::uint32_t node_count) const;
+  Result<> write(const std::filesystem::path& path) const;
   // Writes a file with which a client can only read. It names no member of etcd.
   Result<> write_for_readers(const std::filesystem::path& path) const;
 };

@@ -44,25 +44,35 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-Certificate self_signed(EVP_PKEY* key, const std::vector<std::string>& hosts) {
+void add_to(X509_NAME* name, const char* field, const char* value) {
+  X509_NAME_add_entry_by_txt(name, field, MBSTRING_ASC, reinterpret_cast<const unsigned char*>(value), -1, -1,
+                             0);
+}
+
+// In PEM. One that is no authority has the key of the authority that signs it.
+std::string certificate_of(EVP_PKEY* key, const std::vector<std::string>& hosts, bool is_authority) {
   Certificate certificate(X509_new());
   X509* made = certificate.get();
   X509_set_version(made, X509_VERSION_3);
-  ASN1_INTEGER_set(X509_get_serialNumber(made), 1);
+  ASN1_INTEGER_set(X509_get_serialNumber(made), is_authority ? 1 : 2);
   // Valid at all times: a machine whose clock jumps must not be shut out.
   ASN1_TIME_set_string_X509(X509_getm_notBefore(made), "19500101000000Z");
   ASN1_TIME_set_string_X509(X509_getm_notAfter(made), "99991231235959Z");
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(made), "O", MBSTRING_ASC,
-                             reinterpret_cast<const unsigned char*>("Tidewright"), -1, -1, 0);
+  add_to(X509_get_subject_name(made), "O", "Tidewright");
   X509_set_issuer_name(made, X509_get_subject_name(made));
+  if (!is_authority) add_to(X509_get_subject_name(made), "OU", "member");
   X509_set_pubkey(made, key);
-  extend(made, NID_basic_constraints, "critical,CA:TRUE");
-  extend(made, NID_key_usage, "critical,digitalSignature,keyCertSign");
+  if (is_authority) {
+    extend(made, NID_basic_constraints, "critical,CA:TRUE");
+    extend(made, NID_key_usage, "critical,digitalSignature,keyCertSign");
+  }
   extend(made, NID_ext_key_usage, "serverAuth,clientAuth");
   extend(made, NID_subject_alt_name, alternative_names(hosts));
   TW_CHECK(X509_sign(made, key, EVP_sha256()) > 0);
-  return certificate;
+  return written_by([&](BIO* to) { return PEM_write_bio_X509(to, made); });
 }
+
+int no_password(char*, int, int, void*) { return -1; }
 
 Credentials::Key derive(const Credentials::Key& key, std::string_view purpose) {
   Credentials::Key derived;
@@ -78,12 +88,18 @@ Credentials Credentials::draw(const std::vector<std::string>& etcd_hosts) {
   TW_CHECK(RAND_priv_bytes(shared.data(), shared.size()) == 1);
   const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   TW_CHECK(key != nullptr);
-  const Certificate certificate = self_signed(key.get(), etcd_hosts);
   return {.key = fmt::format("{:02x}", fmt::join(shared, "")),
-          .certificate = written_by([&](BIO* to) { return PEM_write_bio_X509(to, certificate.get()); }),
+          .certificate = certificate_of(key.get(), etcd_hosts, true),
           .private_key = written_by([&](BIO* to) {
             return PEM_write_bio_PrivateKey(to, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
           })};
+}
+
+std::string Credentials::certificate_for(const std::string& host) const {
+  const PrivateKey secret(
+      PEM_read_bio_PrivateKey(stream_of(private_key).get(), nullptr, no_password, nullptr));
+  TW_CHECK(secret != nullptr);
+  return certificate_of(secret.get(), {host}, false);
 }
 
 Credentials Credentials::for_readers() const {
@@ -109,7 +125,6 @@ std::optional<Credentials::Key> Credentials::key_bytes() const {
 }
 
 bool Credentials::certificate_fits_private_key() const {
-  const auto no_password = [](char*, int, int, void*) { return -1; };
   const Certificate shown(PEM_read_bio_X509(stream_of(certificate).get(), nullptr, no_password, nullptr));
   const PrivateKey secret(
       PEM_read_bio_PrivateKey(stream_of(private_key).get(), nullptr, no_password, nullptr));

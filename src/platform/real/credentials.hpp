@@ -19,6 +19,8 @@ struct Credentials {
 
   static Credentials draw(const std::vector<std::string>& etcd_hosts);
 
+  // For a member of etcd to show to the others, wherever it now is. It goes with `private_key`.
+  std::string certificate_for(const std::string& host) const;
   // What may only read. Its key is derived from ours, and does not reveal it.
   Credentials for_readers() const;
   // Tells this cluster's data from another's, and does not reveal the key.

@@ -27,7 +27,7 @@ constexpr std::size_t reply_bytes_max = GiB;
 
 asio::ssl::context tls_context(const Credentials& credentials) {
   asio::ssl::context context(asio::ssl::context::tlsv13_client);
-  // This is the only certificate trusted, and it signs no other, so names need no checking.
+  // This is the only certificate trusted, and it signs no other key, so names need no checking.
   context.add_certificate_authority(asio::buffer(credentials.certificate));
   context.set_verify_mode(asio::ssl::verify_peer);
   context.use_certificate(asio::buffer(credentials.certificate), asio::ssl::context::pem);

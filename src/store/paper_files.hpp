@@ -1,0 +1,30 @@
+// The files in which a data folder keeps deeds, and notes of deleted jobs. docs/storage.md has the formats.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "store/paper.hpp"
+
+namespace tidewright::store {
+
+inline const std::string burials_name = "deleted.jobs";
+constexpr std::size_t burial_bytes = 33;
+
+Bytes burial_lines(const std::set<JobId>& jobs, ClusterId cluster);
+std::set<JobId> burials_in(ByteView bytes, ClusterId cluster);
+
+std::string deed_name(JobId job);
+std::optional<JobId> deed_named_by(const std::string& name);
+
+struct DeedFile {
+  Deed deed;
+  bool foreign = false;  // it has pages of another cluster
+};
+DeedFile deed_file_in(ByteView rest, JobId job, ClusterId cluster);
+// What to append to a file that has `filed`, which then says what the file will have.
+Bytes pages_to_add(Deed deed, Filed& filed, JobId job, ClusterId cluster);
+void merge(Deed& deed, Deed part);
+
+}  // namespace tidewright::store

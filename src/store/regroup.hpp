@@ -1,0 +1,33 @@
+// Deals the data folders of a stopped cluster to another number of nodes. No chunk is copied or removed.
+#pragma once
+
+#include <span>
+
+#include "platform/disk.hpp"
+#include "store/paper.hpp"
+
+namespace tidewright::store {
+
+// A data folder that no node is using. Each change is durable when it returns.
+class IdleFolder {
+ public:
+  virtual ~IdleFolder() = default;
+  virtual std::string name() const = 0;  // for messages
+  virtual Result<std::vector<platform::Disk::File>> list() const = 0;
+  virtual Result<Bytes> read(const std::string& file) const = 0;
+  virtual Result<> append(const std::string& file, ByteView bytes) = 0;
+  virtual Result<> remove(const std::string& file) = 0;
+  // At one stroke, to a folder of the same kind.
+  virtual Result<> give(const std::string& file, IdleFolder& to, const std::string& as) = 0;
+};
+using IdleFolders = std::span<IdleFolder* const>;
+
+// Bad input if one holds a job of another cluster.
+Result<> check_owner(IdleFolders folders, ClusterId cluster);
+
+// Tells those that stay of every deletion and every job's end that any folder knows of, so that an old copy
+// among them has caught up before its node starts. Then gives them the chunks of those that leave.
+// It may be stopped anywhere, and begun again with the folders in any roles.
+Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster);
+
+}  // namespace tidewright::store
