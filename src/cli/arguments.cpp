@@ -42,8 +42,8 @@ job::JobReader reader_of(const std::string& cluster_file) {
       return bad_input(fmt::format("job {} is {}, not done; `tidewright wait` for it first", text,
                                    control::name_of(results->status().state)));
     }
-    const auto tracks = [client, source = results->source()](job::TrajectoryRange range,
-                                                             const job::TrackSink& sink) {
+    const auto tracks = [client, source = results->ends()](job::TrajectoryRange range,
+                                                           const job::TrackSink& sink) {
       return source(range, sink);
     };
     return job::DoneJob{std::make_shared<const job::Job>(results->job()), tracks};

@@ -38,7 +38,10 @@ Result<> print_fingerprint(const Options& options) {
   std::uint64_t hash = 0;
   const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
   add(wire::encode(submission->job));
-  for (const job::Seed& seed : submission->seeds) add(wire::encode(seed));
+  constexpr std::uint64_t rows_at_once = 1024;
+  const std::uint64_t rows = submission->job.seeding.listed ? submission->job.seed_rows() : 0;
+  for (std::uint64_t first = 0; first < rows; first += rows_at_once)
+    add(wire::encode(submission->rows_of({first, std::min(first + rows_at_once, rows)})));
   fmt::print("{:016x}\n", hash);
   return {};
 }

@@ -46,25 +46,34 @@ void add_sifted(ByteView sifted, std::span<job::Track> tracks) {
 
 }  // namespace
 
+void Reader::Batch::want(std::uint32_t first, std::uint32_t end) {
+  first_leg = first;
+  legs.resize(end);
+  for (std::uint32_t leg = 0; leg < first; ++leg) legs[leg].slices.emplace();
+}
+
 std::uint32_t Reader::Batch::first_missing() const {
   return std::ranges::find_if(legs, [](const Leg& leg) { return !leg.slices; }) - legs.begin();
 }
 
 Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-               job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed)
+               job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed,
+               std::uint32_t first_leg)
     : StoreChannel(clock, network),
       id_(id),
       job_(job),
       range_(range),
       extent_(extent),
       confirmed_(confirmed),
+      first_leg_(first_leg),
       format_(store::SliceFormat::of(job)),
       next_(range.first),
       alarm_(clock.alarm([this] { tick(); })) {
   TW_CHECK(range.first <= range.end && range.end <= job.trajectories());
-  const std::size_t records = job.timeline.steps / job.timeline.record_every + 2;
+  const std::size_t records = (job.timeline.steps - job.leg_begin(first_leg)) / job.timeline.record_every + 2;
   const std::size_t slice_bytes =
-      format_.trajectories * (records * job.record_bytes() + job.legs() * sizeof(job::ParticleHeader));
+      format_.trajectories *
+      (records * job.record_bytes() + (job.legs() - first_leg) * sizeof(job::ParticleHeader));
   batch_slices_ = std::max<std::size_t>(1, batch_bytes_wanted / slice_bytes);
   batches_max_ = std::clamp<std::size_t>(window_bytes_max / (batch_slices_ * slice_bytes), 1, 16);
   if (slice_bytes > window_bytes_max && format_.trajectories > 1) {
@@ -143,7 +152,7 @@ Result<std::span<const job::Track>> Reader::take() {
   TW_TRY(taken);
   Batch& batch = *taken;
   // A prefix ends where the legs of two runs meet.
-  for (std::size_t leg = 1; leg < batch.legs.size(); ++leg)
+  for (std::size_t leg = batch.first_leg + 1; leg < batch.legs.size(); ++leg)
     if (!store::follows(batch.legs[leg].slices->before, batch.legs[leg - 1].slices->outcome))
       batch.legs.resize(leg);
   tracks_.resize(batch.range.size());
@@ -158,7 +167,7 @@ Result<std::span<const job::Track>> Reader::take() {
   std::vector<std::size_t> offsets(batch.legs.size());
   for (std::uint32_t i = 0; i < batch.end_slice - batch.first_slice; ++i) {
     const std::span<job::Track> rest = std::span(tracks_).subspan(std::size_t{i} * format_.trajectories);
-    for (std::uint32_t leg = 0; leg < batch.legs.size(); ++leg) {
+    for (std::uint32_t leg = batch.first_leg; leg < batch.legs.size(); ++leg) {
       const store::Slices::Leg& slices = *batch.legs[leg].slices;
       if (batch.legs[leg].is_sifted) {
         add_sifted(slices.bytes, tracks_);
@@ -224,7 +233,7 @@ void Reader::open_batches() {
     batch.range = {first_of(batch.first_slice), first_of(batch.end_slice)};
     if (sifted_trajectories_ > 0)
       batch.range = {next_, std::min({batch.range.end, range_.end, next_ + sifted_trajectories_})};
-    batch.legs.resize(job_.legs());
+    batch.want(first_leg_, job_.legs());
     if (confirmed_ != nullptr && !confirmed_->empty()) batch.outcome = (*confirmed_)[batch.shard];
     next_ = std::min(batch.range.end, range_.end);
     advance(batches_.emplace_back(std::move(batch)));
@@ -235,10 +244,8 @@ void Reader::open_piece(Batch batch) {
   const Piece& piece = pieces_[next_++];
   batch.first_slice = piece.slice.value_or(0);
   batch.end_slice = piece.slice ? *piece.slice + 1 : 0;
-  batch.first_leg = piece.first_leg;
   batch.outcome = piece.outcome;
-  batch.legs.resize(piece.end_leg);
-  for (std::uint32_t leg = 0; leg < piece.first_leg; ++leg) batch.legs[leg].slices.emplace();  // not wanted
+  batch.want(piece.first_leg, piece.end_leg);
   advance(batches_.emplace_back(std::move(batch)));
 }
 

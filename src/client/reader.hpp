@@ -23,8 +23,10 @@ class Reader : private StoreChannel {
 
   // The job must outlive it, and the range must lie within the job. A leg is taken only if the next was begun
   // from it, and the last only if it ends as `confirmed` says, if that is given. That must outlive it too.
+  // A whole read may leave out the legs before `first_leg`.
   Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-         job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed = nullptr);
+         job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed = nullptr,
+         std::uint32_t first_leg = 0);
   // One slice of some legs of a sum shard; or none, to learn the legs' outcomes.
   struct Piece {
     std::uint32_t shard = 0;
@@ -71,6 +73,7 @@ class Reader : private StoreChannel {
     std::uint32_t proven = 0;              // how many legs, from the last one back, are known to lead to it
     bool refuted = false;                  // some holder gave a leg that does not
 
+    void want(std::uint32_t first, std::uint32_t end);  // of the legs
     std::uint32_t first_missing() const;
     bool complete() const { return first_missing() == legs.size(); }
   };
@@ -117,6 +120,7 @@ class Reader : private StoreChannel {
   std::vector<Piece> pieces_;
   Extent extent_;
   const store::Outcomes* confirmed_;
+  const std::uint32_t first_leg_;
   const store::SliceFormat format_;
   std::uint32_t batch_slices_ = 1;
   std::size_t batches_max_ = 1;

@@ -38,6 +38,28 @@ job::TrackSource Results::survivors() const {
   };
 }
 
+job::TrackSource Results::ends() const {
+  TW_CHECK(complete());
+  return [*this](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
+    TW_TRY(fetch_ends());
+    Connection& connection = client_->connection();
+    bool ends_early = false;  // some trajectory, which so has no record in the last leg
+    const auto pass_on = [&](std::span<const job::Track> tracks) -> Result<> {
+      ends_early = std::ranges::any_of(tracks, [](const job::Track& track) { return track.steps.empty(); });
+      if (ends_early) return failure("the last leg is not enough");
+      range.first += tracks.size();
+      return sink(tracks);
+    };
+    {
+      Reader reader(connection.clock(), connection.network(), status_.id, *job_, range, Reader::Extent::whole,
+                    &*proofs_->ends, job_->legs() - 1);
+      Result<> driven = drive(reader, [&] { return reader.take().and_then(pass_on); });
+      if (!ends_early) return driven;
+    }
+    return read(range, sink, false);
+  };
+}
+
 bool Results::is_beyond_repair() const {
   const Result<control::JobStatus> now = client_->status(status_.id);
   return now && now->shortage && now->shortage->is_beyond_repair;

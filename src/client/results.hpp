@@ -29,6 +29,8 @@ class Results {
   // The same, but where a complete job has lost chunks that cannot be made again, or not within that minute,
   // it gives the prefixes that survive.
   job::TrackSource survivors() const;
+  // Of a complete job. Each track has its last record and its ending, and may lack the rest.
+  job::TrackSource ends() const;
   // For a job that is complete. Like the source, it waits at any chunk that is being made again.
   Result<sums::Entries> sheet(sums::Sheet sheet) const;
   Result<Verification> verify() const;

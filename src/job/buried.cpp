@@ -8,7 +8,8 @@
 
 namespace tidewright::job {
 
-Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds, double slack) try {
+Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds, double slack,
+                                        std::uint64_t rows_before) try {
   const std::optional<std::uint32_t> ground = job.field.vertical.surface_pressure;
   if (!ground) return {};
   const field::Bricks bricks(job.field, {.cells = {32, 32, job.field.axes[2].cells()}});
@@ -31,7 +32,10 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
 
   std::map<std::size_t, Buried> found;
   for (std::uint32_t member = 0; member < job.field.members; ++member) {
-    if (own_rows > 0) sort_rows(member * own_rows, own_rows);
+    const auto begin_of = [&](std::uint64_t nth) {
+      return std::clamp(nth * own_rows, rows_before, rows_before + seeds.size()) - rows_before;
+    };
+    if (own_rows > 0) sort_rows(begin_of(member), begin_of(member + 1) - begin_of(member));
     for (const auto& [place, some] : rows) {
       sampler.focus_on(member, place.second, windows.snapshots(place.first));
       for (const std::size_t row : some) {

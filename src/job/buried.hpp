@@ -22,8 +22,9 @@ inline bool is_above_top(double z, double ground, const field::Levels& levels, d
 }
 
 // By row. None, if the field has no ground. Members share the rows, unless they are an earlier job's.
+// Those may be only a part, with `rows_before` them.
 Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds,
-                                        double slack = ground_slack);
+                                        double slack = ground_slack, std::uint64_t rows_before = 0);
 
 // Such as "300 is above the top level, which is at 600 hPa there".
 std::string why_buried(const Job& job, const Seed& seed, const Buried& buried);

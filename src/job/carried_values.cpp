@@ -17,14 +17,11 @@ std::string epoch_in(const std::string& text) {
 }
 
 // Whether a C++ physics takes it up is known only once it asks.
-void check_flaws(const Origin& earlier, LastRecords::Variable& variable, const Physics& physics) {
+void check_flaws(const Origin& earlier, const LastRecords::Variable& variable, const Physics& physics) {
   const auto flawed =
       std::ranges::find_if(variable.values, [](double each) { return !Seed::flaw_of(each).empty(); });
-  if (flawed == variable.values.end()) return;
-  const double mark = *flawed;
-  if (std::ranges::count(physics.keywords, variable.name) > 0)
-    earlier.refuse(fmt::format("its '{}' {}", variable.name, Seed::flaw_of(mark)));
-  std::ranges::fill(variable.values, mark);  // so that the first particle shows it
+  if (flawed != variable.values.end() && std::ranges::count(physics.keywords, variable.name) > 0)
+    earlier.refuse(fmt::format("its '{}' {}", variable.name, Seed::flaw_of(*flawed)));
 }
 
 // An export labels a column that has no units as the field's variable of that name. Only of this physics' own
@@ -81,19 +78,26 @@ std::string other_units_text(const std::string& name, const std::string& theirs,
       name, theirs, ours, units_line(name, theirs));
 }
 
-void carry_values(const Origin& earlier, LastRecords& last, Submission& submission) {
+void name_values(const Origin& earlier, const LastRecords& last, Submission& submission) {
   const Section stated = earlier.particles.section("units");
   for (const std::string& name : stated.keys()) {
     if (std::ranges::count(last.variables, name, &LastRecords::Variable::name) == 0)
       stated.refuse(name, "the earlier job brings no such starting value; remove it");
   }
-  for (LastRecords::Variable& variable : last.variables) {
-    check_flaws(earlier, variable, submission.job.physics);
+  for (const LastRecords::Variable& variable : last.variables) {
     if (!is_declared(earlier, last, variable, submission.job))
       submission.undeclared_units[variable.name] = variable.units;
     submission.job.seeding.columns.push_back(variable.name);
-    for (std::size_t row = 0; row < submission.seeds.size(); ++row)
-      submission.seeds[row].values.push_back(variable.values[row]);
+  }
+}
+
+void carry_values(const Origin& earlier, const LastRecords& last, const Physics& physics,
+                  std::span<Seed> seeds) {
+  for (const LastRecords::Variable& variable : last.variables) check_flaws(earlier, variable, physics);
+  for (std::size_t row = 0; row < seeds.size(); ++row) {
+    seeds[row].values.reserve(last.variables.size());
+    for (const LastRecords::Variable& variable : last.variables)
+      seeds[row].values.push_back(variable.values[row]);
   }
 }
 

@@ -5,8 +5,11 @@
 
 namespace tidewright::job {
 
-// The submission has a seed for each record, and `last` no longer has the position.
-void carry_values(const Origin& earlier, LastRecords& last, Submission& submission);
+// For both of these, `last` no longer has the position.
+void name_values(const Origin& earlier, const LastRecords& last, Submission& submission);
+// There is a seed for each record.
+void carry_values(const Origin& earlier, const LastRecords& last, const Physics& physics,
+                  std::span<Seed> seeds);
 
 // Whether a number means the same in both.
 bool are_same_units(std::string one, std::string other);

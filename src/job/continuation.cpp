@@ -4,6 +4,7 @@
 
 #include "dataset/cf/units.hpp"
 #include "job/buried.hpp"
+#include "job/carried_rows.hpp"
 #include "job/carried_values.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
@@ -22,18 +23,20 @@ bool is_job_id(const std::string& text) {
 }
 
 // Returns how many particles each member has.
-std::uint64_t check_members(const Origin& earlier, const std::vector<double>& members, const Job& job) {
-  const std::uint64_t count = members.size() / job.field.members;
+std::uint64_t check_members(const Origin& earlier, const LastRecords& last, const Job& job) {
+  const std::vector<double>& members = last.members;
+  const std::uint64_t rows = last.rows_before + members.size() + last.rows_after,
+                      count = rows / job.field.members;
   for (std::uint64_t row = 0; row < members.size(); ++row) {
-    if (count > 0 &&
-        members[row] == static_cast<double>(std::min<std::uint64_t>(row / count, job.field.members)))
+    if (count > 0 && members[row] == static_cast<double>(std::min<std::uint64_t>(
+                                         (last.rows_before + row) / count, job.field.members)))
       continue;
     earlier.refuse(
         fmt::format("it does not hold the same particles for each of this job's {} members; go on from the "
                     "whole of a job with as many",
                     job.field.members));
   }
-  if (count * job.field.members != members.size())
+  if (count * job.field.members != rows)
     earlier.refuse("it has more members than this job; give the winds of them all");
   return count;
 }
@@ -88,10 +91,10 @@ void check_calendar(const Origin& earlier, const LastRecords& last, const Job& j
 }
 
 // A new release must not get a number that an old particle has, even one that never had a name.
-std::vector<std::string> sources_of(const Origin& earlier, const LastRecords& last, bool has_releases) {
+std::vector<std::string> sources_of(const Origin& earlier, const LastRecords& last, bool has_releases,
+                                    std::vector<std::string> names) {
   const auto numbers = std::ranges::find(last.variables, "source", &LastRecords::Variable::name);
   if (numbers == last.variables.end()) return {};
-  std::vector<std::string> names = last.sources;
   for (const double number : numbers->values) {
     if (!has_releases || !(number >= static_cast<double>(names.size()))) continue;
     if (number >= unnamed_sources_max)
@@ -122,61 +125,7 @@ void check_uncut(const Origin& earlier, const LastRecords& last, const Timeline&
   }
 }
 
-// Returns those that it stops.
-std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
-                                                  std::span<Seed> seeds) {
-  std::vector<std::size_t> stopped;
-  const auto leave_out = [&](std::size_t row, const std::string& why) {
-    if (!drops)
-      earlier.refuse(fmt::format(
-          R"(trajectory {}{}; use winds that cover it, or set particles.outside = "drop")", row, why));
-    seeds[row].release = Seed::ended;
-    stopped.push_back(row);
-  };
-  // A single level serves a particle that is under way at any z, as it would in one run.
-  const int bounded_axes = job.field.axes[2].points.size() == 1 ? 2 : 3;
-  for (std::size_t row = 0; row < seeds.size(); ++row) {
-    const Seed& seed = seeds[row];
-    for (int a = 0; a < bounded_axes && seed.release != Seed::ended; ++a) {
-      if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
-        leave_out(row, fmt::format(" ends at {}, outside {}", x, extent_text(job.field, a)));
-    }
-    if (seed.release == Seed::ended) continue;
-    const auto [x, y, z] = seed.position;
-    if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
-      leave_out(row, ": " + why);
-  }
-  const Result<std::vector<Buried>> buried = find_buried(job, seeds, packing_slack);
-  if (!buried) earlier.refuse(buried.error().message);
-  for (const Buried& one : *buried) leave_out(one.row, ": " + why_buried(job, seeds[one.row], one));
-  std::ranges::sort(stopped);
-  return stopped;
-}
-
-}  // namespace
-
-std::vector<std::size_t> read_continuation(const Section& particles, const std::filesystem::path& folder,
-                                           const JobReader& read_job, bool has_releases, bool drops,
-                                           Submission& submission) {
-  Job& job = submission.job;
-  Seeding& seeding = job.seeding;
-  const std::string from = particles.text("from", "\"january.nc\"");
-  std::error_code ignored;
-  const bool is_job = is_job_id(from) && !std::filesystem::exists(folder / from, ignored);
-  const Origin earlier{particles, is_job ? from : (folder / from).string()};
-  LastRecords last = is_job ? last_records_of_job(earlier, read_job) : last_records_of_export(earlier);
-  seeding.count = seeding.continued = check_members(earlier, last.members, job);
-  seeding.listed = true;
-  // Steps are counted from 0 again, so with the same seed each particle would repeat its random walk.
-  seeding.seed += (std::bit_cast<std::uint64_t>(job.timeline.start) | 1) * 0x9e3779b97f4a7c15 +
-                  (std::bit_cast<std::uint64_t>(job.timeline.start) >> 32);
-
-  std::vector<Seed>& seeds = submission.seeds;
-  seeds.resize(last.members.size());
-  read_positions(earlier, last, job, seeds);
-  check_direction(earlier, last, job, seeds);
-  seeding.earlier_sources = sources_of(earlier, last, has_releases);
-  carry_values(earlier, last, submission);
+void stop_ended(const Origin& earlier, const LastRecords& last, const Job& job, std::span<Seed> seeds) {
   const std::vector<double>&times = last.times, &endings = last.endings;
   bool has_dated = false;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
@@ -194,8 +143,84 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
         1e-6 * std::abs(job.timeline.dt) + rounding_slack(job.timeline))
       earlier.refuse(fmt::format("it ends at {}; make that time.start", moment_text(times[row], job.field)));
   }
-  check_uncut(earlier, last, job.timeline);
-  return refuse_or_stop_outsiders(earlier, job, drops, seeds);
+}
+
+// Returns those that it stops.
+std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
+                                                  std::span<Seed> seeds, std::uint64_t rows_before) {
+  std::vector<std::size_t> stopped;
+  const auto leave_out = [&](std::size_t row, const std::string& why) {
+    if (!drops)
+      earlier.refuse(
+          fmt::format(R"(trajectory {}{}; use winds that cover it, or set particles.outside = "drop")",
+                      rows_before + row, why));
+    seeds[row].release = Seed::ended;
+    stopped.push_back(rows_before + row);
+  };
+  // A single level serves a particle that is under way at any z, as it would in one run.
+  const int bounded_axes = job.field.axes[2].points.size() == 1 ? 2 : 3;
+  for (std::size_t row = 0; row < seeds.size(); ++row) {
+    const Seed& seed = seeds[row];
+    for (int a = 0; a < bounded_axes && seed.release != Seed::ended; ++a) {
+      if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
+        leave_out(row, fmt::format(" ends at {}, outside {}", x, extent_text(job.field, a)));
+    }
+    if (seed.release == Seed::ended) continue;
+    const auto [x, y, z] = seed.position;
+    if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
+      leave_out(row, ": " + why);
+  }
+  const Result<std::vector<Buried>> buried = find_buried(job, seeds, packing_slack, rows_before);
+  if (!buried) earlier.refuse(buried.error().message);
+  for (const Buried& one : *buried) leave_out(one.row, ": " + why_buried(job, seeds[one.row], one));
+  std::ranges::sort(stopped);
+  return stopped;
+}
+
+}  // namespace
+
+std::vector<std::size_t> read_continuation(const Section& particles, const std::filesystem::path& folder,
+                                           const JobReader& read_job, bool has_releases, bool drops,
+                                           Submission& submission) {
+  Job& job = submission.job;
+  Seeding& seeding = job.seeding;
+  const std::string from = particles.text("from", "\"january.nc\"");
+  std::error_code ignored;
+  const bool is_job = is_job_id(from) && !std::filesystem::exists(folder / from, ignored);
+  const Origin earlier{particles, is_job ? from : (folder / from).string()};
+  seeding.listed = true;
+  // Steps are counted from 0 again, so with the same seed each particle would repeat its random walk.
+  seeding.seed += (std::bit_cast<std::uint64_t>(job.timeline.start) | 1) * 0x9e3779b97f4a7c15 +
+                  (std::bit_cast<std::uint64_t>(job.timeline.start) >> 32);
+
+  std::shared_ptr<CarriedRows> carried;
+  std::vector<std::size_t> stopped;
+  const auto check = [&](const Result<>& result) {
+    if (!result)
+      throw Mistake{fmt::format("particles.from: {}: {}", earlier.name, result.error().message),
+                    result.error().kind};
+  };
+  const auto take = [&](LastRecords last) {
+    seeding.count = seeding.continued = check_members(earlier, last, job);
+    std::vector<Seed> seeds(last.members.size());
+    read_positions(earlier, last, job, seeds);
+    check_direction(earlier, last, job, seeds);
+    seeding.earlier_sources =
+        sources_of(earlier, last, has_releases, carried ? seeding.earlier_sources : last.sources);
+    carry_values(earlier, last, job.physics, seeds);
+    if (!carried) {
+      name_values(earlier, last, submission);
+      submission.carried = carried = std::make_shared<CarriedRows>(last.variables.size());
+      check(carried->check_room(job.trajectories()));
+    }
+    stop_ended(earlier, last, job, seeds);
+    check_uncut(earlier, last, job.timeline);
+    std::ranges::copy(refuse_or_stop_outsiders(earlier, job, drops, seeds, last.rows_before),
+                      std::back_inserter(stopped));
+    check(carried->append(seeds));
+  };
+  is_job ? read_last_records(earlier, read_job, take) : take(last_records_of_export(earlier));
+  return stopped;
 }
 
 }  // namespace tidewright::job

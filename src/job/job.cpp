@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "job/carried_rows.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
@@ -33,11 +34,17 @@ std::uint64_t Job::field_bytes() const {
 std::vector<Seed> Submission::rows_of(TrajectoryRange range) const {
   const Seeding& seeding = job.seeding;
   std::vector<Seed> rows;
-  for (Trajectory trajectory = range.first; seeding.listed && trajectory < range.end; ++trajectory) {
-    const std::uint64_t member = trajectory / seeding.count, id = trajectory % seeding.count;
-    rows.push_back(seeding.continued == 0 || id < seeding.continued
-                       ? seeds.at(member * seeding.continued + id)
-                       : Seed{.values = std::vector<double>(seeding.columns.size())});
+  while (seeding.listed && rows.size() < range.size()) {
+    const Trajectory next = range.first + rows.size();
+    const std::uint64_t member = next / seeding.count, id = next % seeding.count;
+    if (seeding.continued == 0) {
+      rows.push_back(seeds.at(id));
+    } else if (id < seeding.continued) {
+      const std::uint64_t count = std::min(range.end - next, seeding.continued - id);
+      std::ranges::move(carried->read(member * seeding.continued + id, count), std::back_inserter(rows));
+    } else {
+      rows.push_back({.values = std::vector<double>(seeding.columns.size())});
+    }
   }
   return rows;
 }

@@ -10,7 +10,7 @@
 
 namespace tidewright::job {
 
-// Each trajectory's last record. The vectors are all of one length.
+// The last record of each of some consecutive trajectories. The vectors are all of one length.
 struct LastRecords {
   struct Variable {
     std::string name, units;
@@ -24,6 +24,7 @@ struct LastRecords {
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;
+  std::uint64_t rows_before = 0, rows_after = 0;  // the job's other trajectories
 };
 
 // What `from` names, for messages.
@@ -45,6 +46,8 @@ double starting_value(T recorded) {
 }
 
 LastRecords last_records_of_export(const Origin& origin);
-LastRecords last_records_of_job(const Origin& origin, const JobReader& read_job);
+// In order, and a bounded number at a time.
+void read_last_records(const Origin& origin, const JobReader& read_job,
+                       const std::function<void(LastRecords)>& take);
 
 }  // namespace tidewright::job

@@ -26,7 +26,7 @@ using TrackSource = std::function<Result<>(TrajectoryRange, const TrackSink&)>;
 
 struct DoneJob {
   SharedJob job;
-  TrackSource tracks;
+  TrackSource tracks;  // they may lack any records but the last
 };
 // Finds a job that is done, by its id as users write it.
 using JobReader = std::function<Result<DoneJob>(const std::string& id)>;

@@ -1,21 +1,12 @@
 #include "physics/seeds/carry_over.hpp"
 
+#include "job/carried_rows.hpp"
 #include "job/carried_values.hpp"
 
 namespace tidewright::physics {
 namespace {
 
 constexpr double tolerance = 1e-6;  // it may be kept or recorded as a float
-
-// The row that shows a factor best, which 0 would not. Nothing, if no row has a number.
-std::optional<std::size_t> row_of_greatest(std::span<const job::Seed> seeds, std::size_t value) {
-  std::optional<std::size_t> found;
-  for (std::size_t row = 0; row < seeds.size(); ++row) {
-    const double size = std::abs(seeds[row].values[value]);
-    if (std::isfinite(size) && (!found || size > std::abs(seeds[*found].values[value]))) found = row;
-  }
-  return found;
-}
 
 // `theirs` are the units in which the earlier job recorded it.
 Result<> compare(const job::Job& job, const std::string& name, const std::string& theirs, double given,
@@ -59,7 +50,8 @@ Result<> check_carry_over(const job::Submission& submission,
     const bool is_keyword = std::ranges::count(job.physics.keywords, name) > 0;
     if (undeclared == submission.undeclared_units.end() || (!is_keyword && job.physics.library.empty()))
       continue;
-    const std::optional<std::size_t> row = row_of_greatest(submission.seeds, value);
+    // It shows a factor best, which 0 would not.
+    const std::optional<std::size_t> row = submission.carried->row_of_greatest(value);
     if (!row) continue;
     if (!probed.contains(*row))
       probed.emplace(*row, probe(*row / seeding.continued * seeding.count + *row % seeding.continued));
@@ -68,7 +60,8 @@ Result<> check_carry_over(const job::Submission& submission,
     if (found->record.size() != job.record_bytes() || found->values_taken.size() != seeding.columns.size())
       return failure("the physics' first records differ in their columns");
     if (is_keyword || found->values_taken[value] != 0)
-      TW_TRY(compare(job, name, undeclared->second, submission.seeds[*row].values[value], found->record));
+      TW_TRY(compare(job, name, undeclared->second, submission.carried->read(*row, 1)[0].values[value],
+                     found->record));
   }
   return {};
 }
