@@ -3,11 +3,28 @@
 #include <algorithm>
 
 namespace tidewright::dataset {
+namespace {
+
+void raise_to(HeadBytes& most, std::uint64_t bytes) {
+  for (std::uint64_t seen = most; seen < bytes && !most.compare_exchange_weak(seen, bytes);) {
+  }
+}
+
+}  // namespace
+
+Buffered::~Buffered() {
+  if (series_) raise_to(*series_, needed_);
+}
 
 Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) {
-  const std::uint64_t block_bytes = platform::is_url(object.path) ? remote_block_bytes_ : file_block_bytes_;
+  const bool is_remote = platform::is_url(object.path);
+  std::uint64_t block_bytes = is_remote ? remote_block_bytes_ : file_block_bytes_;
   if (to.size() > block_bytes || offset > object.bytes || to.size() > object.bytes - offset)
     return store_.read(object, offset, to);
+  if (is_remote && offset < block_bytes) {
+    raise_to(needed_, std::min(offset + to.size(), block_bytes));
+    if (offset + to.size() <= head_bytes_) block_bytes = head_bytes_;
+  }
   while (!to.empty()) {
     const std::uint64_t first = offset / block_bytes * block_bytes;
     const auto fetch = [&]() -> Result<SharedBytes> {
@@ -15,8 +32,8 @@ Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, st
       TW_TRY(store_.read(object, first, *block));
       return block;
     };
-    const auto block =
-        blocks_.get({object.path, first}, fetch, [](const Bytes& made) { return made.size() + 256; });
+    const auto block = blocks_.get({object.path, first + block_bytes}, fetch,
+                                   [](const Bytes& made) { return made.size() + 256; });
     TW_TRY(block);
     if (offset - first >= (*block)->size()) return unavailable(object.path + " changed while it was read");
     const ByteView rest = ByteView(**block).subspan(offset - first);

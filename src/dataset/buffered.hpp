@@ -1,10 +1,15 @@
 // A store through which many small reads of metadata become a few requests. Safe on any thread.
 #pragma once
 
+#include <atomic>
+
 #include "dataset/recent.hpp"
 #include "platform/objects.hpp"
 
 namespace tidewright::dataset {
+
+// How much of its first block any file of a series has needed. The others' headers are seldom longer.
+using HeadBytes = std::atomic<std::uint64_t>;
 
 class Buffered final : public platform::Objects {
  public:
@@ -12,6 +17,13 @@ class Buffered final : public platform::Objects {
   explicit Buffered(platform::Objects& store, std::uint64_t file_block_bytes = 4 * KiB,
                     std::uint64_t remote_block_bytes = 64 * KiB)
       : store_(store), file_block_bytes_(file_block_bytes), remote_block_bytes_(remote_block_bytes) {}
+
+  // For a file of a series. It asks a server for the rest of the first block only if that is needed.
+  Buffered(platform::Objects& store, HeadBytes& series) : Buffered(store) {
+    series_ = &series;
+    head_bytes_ = series;
+  }
+  ~Buffered() override;
 
   platform::Objects& store() const { return store_; }
 
@@ -26,7 +38,10 @@ class Buffered final : public platform::Objects {
  private:
   platform::Objects& store_;
   const std::uint64_t file_block_bytes_, remote_block_bytes_;
-  Recent<std::pair<std::string, std::uint64_t>, Bytes> blocks_{2 * MiB};  // by path and offset
+  HeadBytes* series_ = nullptr;
+  std::uint64_t head_bytes_ = 0;
+  HeadBytes needed_ = 0;
+  Recent<std::pair<std::string, std::uint64_t>, Bytes> blocks_{2 * MiB};  // by path, and where they may end
 };
 
 }  // namespace tidewright::dataset

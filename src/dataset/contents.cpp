@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include "base/wire.hpp"
-#include "dataset/buffered.hpp"
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/layout.hpp"
@@ -54,8 +53,9 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
 }  // namespace
 
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
-                           const std::vector<std::string>& names, const Request& request, std::size_t files) {
-  Buffered buffered(objects);
+                           const std::vector<std::string>& names, const Request& request, std::size_t files,
+                           HeadBytes& heads) {
+  Buffered buffered(objects, heads);
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);

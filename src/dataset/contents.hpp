@@ -1,6 +1,7 @@
 // What each of a job's files holds, before it is compared with any other.
 #pragma once
 
+#include "dataset/buffered.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/paths.hpp"
 
@@ -21,6 +22,7 @@ struct Contents {
 
 // Safe on any thread. `files` is how many the job has, since they share its room for pins.
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
-                           const std::vector<std::string>& names, const Request& request, std::size_t files);
+                           const std::vector<std::string>& names, const Request& request, std::size_t files,
+                           HeadBytes& heads);
 
 }  // namespace tidewright::dataset

@@ -117,8 +117,8 @@ class Describer {
       in_parallel(
           looked_into_.size(), platform::is_url(path_of(file)) ? remote_threads : local_threads,
           [&](std::size_t i) {
-            looked_into_[i] =
-                look_into(objects_, paths_[file + i], names_, wider_ ? *wider_ : request_, paths_.size());
+            looked_into_[i] = look_into(objects_, paths_[file + i], names_, wider_ ? *wider_ : request_,
+                                        paths_.size(), heads_);
           },
           platform::is_url(path_of(file)) ? 1 : 4);
     }
@@ -484,6 +484,7 @@ class Describer {
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
   Pairing pairing_{request_};                  // of the present pattern's members
   Series series_;
+  HeadBytes heads_ = 0;
   bool is_time_named_ = false;      // some file has what [field] time_coordinate names
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;

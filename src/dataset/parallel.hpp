@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <vector>
 
+#include "base/result.hpp"
 #include "base/threads.hpp"
 
 namespace tidewright::dataset {
@@ -16,10 +18,26 @@ void in_parallel(std::size_t count, std::size_t threads_max, const auto& work, s
   const auto take_turns = [&] {
     for (std::size_t piece = next++; piece < count; piece = next++) work(piece);
   };
-  std::vector<std::jthread> threads;
+  std::vector<std::future<void>> others;  // which hand on a lack of memory
   for (std::size_t t = 1; t < std::min(threads_max, count / each_min); ++t)
-    threads.push_back(try_thread(take_turns));
+    others.push_back(try_async(take_turns));
   take_turns();
+  for (std::future<void>& other : others) other.get();
+}
+
+// The same for work that may fail. It gives the error of the first piece that did, and leaves out later ones.
+Result<> try_in_parallel(std::size_t count, std::size_t threads_max, const auto& work) {
+  std::mutex mutex;
+  std::atomic<std::size_t> failed = count;
+  Result<> outcome;
+  in_parallel(count, threads_max, [&](std::size_t piece) {
+    if (piece > failed) return;
+    Result<> done = work(piece);
+    if (done) return;
+    const std::scoped_lock lock(mutex);
+    if (piece < failed) failed = piece, outcome = std::move(done);
+  });
+  return outcome;
 }
 
 }  // namespace tidewright::dataset

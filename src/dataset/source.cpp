@@ -3,15 +3,27 @@
 #include <algorithm>
 
 #include "dataset/formula/flows.hpp"
+#include "dataset/parallel.hpp"
 #include "platform/real/objects/objects.hpp"
 
 namespace tidewright::dataset {
 
 using field::BrickKey, field::Flow, field::Part, field::SharedSlab, field::SlabKey;
 
-Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max)
+namespace {
+
+constexpr std::size_t threads_max = 8;
+
+bool is_remote(const field::Files& files) {
+  return !files.files.empty() && platform::is_url(files.files.front().object.path);
+}
+
+}  // namespace
+
+Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::size_t threads)
     : bricks_(bricks),
       bytes_max_(slab_bytes_max),
+      threads_(is_remote(bricks.field().files) ? threads_max : std::min(threads, threads_max)),
       objects_(platform::make_objects()),
       dataset_({std::shared_ptr<void>(), &bricks.field()}) {}
 
@@ -36,22 +48,40 @@ Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values
 Result<> Source::paste(BrickKey key, const std::vector<Part>& parts, float* values) {
   std::set<SlabKey> wanted;
   for (const Part& part : parts) wanted.insert(part.slab);
-  for (const Part& part : parts) {
-    const Result<SharedSlab> slab = slab_of(part.slab, wanted);
-    TW_TRY(slab);
-    (*slab)->cut(part.box, destination_of(bricks_, key.brick, part, values));
-  }
-  return {};
+  return try_in_parallel(parts.size(), threads_, [&](std::size_t i) {
+    return slab_of(parts[i].slab, wanted).map([&](const SharedSlab& slab) {
+      slab->cut(parts[i].box, destination_of(bricks_, key.brick, parts[i], values));
+    });
+  });
 }
 
+// Reads go on side by side while together they would fill no more than half of the cache.
 Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = by_key_.find(key); found != by_key_.end()) {
-    by_age_.splice(by_age_.end(), by_age_, found->second);
-    return found->second->second;
+  std::unique_lock lock(mutex_);
+  std::vector<SlabKey> keys;
+  std::size_t bytes = 0;
+  for (;; was_read_.wait(lock)) {
+    if (const auto found = by_key_.find(key); found != by_key_.end()) {
+      by_age_.splice(by_age_.end(), by_age_, found->second);
+      return found->second->second;
+    }
+    if (being_read_.contains(key)) continue;
+    keys = worth_reading_with(key, wanted);
+    bytes = keys.size() * field::Slabs(bricks_.field(), key).bytes() + dataset_.scratch_bytes(key);
+    if (being_read_.empty() || bytes_being_read_ + bytes <= bytes_max_ / 2) break;
   }
-  const std::vector<SlabKey> keys = worth_reading_with(key, wanted);
+  bytes_being_read_ += bytes;
+  // Even if memory runs out, nobody is left waiting.
+  const std::shared_ptr<void> turn(nullptr, [&](void*) {
+    if (!lock) lock.lock();
+    for (const SlabKey each : keys) being_read_.erase(each);
+    bytes_being_read_ -= bytes;
+    was_read_.notify_all();
+  });
+  being_read_.insert(keys.begin(), keys.end());
+  lock.unlock();
   const auto read = dataset_.read(*objects_, keys, pages_);
+  lock.lock();
   TW_TRY(read);
   for (std::size_t k = keys.size(); k-- > 0;) keep(keys[k], (*read)[k]);
   return read->front();
@@ -67,7 +97,8 @@ std::vector<SlabKey> Source::worth_reading_with(SlabKey key, const std::set<Slab
   const std::uint32_t first = key.snapshot - (key.snapshot - slabs.inflated_together()[0]) % snapshots;
   std::vector<SlabKey> keys = slabs.together();
   std::erase_if(keys, [&](SlabKey other) {
-    return other.member != key.member || other.snapshot - first >= snapshots || by_key_.contains(other);
+    return other.member != key.member || other.snapshot - first >= snapshots || by_key_.contains(other) ||
+           being_read_.contains(other);
   });
   std::ranges::sort(keys, {}, [&](SlabKey other) {
     const bool is_next = other >= key && wanted.contains(other);

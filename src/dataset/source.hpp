@@ -1,6 +1,7 @@
 // Fills bricks on one machine, with no cluster: from a formula, or straight from the files.
 #pragma once
 
+#include <condition_variable>
 #include <list>
 #include <map>
 #include <mutex>
@@ -14,7 +15,8 @@ namespace tidewright::dataset {
 class Source {
  public:
   // Neighbouring bricks need the same slabs, so it keeps the last `slab_bytes_max` of them, or one slab.
-  Source(const field::Bricks& bricks, std::size_t slab_bytes_max);
+  // A brick is filled on that many `threads`, and on several in any case if they must wait for a server.
+  Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::size_t threads = 1);
 
   // `values` has room for Bricks::floats_max(). The errors are those of Dataset::read().
   Result<> fill(field::BrickKey key, float* values);
@@ -31,11 +33,14 @@ class Source {
   void keep(field::SlabKey key, field::SharedSlab slab);
 
   const field::Bricks& bricks_;
-  const std::size_t bytes_max_;
+  const std::size_t bytes_max_, threads_;
   const std::unique_ptr<platform::Objects> objects_;
   const Dataset dataset_;
-  std::mutex mutex_;
   Pages pages_;
+  std::mutex mutex_;  // for all that follows
+  std::condition_variable was_read_;
+  std::set<field::SlabKey> being_read_;
+  std::size_t bytes_being_read_ = 0;
   Kept by_age_;
   std::map<field::SlabKey, Kept::iterator> by_key_;
   std::size_t bytes_ = 0;

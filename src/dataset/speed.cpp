@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "dataset/dataset.hpp"
+#include "dataset/parallel.hpp"
 #include "field/grids/locator.hpp"
 #include "field/maths.hpp"
 
@@ -15,6 +17,7 @@ namespace maths = field::maths;
 
 constexpr std::uint32_t slabs_sampled_max = 32;  // for each component
 constexpr std::uint64_t bytes_sampled_max = 8 * MiB;
+constexpr std::size_t threads = 8;
 // Cells narrow to nothing at a pole, and a halo wide enough for them would be wasted everywhere else.
 constexpr double latitude_max = 70;
 
@@ -55,21 +58,36 @@ double speed_max_in(const Slab& slab, const Description& field, int axis) {
 Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Description& field,
                                       std::uint32_t snapshot) {
   const Dataset dataset({std::shared_ptr<void>(), &field});
-  field::Vec fastest{};
-  Pages pages;
+  std::map<SlabKey, std::vector<SlabKey>> by_piece;  // so that none is decoded twice
   for (std::uint32_t axis = 0; axis < field.wind_components; ++axis) {
     if (field.axes[axis].points.size() < 2) continue;
     const field::Slabs slabs(field, {0, snapshot, axis});
     const std::uint64_t count = slabs.count(), affordable = bytes_sampled_max / slabs.bytes();
     const std::uint64_t sampled =
         std::min(count, std::clamp<std::uint64_t>(affordable, 2, slabs_sampled_max));
-    std::vector<SlabKey> keys;
-    for (std::uint64_t i = 0; i < sampled; ++i)
-      keys.push_back({0, snapshot, axis, static_cast<std::uint32_t>((2 * i + 1) * count / (2 * sampled))});
+    for (std::uint64_t i = 0; i < sampled; ++i) {
+      const SlabKey key{0, snapshot, axis, static_cast<std::uint32_t>((2 * i + 1) * count / (2 * sampled))};
+      by_piece[field::Slabs(field, key).together().front()].push_back(key);
+    }
+  }
+  Pages pages;
+  const auto speed_in = [&](std::span<const SlabKey> keys) -> Result<double> {
     const auto read = dataset.read(objects, keys, pages);
     TW_TRY(read);
+    double speed = 0;
     for (const field::SharedSlab& slab : *read)
-      fastest[axis] = std::max(fastest[axis], speed_max_in(*slab, field, static_cast<int>(axis)));
+      speed = std::max(speed, speed_max_in(*slab, field, static_cast<int>(keys[0].variable)));
+    return speed;
+  };
+  const std::vector pieces(by_piece.begin(), by_piece.end());
+  std::vector<double> speeds(pieces.size());
+  TW_TRY(try_in_parallel(pieces.size(), threads, [&](std::size_t i) {
+    return speed_in(pieces[i].second).map([&](double speed) { speeds[i] = speed; });
+  }));
+  field::Vec fastest{};
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    double& along = fastest[pieces[i].second[0].variable];
+    along = std::max(along, speeds[i]);
   }
   return fastest;
 }

@@ -83,10 +83,11 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
         R"(surface_pressure = "{}")",
         fmt::join(likely, R"(" and ")"), likely[0]));
   };
+  HeadBytes heads = 0;
   for (std::size_t done = 0; done < paths.size();) {
     std::vector<Result<Contents>> some(std::min({done + 1, files_at_once_max, paths.size() - done}));
     in_parallel(some.size(), threads, [&](std::size_t i) {
-      some[i] = look_into(objects, paths[done + i], {request.wind[0]}, request, paths.size());
+      some[i] = look_into(objects, paths[done + i], {request.wind[0]}, request, paths.size(), heads);
     });
     done += some.size();
     for (const Result<Contents>& contents : some) {

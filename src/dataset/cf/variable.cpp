@@ -10,13 +10,24 @@
 #include "dataset/zarr_labels.hpp"
 
 namespace tidewright::dataset::cf {
+namespace {
+
+// Boost's asks the locale for each letter, which was a quarter of the work of reading a header.
+std::string in_lower_case(std::string text) {
+  for (char& letter : text)
+    letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter | 0x20) : letter;
+  return text;
+}
+
+}  // namespace
+
 bool is_any_of(const std::string& text, Words words) {
-  const std::string lower = boost::to_lower_copy(text, std::locale::classic());
+  const std::string lower = in_lower_case(text);
   return std::ranges::any_of(words, [&](const char* word) { return lower == word; });
 }
 
 bool has_any_of(const std::string& text, Words words) {
-  const std::string lower = boost::to_lower_copy(text, std::locale::classic());
+  const std::string lower = in_lower_case(text);
   return std::ranges::any_of(words, [&](const char* word) { return lower.find(word) != lower.npos; });
 }
 

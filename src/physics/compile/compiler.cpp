@@ -15,6 +15,7 @@
 #include <sstream>
 
 #include "base/c_strings.hpp"
+#include "base/threads.hpp"
 #include "physics/compile/compile_cache.hpp"
 #include "physics/compile/forms.hpp"
 #include "physics/compile/kit.hpp"
@@ -238,13 +239,10 @@ Bytes bytes_in(std::string_view text) {
   return {bytes.begin(), bytes.end()};
 }
 
-}  // namespace
-
-struct Compilation::Run {
+struct Run {
   fs::path compiler;
   std::string path;
   ScratchFolder scratch;
-  std::optional<std::string> entry;
   std::array<pid_t, forms.size()> children{};  // the first also does all that is not compiling a form
 
   static std::string named(const char* file, std::size_t form) {
@@ -340,36 +338,35 @@ struct Compilation::Run {
   }
 };
 
-Compilation::Compilation(const std::string& source, const std::string& path) {
-  const Result<> started = find_compiler().and_then([&](const fs::path& compiler) -> Result<> {
-    std::unique_ptr<Run> run(new Run{compiler, path});
-    const std::string text =
-        (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << fs::path(path) << '\n'
-                              << source << '\n')
-            .str();
-    if (!write_kit(run->scratch.path(), text)) return failure(cannot_write);
-    const Result<std::string> preprocessed = run->preprocess();
-    TW_TRY(preprocessed);
-    run->entry = entry_for(compiler, *preprocessed);
-    if (const std::optional<std::string> library = run->entry ? recall_library(*run->entry) : std::nullopt;
-        library && !needs_later_libstdcxx(*library)) {
-      library_ = bytes_in(*library);
-      return {};
-    }
-    return run->start_compiling().map([&] { run_ = std::move(run); });
-  });
-  if (!started) library_ = tl::unexpected(started.error());
+Result<Bytes> compile(const std::string& source, const std::string& path) {
+  const Result<fs::path> compiler = find_compiler();
+  TW_TRY(compiler);
+  Run run{*compiler, path};
+  const std::string text =
+      (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << fs::path(path) << '\n'
+                            << source << '\n')
+          .str();
+  if (!write_kit(run.scratch.path(), text)) return failure(cannot_write);
+  const Result<std::string> preprocessed = run.preprocess();
+  TW_TRY(preprocessed);
+  const std::optional<std::string> entry = entry_for(*compiler, *preprocessed);
+  if (const std::optional<std::string> library = entry ? recall_library(*entry) : std::nullopt;
+      library && !needs_later_libstdcxx(*library))
+    return bytes_in(*library);
+  TW_TRY(run.start_compiling());
+  const Result<std::string> library = run.take_library();
+  if (library && entry) keep_library(*entry, *library);
+  return library.map(bytes_in);
 }
 
-// Even if the job was refused meanwhile: the folder is in use, and the next try will find the library made.
-Compilation::~Compilation() { library(); }
+}  // namespace
 
-const Result<Bytes>& Compilation::library() {
-  const std::unique_ptr<Run> run = std::move(run_);
-  if (!run) return library_;
-  const Result<std::string> library = run->take_library();
-  if (library && run->entry) keep_library(*run->entry, *library);
-  return library_ = library.map(bytes_in);
-}
+Compilation::Compilation(const std::string& source, const std::string& path)
+    : library_(try_async([=] { return compile(source, path); })) {}
+
+// Even if the job was refused meanwhile: the next try will find the library made.
+Compilation::~Compilation() { library_.wait(); }
+
+const Result<Bytes>& Compilation::library() { return library_.get(); }
 
 }  // namespace tidewright::physics

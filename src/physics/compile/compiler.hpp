@@ -2,14 +2,14 @@
 // It needs g++ and nothing else: the header and the maths are inside this program.
 #pragma once
 
-#include <memory>
+#include <future>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
 
 namespace tidewright::physics {
 
-// The compiler is another process, so the caller may do other things until it needs the library.
+// It has a thread of its own, so the caller may do other things until it needs the library.
 // Libraries are kept in $XDG_CACHE_HOME/tidewright, which may be deleted at any time.
 class Compilation {
  public:
@@ -21,10 +21,7 @@ class Compilation {
   const Result<Bytes>& library();
 
  private:
-  struct Run;
-
-  std::unique_ptr<Run> run_;  // while the compiler is at work
-  Result<Bytes> library_;
+  std::shared_future<Result<Bytes>> library_;
 };
 
 }  // namespace tidewright::physics
