@@ -9,6 +9,7 @@ from typing import Any
 import cftime
 import numpy as np
 import numpy.typing as npt
+import pandas as pd
 import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
@@ -39,7 +40,24 @@ def open_dataset(path: StrPath) -> xr.Dataset:
 def load_dataset(path: StrPath) -> xr.Dataset:
     """As open_dataset, in memory."""
     with open_raw(path) as raw:
-        return _decoded_export(raw, np.inf).load()
+        dataset = _decoded_export(raw, np.inf)
+        if dataset["time"].dtype.kind == "M" and dataset["time"].dims == ("trajectory", "obs"):
+            dataset["time"].variable.data = _dates_by_rows(raw["time"].variable)
+        return dataset.load()
+
+
+def _dates_by_rows(time: xr.Variable) -> Array:
+    """As xarray decodes them, which is slow. So it gets only one row, and the times that differ from that."""
+    seconds = time.values
+    usual = np.fmax.reduce(seconds[:: len(seconds) // 16 + 1])
+    others = seconds != usual
+    numbers, distinct = pd.factorize(seconds[others], use_na_sentinel=False)
+    few = xr.Dataset({"time": ("n", np.concatenate([usual, distinct]), time.attrs)})
+    known = xr.decode_cf(few, decode_timedelta=False)["time"].values
+    dates: Array = seconds.view(known.dtype)
+    dates[:] = known[: len(usual)]
+    dates[others] = known[len(usual) :][numbers]
+    return dates
 
 
 def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:

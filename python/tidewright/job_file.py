@@ -132,11 +132,11 @@ def write_job(
         particles.pop("count", None)
         particles.pop("region", None)
         particles.pop("columns", None)
-        particles["file"] = "seeds.csv"
+        particles.pop("packed", None)
         unused = unused_columns(seeds, columns)
         if table.get("physics", {}).get("name") == "atmosphere":  # it would take a column of names for its numbers
             unused.pop("source", None)
-        write_seeds(path.with_name("seeds.csv"), columns, unused)
+        particles |= write_seeds(path.with_name("seeds.csv"), columns, unused)
     path.write_text(tomli_w.dumps(_plain(table, "job")), encoding="utf-8")
 
 

@@ -1,6 +1,5 @@
 """Seeds as people have them, turned into the file that the command line takes."""
 
-import binascii
 import difflib
 import itertools
 import re
@@ -25,7 +24,6 @@ ALIASES = {
 }
 _VALUES_JUDGED = 100  # of an unused column, as in src/job/seed_columns.cpp
 _ROWS_AT_ONCE = 8192
-_EXPONENTS = np.array([b"p%d" % (max(biased, 1) - 1075) for biased in range(2047)], "S6")
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -312,47 +310,46 @@ def _time_texts(times: Any) -> Any:
     return [str(moment_text("seeds: time", time)) for time in times.tolist()]
 
 
-def _hexadecimal(values: Any) -> Any:
-    """Finite doubles as bytes such as -0x18000000000000p-49, which are exact, and 20 times as quick as repr."""
-    bits = np.ascontiguousarray(values, np.float64).view(np.uint64)
-    exponents = (bits >> np.uint64(52) & np.uint64(0x7FF)).astype(np.intp)
-    mantissas = bits & np.uint64(2**52 - 1) | (exponents > 0).astype(np.uint64) << np.uint64(52)
-    texts = np.empty(len(bits), [("sign", "S3"), ("digits", "S14"), ("exponent", "S6")])
-    texts["sign"] = np.array([b"0x", b"-0x"])[np.signbit(values).astype(np.intp)]
-    digits = np.frombuffer(binascii.hexlify(mantissas.astype(">u8").tobytes()), [("zeros", "S2"), ("rest", "S14")])
-    texts["digits"] = digits["rest"]
-    texts["exponent"] = _EXPONENTS[exponents]
-    return texts
+def _fits_doubles(values: Any) -> bool:
+    return values.dtype.kind in "bf" or values.dtype.kind in "iu" and -(2**53) < values.min() <= values.max() < 2**53
 
 
-def _cells(name: str, values: Any) -> Any:
-    """A row of bytes for each value, padded with zeros anywhere."""
-    if name == "time":
-        texts = np.array([text.encode(errors="replace") for text in _time_texts(values)])
-    elif values.dtype.kind == "f" and np.isfinite(values).all():
-        texts = _hexadecimal(values)
-    else:
-        texts = np.array(list(map(repr, (values * 1).tolist())), "S")
-    return texts.view(np.uint8).reshape(len(values), -1)
+def _numbered(times: Any) -> tuple[Any, list[str]]:
+    """A number for each, and the texts that those stand for."""
+    if times.dtype.kind == "M" and not np.isnat(times).any():
+        numbers, distinct = pd.factorize(times.astype(np.int64))
+        return numbers, _time_texts(distinct.astype(times.dtype))
+    known: dict[str, int] = {}
+    return np.array([known.setdefault(text, len(known)) for text in _time_texts(times)]), list(known)
 
 
-def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> None:
+def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> dict[str, str]:
+    """Returns the keys of [particles] that name them. Only the first rows are text; see src/job/packed_rows.hpp."""
+
+    def one_line(text: str) -> str:
+        return re.sub("[\0\r\n]", " ", text)
+
     def quoted(text: str) -> str:
-        return '"' + re.sub("[\0\r\n]", " ", text).replace('"', '""') + '"'
+        return '"' + one_line(text).replace('"', '""') + '"'
 
-    def lines(rows: slice, end: str) -> bytes:
-        parts = []
-        for name, values in columns.items():
-            cells = times[rows] if name == "time" else _cells(name, values[rows])
-            parts += [cells, np.full((len(cells), 1), ord(","), np.uint8)]
-        ending = np.frombuffer(f"{end}\n".encode(errors="replace"), np.uint8)
-        parts[-1] = np.broadcast_to(ending, (len(parts[0]), len(ending)))
-        return np.hstack(parts).tobytes().translate(None, b"\0")
-
-    times: Any = _cells("time", columns["time"]) if "time" in columns else None
-    ends = ["".join(f",{quoted(text)}" for text in row) for row in itertools.zip_longest(*unused.values(), fillvalue="")]
-    with path.open("wb") as file:
-        file.write((",".join(map(quoted, [*columns, *unused])) + "\n").encode(errors="replace"))
-        file.writelines(lines(slice(row, row + 1), end) for row, end in enumerate(ends))
-        for first in range(len(ends), len(columns["x"]), _ROWS_AT_ONCE):
-            file.write(lines(slice(first, first + _ROWS_AT_ONCE), "," * len(unused)))
+    times: list[str] = []
+    if "time" in columns:
+        numbers, times = _numbered(columns["time"])
+        columns, times = columns | {"time": numbers}, [one_line(time).strip() for time in times]
+    count = len(columns["x"])
+    written = min(count, _VALUES_JUDGED) if all(map(_fits_doubles, columns.values())) else count
+    cells = [
+        [quoted(times[x]) if name == "time" else repr(x) for x in (values[:written] * 1).tolist()]
+        for name, values in columns.items()
+    ]
+    rows = itertools.zip_longest(*cells, *(map(quoted, texts) for texts in unused.values()), fillvalue="")
+    with path.open("w", encoding="utf-8", errors="replace") as table:
+        table.writelines(",".join(row) + "\n" for row in itertools.chain([map(quoted, [*columns, *unused])], rows))
+    if written == count:
+        return {"file": path.name}
+    with (packed := path.with_suffix(".bin")).open("wb") as file:
+        file.write("".join([f"{len(columns)}\n", *(f"={time}\n" for time in times), "\n"]).encode(errors="replace"))
+        for first in range(written, count, _ROWS_AT_ONCE):
+            block = [values[first : first + _ROWS_AT_ONCE].astype(np.float64) for values in columns.values()]
+            file.write(np.column_stack(block).tobytes())
+    return {"file": path.name, "packed": packed.name}

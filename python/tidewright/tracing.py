@@ -276,6 +276,7 @@ def _here(
 ) -> xr.Dataset:
     export = job.with_name("trajectories.nc") if out is None else out
     how = ["--converse"] if talk else ["--fast", "--progress", f"--threads={threads or 0}"]
+    how += ["--scratch"] if out is None else []
     with progress_bar(disable=not progress or bool(talk)) as bar:
         with started("reference", job, "-o", export, *how, *grid, *flags) as process:
             assert process.stdin and process.stdout

@@ -22,7 +22,7 @@ namespace {
 struct Options {
   std::string job_file, earlier_cluster_file, ids, out;
   std::vector<std::string> settings;
-  bool fast = false, progress = false, converses = false;
+  bool fast = false, progress = false, converses = false, is_scratch = false;
   unsigned threads = 1;
   exports::GridRequest grid;
 };
@@ -73,10 +73,12 @@ Result<> reference(const Options& options) {
       std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain,
       is_grid ? &sums : nullptr, {options.threads > 0 ? options.threads : deploy::usable_cores(), &done});
   TW_TRY(source);
-  const Result<job::Digest> digest = is_grid ? write_grid(job, *source, sums, options)
-                                     : options.out.empty()
-                                         ? exports::print_and_digest_csv(job, *source, *range, stdout)
-                                         : exports::write(job, *source, {options.out, *range});
+  const Result<job::Digest> digest =
+      is_grid ? write_grid(job, *source, sums, options)
+      : options.out.empty()
+          ? exports::print_and_digest_csv(job, *source, *range, stdout)
+          : exports::write(job, *source,
+                           {.out = options.out, .range = *range, .is_scratch = options.is_scratch});
   TW_TRY(digest);
   fmt::print(stderr, "digest {}\n", digest->hex());
   return {};
@@ -110,6 +112,9 @@ void add_reference(CLI::App& app, Action& action) {
       ->needs(out)
       ->excludes(fast, "--threads", "--progress")
       ->group("");
+  // The package's too, for a file that it removes at once. It saves the wait for the disk, and is off since a
+  // crash could then leave a file that only looks whole. See journal/start-and-end-of-a-job.md.
+  command.add_flag("--scratch", options->is_scratch)->needs(out)->group("");
   add_grid_options(command, options->grid)->needs("-o")->excludes("--ids");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
   when_chosen(command, action, [options] { return reference(*options); });

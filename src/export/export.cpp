@@ -39,6 +39,7 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   TW_TRY(draft);
   const Layout layout(job, request.range);
   Writer writer((*draft)->content(), layout);
+  if constexpr (std::is_same_v<Writer, NetcdfFile>) writer.syncs = !request.is_scratch;
   TW_TRY(writer.create());
   const Result<Tally> tally = fill(writer, layout, (*draft)->content());
   TW_TRY(tally);

@@ -21,6 +21,7 @@ struct Request {
   bool partial = false;
   // If given, nothing is published unless the records have this digest.
   std::optional<job::Digest> digest;
+  bool is_scratch = false;  // it will be read once and removed, so a NetCDF file need not reach the disk
   // If given, prefixes are accepted of a job that was done. Should there be any, the export is marked as a
   // partial one is, and once it is published this is told how many.
   std::function<void(std::uint64_t prefixes)> on_losses;

@@ -49,7 +49,7 @@ Result<> NetcdfFile::finish(const Attributes& global) {
   const auto lock = lock_netcdf();
   TW_TRY(describe(NC_GLOBAL, global));
   TW_TRY(checked(nc_close(std::exchange(file_, -1))));
-  return sync(path_);
+  return syncs ? sync(path_) : Result<>();
 }
 
 Result<> NetcdfFile::checked(int status) const {

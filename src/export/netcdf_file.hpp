@@ -21,6 +21,8 @@ class NetcdfFile {
   // Closes and syncs it.
   Result<> finish(const Attributes& global);
 
+  bool syncs = true;  // in finish()
+
  private:
   Result<> checked(int status) const;
   Result<> define(const Variable& variable);

@@ -8,8 +8,10 @@
 #include <limits>
 #include <unordered_map>
 
+#include "base/huge_pages.hpp"
 #include "job/buried.hpp"
 #include "job/continuation.hpp"
+#include "job/packed_rows.hpp"
 #include "job/places.hpp"
 #include "job/releases.hpp"
 #include "job/seed_columns.hpp"
@@ -61,6 +63,20 @@ Result<double> time_in(std::string_view text, const Job& job) {
                                moment_text(job.timeline.start, job.field)));
 }
 
+Result<Step> release_in(std::string_view text, const Job& job, Releases& known) {
+  if (text.empty()) return 0;
+  if (const auto found = known.find(text); found != known.end()) return found->second;
+  const Result<double> time = time_in(text, job);
+  TW_TRY(time);
+  const std::optional<Step> release = job.timeline.release_step(*time);
+  if (!release) {
+    return bad_input(
+        fmt::format("the time {} is outside {}; change or remove that seed", text, run_text(job)));
+  }
+  if (known.size() < releases_max) known.emplace(text, *release);
+  return *release;
+}
+
 Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& job, Releases& known) {
   Seed seed;
   for (int a = 0; a < 3; ++a) {
@@ -84,19 +100,24 @@ Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& jo
       return bad_input(fmt::format("{} is {}, which a double would round; give it in two parts", name, text));
     seed.values.push_back(is_rounded && !is_keyword ? Seed::too_long : *value);
   }
-  const std::string_view text = columns.time ? row.cell(*columns.time) : "";
-  if (text.empty()) return seed;
-  if (const auto found = known.find(text); found != known.end())
-    return Seed{seed.position, found->second, std::move(seed.values)};
-  const Result<double> time = time_in(text, job);
-  TW_TRY(time);
-  const std::optional<Step> release = job.timeline.release_step(*time);
-  if (!release) {
-    return bad_input(
-        fmt::format("the time {} is outside {}; change or remove that seed", text, run_text(job)));
-  }
+  const Result<Step> release = release_in(columns.time ? row.cell(*columns.time) : "", job, known);
+  TW_TRY(release);
   seed.release = *release;
-  if (known.size() < releases_max) known.emplace(text, *release);
+  return seed;
+}
+
+Result<Seed> seed_of(std::span<const double> row, const PackedRows& rows, const SeedColumns& columns,
+                     const Job& job, Releases& known) {
+  Seed seed;
+  for (int a = 0; a < 3; ++a) {
+    seed.position[a] = columns.place[a] ? row[*columns.place[a]] : job.field.axes[a].points.front();
+    if (!std::isfinite(seed.position[a])) return bad_input("its place is not finite; remove that seed");
+  }
+  for (std::size_t v = 0; v < job.seeding.columns.size(); ++v) seed.values.push_back(row[columns.values[v]]);
+  if (!columns.time) return seed;
+  const Result<Step> release = release_in(rows.text(row[*columns.time]), job, known);
+  TW_TRY(release);
+  seed.release = *release;
   return seed;
 }
 
@@ -171,19 +192,33 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     Table table = open_seed_file(particles, path);
     const SeedColumns columns = choose_columns(particles, path, table, job);
     Releases known;
-    for (UnusedTimes unused(table, columns, job); table.next_row();) {
-      unused.check_row();
-      Result<Seed> seed = seed_of(table, columns, job, known);
-      if (!seed) table.refuse(seed.error().message);
+    const auto add = [&](Result<Seed> seed, std::uint32_t line) {
+      if (!seed) table.refuse(line, seed.error().message);
       if (const std::string why = why_outside(*seed, job.field); why.empty()) {
-        lines_and_numbers.push_back(
-            {table.line(), static_cast<std::uint32_t>(seeds.size() + dropped.size())});
+        if (job.field.vertical.surface_pressure)
+          lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));
       } else if (drops) {
         dropped.push_back(seeds.size() + dropped.size());
       } else {
-        table.refuse(why + R"(; move or remove that seed, or set particles.outside = "drop")");
+        table.refuse(line, why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }
+    };
+    for (UnusedTimes unused(table, columns, job); table.next_row();) {
+      unused.check_row();
+      add(seed_of(table, columns, job, known), table.line());
+    }
+    if (particles.has("packed")) {
+      PackedRows rows(
+          std::filesystem::path(path).replace_filename(particles.text("packed", "\"seeds.bin\"")));
+      for (std::size_t column = rows.width(); column < table.names().size(); ++column)
+        if (table.is_used(column))
+          particles.refuse("packed", fmt::format("it lacks the column {}", table.names()[column]));
+      seeds.reserve(seeds.size() + rows.count());
+      prefer_huge_pages(seeds.data(), seeds.capacity() * sizeof(Seed));
+      std::uint32_t line = table.line();
+      for (std::span row = rows.next(); !row.empty(); row = rows.next())
+        add(seed_of(row, rows, columns, job, known), ++line);
     }
   } catch (const Table::Malformed& malformed) {
     particles.refuse("file", malformed.message);
@@ -236,8 +271,9 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
-  if (!particles.has("file") && particles.has("columns"))
-    particles.refuse("columns", "is only for particles.file, and there is none; remove it");
+  for (const char* key : {"columns", "packed"})
+    if (!particles.has("file") && particles.has(key))
+      particles.refuse(key, "is only for particles.file, and there is none; remove it");
   if (!particles.has("file") && !particles.has("from")) refuse_keys_of_a_file(particles);
   if (particles.has("from") || !root.sections("release").empty())
     return read_sources(root, folder, read_job, submission);

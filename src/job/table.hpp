@@ -40,6 +40,7 @@ class Table {
   std::string_view cell(std::size_t column) const { return cells_[column]; }
   std::uint32_t line() const { return line_; }
   [[noreturn]] void refuse(std::string_view why) const { refuse(line_, why); }
+  [[noreturn]] void refuse(std::uint32_t line, std::string_view why) const;
 
  private:
   struct Lines;
@@ -60,7 +61,6 @@ class Table {
   void check_width();
   void note_mark(std::string_view number, Content content);
   void check_marks() const;
-  [[noreturn]] void refuse(std::uint32_t line, std::string_view why) const;
 
   const std::string path_;
   std::unique_ptr<Lines> lines_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "dataset/parallel.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -20,12 +21,13 @@ int axis_to_halve(const field::Index& cells, const field::Description& field) {
 
 }  // namespace
 
-LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes)
+LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes, std::size_t threads)
     : bricks_(bricks),
-      source_(bricks, memory_bytes / 4),
-      bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)) {}
+      source_(bricks, memory_bytes / 4, threads),
+      bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)),
+      threads_(threads) {}
 
-std::shared_ptr<float> LocalBricks::make_room() {
+std::shared_ptr<float> LocalBricks::make_room(Loading& loading) {
   const auto spare = std::ranges::find(dropped_, 1, &std::shared_ptr<float>::use_count);
   if (spare != dropped_.end()) {
     std::shared_ptr<float> values = std::move(*spare);
@@ -41,7 +43,8 @@ std::shared_ptr<float> LocalBricks::make_room() {
   auto* const values = reinterpret_cast<float*>(memory_->data() + bytes_used_);
   for (bytes_used_ += bytes; bytes_populated_ < bytes_used_;
        bytes_populated_ += SharedMemory::huge_page_bytes)
-    memory_->populate_huge_page(bytes_populated_);
+    loading.fresh_pages.push_back(bytes_populated_);
+  loading.memory = memory_;
   return {values, [memory = memory_](float*) {}};
 }
 
@@ -57,7 +60,8 @@ LocalBricks::Entry LocalBricks::entry_for(field::BrickKey key) {
     by_use_.splice(by_use_.begin(), by_use_, found->second);
   } else {
     if (by_use_.size() == bricks_max_) drop(std::prev(by_use_.end()));
-    by_use_.push_front({key, make_room()});
+    const auto loading = std::make_shared<Loading>();
+    by_use_.push_front({key, make_room(*loading), loading});
     by_key_[key] = by_use_.begin();
   }
   return by_use_.front();
@@ -65,9 +69,14 @@ LocalBricks::Entry LocalBricks::entry_for(field::BrickKey key) {
 
 Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
   const Entry entry = entry_for(key);
-  std::call_once(entry.loading->once,
-                 [&] { entry.loading->outcome = source_.fill(key, entry.values.get()); });
-  TW_TRY(entry.loading->outcome);
+  Loading& loading = *entry.loading;
+  std::call_once(loading.once, [&] {
+    dataset::in_parallel(
+        loading.fresh_pages.size(), threads_,
+        [&](std::size_t i) { loading.memory->populate_huge_page(loading.fresh_pages[i]); }, 2);
+    loading.outcome = source_.fill(key, entry.values.get());
+  });
+  TW_TRY(loading.outcome);
   return entry.values;
 }
 

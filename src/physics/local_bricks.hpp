@@ -13,8 +13,8 @@ namespace tidewright::physics {
 class LocalBricks final : public field::BrickProvider {
  public:
   // It keeps about `memory_bytes` of them, and drops the one that was used longest ago.
-  // Wind files take a quarter as much again.
-  LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes);
+  // Wind files take a quarter as much again. Each is made on that many `threads`.
+  LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes, std::size_t threads = 1);
 
   Result<field::BrickValues> get(field::BrickKey key) override;
   // Lets new bricks take the memory of all that are of other members or snapshots.
@@ -24,19 +24,21 @@ class LocalBricks final : public field::BrickProvider {
   struct Loading {
     std::once_flag once;
     Result<> outcome;
+    std::shared_ptr<SharedMemory> memory;
+    std::vector<std::size_t> fresh_pages;  // their offsets in it
   };
   struct Entry {
     field::BrickKey key;
     std::shared_ptr<float> values;
-    std::shared_ptr<Loading> loading = std::make_shared<Loading>();
+    std::shared_ptr<Loading> loading;
   };
   Entry entry_for(field::BrickKey key);
-  std::shared_ptr<float> make_room();
+  std::shared_ptr<float> make_room(Loading& loading);
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
   dataset::Source source_;
-  std::size_t bricks_max_;
+  const std::size_t bricks_max_, threads_;
   std::mutex mutex_;         // for all that follows
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;

@@ -1,18 +1,21 @@
 #include "physics/reference.hpp"
 
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <set>
 
 #include "base/threads.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
+#include "sums/shared_table.hpp"
 
 namespace tidewright::physics {
 namespace {
 
 constexpr std::size_t cohort_bytes_max = 128 * MiB;  // of particles and their records, for each thread
 constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 cells; taken only as needed
+constexpr std::size_t visit_size_max = 8192;
 
 std::size_t records_max(const job::Job& job) { return job.timeline.steps / job.timeline.record_every + 2; }
 
@@ -76,22 +79,27 @@ class Rows {
 // Some trajectories of one member, traced together from the first window to the last.
 class Cohort final : public Outlet {
  public:
-  Cohort(const job::Job& job, job::TrajectoryRange range, sums::Table* sums, Effort effort)
+  Cohort(const job::Job& job, job::TrajectoryRange range, sums::SharedTable* sums, Effort effort)
       : job_(job),
         sums_(sums),
         range_(range),
         effort_(effort),
         rows_(job, range),
         visit_bytes_max_(job.particle_bytes() *
-                         std::clamp<std::size_t>(range.size() / effort.threads / 8 / 64 * 64, 64, 8192)) {
+                         (effort.threads == 1
+                              ? visit_size_max
+                              : std::clamp<std::size_t>(range.size() / effort.threads / 8 / 64 * 64, 64,
+                                                        visit_size_max))) {
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
 
-  Result<> trace(const job::Job& job, const job::Submission& given,
-                 std::span<const std::unique_ptr<Stepper>> steppers) {
-    const field::Bricks bricks(job.field, job.plan.bricks);
-    const job::Windows windows(job);
-    LocalBricks provider(bricks, field_bytes_max);
+  // Unless it is given bricks that are `kept` for the whole run, it has its own, and drops them as it goes.
+  Result<> trace(const job::Submission& given, const field::Bricks& bricks,
+                 std::span<const std::unique_ptr<Stepper>> steppers, LocalBricks* kept = nullptr) {
+    const job::Windows windows(job_);
+    std::optional<LocalBricks> own;
+    owns_bricks_ = kept == nullptr;
+    LocalBricks& provider = kept ? *kept : own.emplace(bricks, field_bytes_max, steppers.size());
 
     std::vector<std::future<Result<Waiting>>> shares;
     for (std::size_t nth = 0; nth < steppers.size(); ++nth) {
@@ -159,7 +167,7 @@ class Cohort final : public Outlet {
           continue;
         }
         read_ahead_.clear();
-        provider.keep_only(member_, windows.snapshots(next->first.first));
+        if (owns_bricks_) provider.keep_only(member_, windows.snapshots(next->first.first));
       }
       const auto [window, brick] = swept_to_ = next->first;
       // An error is kept, for whoever comes to need that brick.
@@ -204,7 +212,6 @@ class Cohort final : public Outlet {
       rows_.add(keys[i].trajectory, keys[i].step, values.subspan(i * bytes, bytes));
   }
   void add(std::span<const sums::Entry> entries) override {
-    const std::scoped_lock lock(sums_mutex_);
     if (sums_) sums_->add(entries);
   }
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
@@ -222,15 +229,14 @@ class Cohort final : public Outlet {
   }
 
   const job::Job& job_;
-  sums::Table* sums_;
+  sums::SharedTable* sums_;
   job::TrajectoryRange range_;
   const Effort effort_;
   std::uint32_t member_;
   Rows rows_;
   const std::size_t visit_bytes_max_;
 
-  bool reads_ahead_ = false;
-  std::mutex sums_mutex_;
+  bool reads_ahead_ = false, owns_bricks_ = true;
 
   std::mutex mutex_;  // for all that follows
   std::condition_variable changed_;
@@ -246,6 +252,75 @@ std::uint64_t cohort_size(const job::Job& job, unsigned threads) {
       records_max(job) * (job.record_bytes() + sizeof(Step)) + 3 * job.particle_bytes();
   return std::max<std::uint64_t>(cohort_bytes_max * std::min(threads, 8U) / bytes, 1);
 }
+
+// The first cohort of those that are left.
+job::TrajectoryRange take_cohort(const job::Job& job, job::TrajectoryRange& left, std::uint64_t size) {
+  const Trajectory member_end = (left.first / job.seeding.count + 1) * job.seeding.count;
+  const Trajectory end = std::min({left.end, member_end, left.first + size});
+  return {std::exchange(left.first, end), end};
+}
+
+// Where all of the run's wind fits in memory, each thread takes small cohorts of its own from start to end.
+// No thread then waits for another's window, the records are written while others are made, and their memory
+// is used again.
+class Procession {
+ public:
+  // 0 if the wind does not fit, or if such cohorts would leave a brick's batches half empty.
+  static std::uint64_t size_for(const job::Job& job, const field::Bricks& bricks, job::TrajectoryRange range,
+                                unsigned threads) {
+    const std::uint64_t count = job.seeding.count,
+                        members = (range.end - 1) / count - range.first / count + 1;
+    const std::uint64_t size = std::min({visit_size_max * bricks.count(), count, range.size() / threads / 8,
+                                         cohort_size(job, threads) / threads / 2});
+    if (size < std::uint64_t{1024} * bricks.count()) return 0;
+    const std::uint64_t snapshots =
+        (job::Windows(job).count() + 1) * std::min(members, 2 + threads * size / count);
+    return snapshots <= field_bytes_max / sizeof(float) / bricks.floats_max() / bricks.end() ? size : 0;
+  }
+
+  Procession(const job::Job& job, job::TrajectoryRange range, std::uint64_t size, std::size_t threads)
+      : job_(job), size_(size), ahead_max_(2 * threads), left_(range) {}
+
+  using Traced = Result<std::unique_ptr<Cohort>>;
+
+  // For each thread that steps.
+  void work(const std::stop_token& stop, const std::function<Traced(job::TrajectoryRange)>& trace) {
+    std::unique_lock lock(mutex_);
+    while (changed_.wait(lock, stop, [&] { return begun_.size() < ahead_max_; }) && left_.size() > 0 &&
+           !stop.stop_requested()) {
+      std::packaged_task<Traced(job::TrajectoryRange)> task(trace);
+      const job::TrajectoryRange range = take_cohort(job_, left_, size_);
+      begun_.push_back(task.get_future());
+      changed_.notify_all();
+      lock.unlock();
+      task(range);
+      lock.lock();
+    }
+  }
+
+  Result<> give(const job::TrackSink& sink) {
+    for (std::unique_lock lock(mutex_); left_.size() > 0 || !begun_.empty(); lock.lock()) {
+      changed_.wait(lock, [&] { return !begun_.empty(); });
+      std::future<Traced> next = std::move(begun_.front());
+      begun_.pop_front();
+      changed_.notify_all();
+      lock.unlock();
+      const Traced cohort = next.get();
+      TW_TRY(cohort);
+      TW_TRY((*cohort)->rows().give(sink));
+    }
+    return {};
+  }
+
+ private:
+  const job::Job& job_;
+  const std::uint64_t size_;
+  const std::size_t ahead_max_;
+  std::mutex mutex_;  // for all that follows
+  std::condition_variable_any changed_;
+  job::TrajectoryRange left_;
+  std::deque<std::future<Traced>> begun_;
+};
 
 }  // namespace
 
@@ -265,14 +340,35 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
     std::vector<std::unique_ptr<Stepper>> steppers(
         std::clamp<std::uint64_t>(together / 64, 1, effort.threads));
     for (std::unique_ptr<Stepper>& stepper : steppers) stepper = (*program)->stepper();
-    for (Trajectory first = range.first; first < range.end;) {
-      const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
-      const Trajectory end = std::min({range.end, member_end, first + together});
-      Cohort cohort(*job, {first, end}, sums, effort);
-      TW_TRY(cohort.trace(*job, *given, steppers));
-      TW_TRY(cohort.rows().give(sink));
-      first = end;
+    const field::Bricks bricks(job->field, job->plan.bricks);
+    const auto shared = sums ? std::make_unique<sums::SharedTable>() : nullptr;
+    if (const std::uint64_t size =
+            pace == Pace::fast ? Procession::size_for(*job, bricks, range, effort.threads) : 0) {
+      LocalBricks kept(bricks, field_bytes_max, steppers.size());
+      Procession procession(*job, range, size, steppers.size());
+      std::vector<std::jthread> threads;
+      for (const std::unique_ptr<Stepper>& stepper : steppers) {
+        const auto trace = [&](job::TrajectoryRange some) {
+          auto cohort = std::make_unique<Cohort>(*job, some, shared.get(), Effort{1, effort.steps_done});
+          return cohort->trace(*given, bricks, {&stepper, 1}, &kept).map([&] { return std::move(cohort); });
+        };
+        threads.push_back(
+            try_thread([&, trace](const std::stop_token& stop) { procession.work(stop, trace); }));
+      }
+      if (std::ranges::any_of(threads, &std::jthread::joinable)) {
+        const Result<> outcome = procession.give(sink);
+        for (std::jthread& thread : threads) thread.request_stop();
+        if (!outcome) (*program)->interrupt();
+        TW_TRY(outcome);
+        range.first = range.end;
+      }
     }
+    while (range.size() > 0) {
+      Cohort cohort(*job, take_cohort(*job, range, together), shared.get(), effort);
+      TW_TRY(cohort.trace(*given, bricks, steppers));
+      TW_TRY(cohort.rows().give(sink));
+    }
+    if (sums) shared->move_to(*sums);
     return {};
   };
 }

@@ -1,0 +1,28 @@
+#include "sums/shared_table.hpp"
+
+#include <numeric>
+#include <utility>
+
+namespace tidewright::sums {
+
+void SharedTable::add(std::span<const Entry> entries) {
+  const auto part_of = [](const Entry& entry) { return entry.cell * 0x9e3779b97f4a7c15 >> 58; };
+  std::array<std::size_t, 65> firsts{};
+  for (const Entry& entry : entries) ++firsts[part_of(entry)];
+  std::partial_sum(firsts.begin(), firsts.end(), firsts.begin());
+  std::vector<const Entry*> sorted(entries.size());
+  for (const Entry& entry : entries) sorted[--firsts[part_of(entry)]] = &entry;
+  for (std::size_t turn = 0; turn < parts_.size() && !entries.empty(); ++turn) {
+    const std::size_t part = (part_of(entries[0]) + turn) % parts_.size();  // so that threads form no queue
+    if (firsts[part] == firsts[part + 1]) continue;
+    const std::scoped_lock lock(parts_[part].mutex);
+    for (std::size_t i = firsts[part]; i < firsts[part + 1]; ++i)
+      parts_[part].table.add(sorted[i]->cell, sorted[i]->sum);
+  }
+}
+
+void SharedTable::move_to(Table& table) {
+  for (Part& part : parts_) table.add(std::exchange(part.table, {}).take());
+}
+
+}  // namespace tidewright::sums
