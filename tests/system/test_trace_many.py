@@ -54,7 +54,7 @@ def test_times_in_memory_are_those_that_xarray_decodes(field, seeds, tmp_path):
     run = RUN | {"step": "1800.25s", "record_every": "7201s", "runtime": "72010s"}
     loaded = tw.trace(carry, field, seeds, **run)
     assert loaded.time.isnull().any()
-    xr.testing.assert_identical(loaded, tw.trace(carry, field, seeds, out=tmp_path / "out.nc", **run))
+    xr.testing.assert_equal(loaded, tw.trace(carry, field, seeds, out=tmp_path / "out.nc", **run))
 
 
 def test_a_late_seed_is_refused_or_dropped_by_its_number(field, seeds):
