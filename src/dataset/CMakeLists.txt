@@ -1,5 +1,5 @@
-tidewright_library(dataset tw_field tw_platform libudunits2.a libexpat.a libblosc.a libdeflate.a liblz4.a libsnappy.a
-                   libz.a libzstd.a ${CMAKE_DL_LIBS})
+tidewright_library(dataset tw_field tw_platform libudunits2.a libexpat.a libaec.a libblosc.a libdeflate.a liblz4.a
+                   libsnappy.a libz.a libzstd.a ${CMAKE_DL_LIBS})
 
 # Only helper processes load these: see helper.hpp.
 loaded_library(HDF5 netcdf/hdf5_library.cpp hdf5_serial)
@@ -8,5 +8,5 @@ loaded_library(PROJ mesh/projection.cpp proj)
 find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 target_include_directories(tw_dataset SYSTEM PRIVATE ${HDF5_HEADERS})
 
-set_source_files_properties(cf/packing.cpp pieces/codecs.cpp PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(cf/packing.cpp grib/unpack.cpp pieces/codecs.cpp PROPERTIES COMPILE_OPTIONS
                             $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)

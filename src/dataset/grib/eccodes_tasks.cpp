@@ -272,13 +272,12 @@ Bytes read_grid(ByteView question) {
 }
 
 Bytes decode_field(ByteView bytes) {
-  constexpr double missing = 0x1p126;  // the library's own choice, 9999, can be a real value
   Message message(codes_handle_new_from_message(nullptr, bytes.data(), bytes.size()));
-  message.set("missingValue", missing);
+  message.set("missingValue", missing_from);
   const std::vector<double> values = message.numbers("values");
   Bytes floats(values.size() * sizeof(float));
   for (std::size_t i = 0; i < values.size(); ++i) {
-    const float value = std::abs(values[i]) < missing ? static_cast<float>(values[i]) : NAN;
+    const float value = std::abs(values[i]) < missing_from ? static_cast<float>(values[i]) : NAN;
     std::memcpy(&floats[i * sizeof value], &value, sizeof value);
   }
   return floats;

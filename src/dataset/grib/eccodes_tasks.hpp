@@ -8,6 +8,9 @@
 
 namespace tidewright::dataset::grib {
 
+// A value as large as this is missing. The library's own choice, 9999, can be a real one.
+constexpr double missing_from = 0x1p126;
+
 // What a field is.
 struct Label {
   std::string name, long_name, standard_name, units, centre;

@@ -5,13 +5,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <condition_variable>
 #include <set>
-#include <thread>
 
-#include "dataset/grib/eccodes_tasks.hpp"
-#include "dataset/grib/scan.hpp"
-#include "dataset/helper.hpp"
+#include "dataset/grib/asking.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "field/calendar.hpp"
@@ -19,35 +15,7 @@
 namespace tidewright::dataset::grib {
 namespace {
 
-constexpr std::size_t headers_at_once = 256, files_at_once = 16;
-
-// A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
-class Turn {
- public:
-  Turn() {
-    std::unique_lock lock(turns().mutex);
-    turns().freed.wait(lock, [] { return turns().free > 0; });
-    --turns().free;
-  }
-  Turn(const Turn&) = delete;
-  ~Turn() {
-    const std::lock_guard lock(turns().mutex);
-    ++turns().free;
-    turns().freed.notify_one();
-  }
-
- private:
-  // GCC 12's std::counting_semaphore can lose a wake-up.
-  struct Turns {
-    std::mutex mutex;
-    std::condition_variable freed;
-    unsigned free = std::clamp(std::thread::hardware_concurrency(), 2u, 16u);
-  };
-  static Turns& turns() {
-    static Turns& all = *new Turns;  // threads may still read while the program exits
-    return all;
-  }
-};
+constexpr std::size_t files_at_once = 16;
 
 struct Entry {
   double member, time, level;
@@ -155,29 +123,6 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
     group.height_apart = all.entries.back().level;
 }
 
-// Gives `take` each field of the file, with what ecCodes says of it.
-Result<> label_all(platform::Objects& objects, const platform::Object& file,
-                   const std::function<Result<>(Field, const Label&)>& take) {
-  std::vector<Field> batch;
-  const auto label_batch = [&]() -> Result<> {
-    if (batch.empty()) return {};
-    std::vector<Bytes> headers;
-    for (const Field& field : batch) headers.push_back(field.header);
-    const Turn turn;
-    const auto labels = helper::ask<std::vector<Label>>(label_fields, headers, file.path);
-    TW_TRY(labels);
-    if (labels->size() != batch.size()) return damaged(file.path, "its messages cannot be made out");
-    for (std::size_t f = 0; f < batch.size(); ++f) TW_TRY(take(std::move(batch[f]), (*labels)[f]));
-    batch.clear();
-    return {};
-  };
-  TW_TRY(scan(objects, file, [&](Field field) {
-    batch.push_back(std::move(field));
-    return batch.size() < headers_at_once ? Result<>() : label_batch();
-  }));
-  return label_batch();
-}
-
 class Messages final : public Container {
  public:
   explicit Messages(std::vector<platform::Object> files) : files_(std::move(files)) {}
@@ -221,8 +166,7 @@ class Messages final : public Container {
       return Piece{.object = file, .decoded = [&]() -> Result<Bytes> {
                      const Result<Bytes> message = read_message(means.objects, file, field.ranges);
                      TW_TRY(message);
-                     const Turn turn;
-                     return helper::run(decode_field, *message, file.path);
+                     return values_of(*message, values_in(array.piece), file.path);
                    }};
     };
     return read_pieces(means, array, std::endian::native, locate, selections,
@@ -249,7 +193,7 @@ class Messages final : public Container {
     const auto [grid, is_new] = grids.try_emplace({field.grid_hash, label.coefficients_hash});
     group.grids.insert(grid->first);
     if (!is_new) return {};
-    Result<Grid> made = helper::ask<Grid>(read_grid, field.header, files_[file].path);
+    Result<Grid> made = grid_of(field, files_[file].path);
     if (!made && made.error().kind == Error::Kind::unavailable) TW_TRY(made);
     // It may be the grid of a parameter that nobody wants.
     grid->second = made ? std::move(*made) : Grid{.refusal = made.error().message};

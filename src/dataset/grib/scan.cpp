@@ -7,6 +7,7 @@
 
 #include "dataset/buffered.hpp"
 #include "dataset/container.hpp"
+#include "dataset/grib/octets.hpp"
 #include "dataset/parallel.hpp"
 #include "field/calendar.hpp"
 
@@ -17,16 +18,6 @@ constexpr std::uint64_t message_bytes_max = 1 * GiB, section_bytes_max = 1 * MiB
 constexpr std::uint64_t end_bytes = 4;
 constexpr std::uint64_t file_block_bytes = 512;  // a field has a few hundred bytes of metadata
 
-std::uint64_t number_in(ByteView bytes, std::size_t offset, std::size_t size) {
-  std::uint64_t value = 0;
-  for (const std::byte byte : bytes.subspan(offset, size)) value = value << 8 | std::to_integer<int>(byte);
-  return value;
-}
-
-void put_number(std::span<std::byte> bytes, std::size_t offset, std::size_t size, std::uint64_t value) {
-  for (std::size_t i = size; i-- > 0; value >>= 8) bytes[offset + i] = static_cast<std::byte>(value);
-}
-
 bool spells(ByteView bytes, std::string_view word) {
   return bytes.size() >= word.size() &&
          std::ranges::equal(bytes.first(word.size()), std::as_bytes(std::span(word)));
@@ -34,6 +25,22 @@ bool spells(ByteView bytes, std::string_view word) {
 
 bool is_head(ByteView bytes) {
   return bytes.size() >= 8 && spells(bytes, "GRIB") && (bytes[7] == std::byte{1} || bytes[7] == std::byte{2});
+}
+
+// The step follows its unit, which both editions number alike if it is the minute or the hour.
+void take_out_step(Field& field, std::size_t offset, std::size_t size) {
+  const std::uint64_t unit = number_in(field.header, offset - 1, 1),
+                      count = number_in(field.header, offset, size);
+  if (unit > 1 || count > INT32_MAX) return;  // that would be negative
+  field.step = static_cast<double>(count) * (unit == 0 ? 60 : 3600);
+  put_number(field.header, offset, size, 0);
+}
+
+void take_out_member(Field& field, std::size_t offset) {
+  constexpr std::uint64_t missing = 255;
+  if (number_in(field.header, offset, 1) == missing) return;
+  field.member = number_in(field.header, offset, 1);
+  put_number(field.header, offset, 1, Field::any_member);
 }
 
 using Take = std::function<Result<>(Field)>;
@@ -133,6 +140,11 @@ class Scanner {
     put_number(header, 4, 3, header.size());
     put_number(header, year, 5, 0x64'01'01'00'00);  // the start of 2000
     put_number(header, century, 1, 20);
+    constexpr std::uint64_t at_an_instant = 0, ecmwf = 98, mars_labels = 1;
+    if (number_in(header, product + 20, 1) == at_an_instant) take_out_step(field, product + 18, 1);
+    if (grid > product + 49 && number_in(header, product + 4, 1) == ecmwf &&
+        number_in(header, product + 40, 1) == mars_labels)
+      take_out_member(field, product + 49);
     pass_on(take_(std::move(field)));
     return end;
   }
@@ -181,7 +193,12 @@ class Scanner {
     field.reference_time = time_of(number_in(header, year, 2), ByteView(header).subspan(year + 2),
                                    number_in(header, year + 6, 1));
     put_number(header, 8, 8, header.size());
-    put_number(header, year, 7, 0x07d0'01'01'00'00'00);  // the start of 2000
+    put_number(header, year, 7, 0x07d0'01'01'00'00'00);          // the start of 2000
+    constexpr std::uint64_t at_an_instant = 0, of_a_member = 1;  // templates of section 4
+    const std::size_t product = header.size() - sections[4].bytes;
+    const std::uint64_t kind = sections[4].bytes >= 34 ? number_in(header, product + 7, 2) : UINT16_MAX;
+    if (kind == at_an_instant || kind == of_a_member) take_out_step(field, product + 18, 4);
+    if (kind == of_a_member && sections[4].bytes >= 37) take_out_member(field, product + 35);
     pass_on(take_(std::move(field)));
   }
 

@@ -17,11 +17,16 @@ struct Range {
 
 // A message of GRIB 2 may hold several fields, which share its earlier sections.
 struct Field {
+  static constexpr std::uint8_t any_member = 254;
+
   std::vector<Range> ranges;  // that make a message of this field alone
   // The sections before the data, dated 2000-01-01, so that those of different days are the same.
   Bytes header;
   std::uint64_t grid_hash = 0;
   double reference_time = 0;  // in seconds since 1970
+  // In the usual kinds of header these are taken out too, and 0 and `any_member` stand in their places.
+  double step = 0;  // of the forecast, in seconds
+  std::optional<std::uint8_t> member;
 };
 
 // Gives the fields to `take` in the order of the file.

@@ -1,0 +1,112 @@
+#include "dataset/grib/asking.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <thread>
+
+#include "dataset/container.hpp"
+#include "dataset/grib/unpack.hpp"
+#include "dataset/helper.hpp"
+#include "dataset/recent.hpp"
+
+namespace tidewright::dataset::grib {
+namespace {
+
+constexpr std::size_t headers_at_once = 256;
+constexpr std::size_t answers_bytes_max = 4 * MiB;
+
+// A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
+class Turn {
+ public:
+  Turn() {
+    std::unique_lock lock(turns().mutex);
+    turns().freed.wait(lock, [] { return turns().free > 0; });
+    --turns().free;
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    const std::lock_guard lock(turns().mutex);
+    ++turns().free;
+    turns().freed.notify_one();
+  }
+
+ private:
+  // GCC 12's std::counting_semaphore can lose a wake-up.
+  struct Turns {
+    std::mutex mutex;
+    std::condition_variable freed;
+    unsigned free = std::clamp(std::thread::hardware_concurrency(), 2u, 16u);
+  };
+  static Turns& turns() {
+    static Turns& all = *new Turns;  // threads may still read while the program exits
+    return all;
+  }
+};
+
+Result<Bytes> run_in_turn(helper::Task task, ByteView question, const std::string& path) {
+  const Turn turn;
+  return helper::run(task, question, path);
+}
+
+template <helper::Task task, class Answer>
+Result<Answer> ask_once(const Bytes& question, const std::string& path) {
+  static auto& answers = *new Recent<std::pair<std::uint64_t, std::uint64_t>, Bytes>(answers_bytes_max);
+  const XXH128_hash_t hash = XXH3_128bits(question.data(), question.size());
+  bool has_asked = false;
+  const auto ask = [&] {
+    has_asked = true;
+    return run_in_turn(task, question, path).map([](Bytes bytes) {
+      return std::make_shared<const Bytes>(std::move(bytes));
+    });
+  };
+  auto bytes =
+      answers.get({hash.low64, hash.high64}, ask, [](const Bytes& kept) { return kept.size() + 256; });
+  if (!bytes && !has_asked) bytes = ask();  // that error names another file
+  TW_TRY(bytes);
+  if (std::optional<Answer> answer = wire::decode<Answer>(**bytes)) return std::move(*answer);
+  return damaged(path, "it cannot be made out");
+}
+
+}  // namespace
+
+Result<> label_all(platform::Objects& objects, const platform::Object& file,
+                   const std::function<Result<>(Field, const Label&)>& take) {
+  std::vector<Field> batch;
+  const auto label_batch = [&]() -> Result<> {
+    if (batch.empty()) return {};
+    // Each once, and sorted, so that files ask the same whatever the order and number of their messages.
+    std::vector<Bytes> headers;
+    for (const Field& field : batch) headers.push_back(field.header);
+    std::ranges::sort(headers);
+    headers.erase(std::unique(headers.begin(), headers.end()), headers.end());
+    const auto labels = ask_once<label_fields, std::vector<Label>>(wire::encode(headers), file.path);
+    TW_TRY(labels);
+    if (labels->size() != headers.size()) return damaged(file.path, "its messages cannot be made out");
+    for (Field& field : batch) {
+      Label label = (*labels)[std::ranges::lower_bound(headers, field.header) - headers.begin()];
+      label.step += field.step;
+      if (field.member && label.member == Field::any_member) label.member = field.member;
+      TW_TRY(take(std::move(field), label));
+    }
+    batch.clear();
+    return {};
+  };
+  TW_TRY(scan(objects, file, [&](Field field) {
+    batch.push_back(std::move(field));
+    return batch.size() < headers_at_once ? Result<>() : label_batch();
+  }));
+  return label_batch();
+}
+
+Result<Grid> grid_of(const Field& field, const std::string& path) {
+  return ask_once<read_grid, Grid>(wire::encode(field.header), path);
+}
+
+Result<Bytes> values_of(ByteView message, std::size_t points, const std::string& path) {
+  if (std::optional<Bytes> floats = unpack_usual(message, points)) return std::move(*floats);
+  return run_in_turn(decode_field, message, path);
+}
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,17 @@
+// Puts questions about GRIB to helper processes. A helper takes half a second to load ecCodes's tables, and a
+// job's files repeat the same headers. So answers are kept, and the same question is not asked twice at once.
+#pragma once
+
+#include "dataset/grib/eccodes_tasks.hpp"
+#include "dataset/grib/scan.hpp"
+
+namespace tidewright::dataset::grib {
+
+// Gives `take` each field of the file, with what ecCodes says of it.
+Result<> label_all(platform::Objects& objects, const platform::Object& file,
+                   const std::function<Result<>(Field, const Label&)>& take);
+Result<Grid> grid_of(const Field& field, const std::string& path);
+// As decode_field() gives them.
+Result<Bytes> values_of(ByteView message, std::size_t points, const std::string& path);
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,216 @@
+#include "dataset/grib/unpack.hpp"
+
+#include <libaec.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "base/arithmetic.hpp"
+#include "dataset/grib/eccodes_tasks.hpp"
+#include "dataset/grib/octets.hpp"
+
+namespace tidewright::dataset::grib {
+namespace {
+
+constexpr std::uint64_t bits_max = 32;
+constexpr std::int64_t exponent_max = 200;
+
+// Offsets count from 0 within a section, so each is one less than the octet in the WMO's manual.
+
+// A packed number x stands for (x * binary + reference) * decimal.
+struct Scale {
+  double reference, binary, decimal;
+
+  float operator()(double packed) const {
+    const double value = (packed * binary + reference) * decimal;
+    return std::abs(value) < missing_from ? static_cast<float>(value) : NAN;
+  }
+};
+
+std::optional<Scale> scale_of(double reference, std::int64_t binary, std::int64_t decimal) {
+  const bool is_plain =
+      reference == 0 || (std::abs(reference) >= 0x1p-126 && std::abs(reference) < missing_from);
+  if (!is_plain || std::abs(binary) > exponent_max || std::abs(decimal) > exponent_max) return std::nullopt;
+  // One factor at a time, since that is how ecCodes rounds it.
+  double power = 1;
+  for (std::int64_t n = 0; n < std::abs(decimal); ++n) power = decimal > 0 ? power / 10 : power * 10;
+  return Scale{reference, std::ldexp(1.0, static_cast<int>(binary)), power};
+}
+
+// Numbers of up to bits_max, one after another. Beyond the end there are zeros.
+class Bits {
+ public:
+  explicit Bits(ByteView bytes, std::uint64_t first_byte = 0) : bytes_(bytes), at_(8 * first_byte) {}
+
+  std::uint64_t take(std::uint64_t bits) {
+    const std::uint64_t first = at_ / 8;
+    std::uint64_t word = 0;
+    if (first + sizeof word <= bytes_.size()) [[likely]]
+      word = __builtin_bswap64(load<std::uint64_t>(bytes_.data() + first));
+    else if (const std::size_t left = bytes_.size() - first; first < bytes_.size())
+      word = number_in(bytes_, first, left) << (64 - 8 * left);
+    word = word << at_ % 8 >> 1 >> (63 - bits);
+    at_ += bits;
+    return word;
+  }
+  bool has_overrun() const { return at_ > 8 * bytes_.size(); }
+
+ private:
+  ByteView bytes_;
+  std::uint64_t at_;
+};
+
+[[gnu::target_clones("avx2", "default")]] void scale_pairs(const std::byte* __restrict from,
+                                                           std::size_t count, double reference, double binary,
+                                                           double decimal, float* __restrict to) {
+  for (std::size_t i = 0; i < count; ++i) {
+    const int packed = std::to_integer<int>(from[2 * i]) << 8 | std::to_integer<int>(from[2 * i + 1]);
+    to[i] = static_cast<float>((packed * binary + reference) * decimal);
+  }
+}
+
+bool unpack_simple(ByteView data, std::uint64_t bits, Scale scale, std::span<float> to) {
+  if (to.size() * bits > 8 * data.size()) return false;
+  if (bits == 16 && !std::isnan(scale(0)) && !std::isnan(scale(UINT16_MAX))) {
+    scale_pairs(data.data(), to.size(), scale.reference, scale.binary, scale.decimal, to.data());
+    return true;
+  }
+  Bits packed(data);
+  for (float& value : to) value = scale(static_cast<double>(static_cast<std::int64_t>(packed.take(bits))));
+  return true;
+}
+
+// Template 5.42.
+bool unpack_ccsds(ByteView how, ByteView data, std::uint64_t bits, Scale scale, std::span<float> to) {
+  if (how.size() != 25) return false;
+  aec_stream stream{};
+  stream.bits_per_sample = bits;
+  stream.flags = number_in(how, 21, 1);
+  stream.block_size = number_in(how, 22, 1);
+  stream.rsi = number_in(how, 23, 2);
+  // The library trusts these.
+  if ((stream.flags | AEC_DATA_PREPROCESS) != (AEC_DATA_3BYTE | AEC_DATA_MSB | AEC_DATA_PREPROCESS) ||
+      !std::has_single_bit(stream.block_size) || stream.block_size < 8 || stream.block_size > 64 ||
+      stream.rsi < 1 || stream.rsi > 4096)
+    return false;
+  const std::size_t value_bytes = divide_up(bits, std::uint64_t{8});
+  Bytes packed(to.size() * value_bytes);
+  stream.next_in = reinterpret_cast<const unsigned char*>(data.data());
+  stream.avail_in = data.size();
+  stream.next_out = reinterpret_cast<unsigned char*>(packed.data());
+  stream.avail_out = packed.size();
+  return aec_buffer_decode(&stream) == AEC_OK && stream.total_out == packed.size() &&
+         unpack_simple(packed, 8 * value_bytes, scale, to);
+}
+
+// Templates 5.2 and 5.3. Values lie in groups, each with its own least value, width and length. They may be
+// differences of the first or second `order`; the first values and the least difference then come before all.
+bool unpack_complex(ByteView how, bool has_differences, ByteView data, std::uint64_t bits, Scale scale,
+                    std::span<float> to) {
+  if (how.size() != (has_differences ? 49 : 47)) return false;
+  const bool marks_missing = number_in(how, 22, 1) != 0;
+  const std::uint64_t groups = number_in(how, 31, 4);
+  const std::uint64_t width_min = number_in(how, 35, 1), width_bits = number_in(how, 36, 1);
+  const std::uint64_t length_min = number_in(how, 37, 4), length_unit = number_in(how, 41, 1);
+  const std::uint64_t last_length = number_in(how, 42, 4), length_bits = number_in(how, 46, 1);
+  const std::uint64_t order = has_differences ? number_in(how, 47, 1) : 0;
+  const std::uint64_t first_bytes = has_differences ? number_in(how, 48, 1) : 0;
+  std::uint64_t offset = (order + 1) * first_bytes;
+  if (marks_missing || groups > to.size() || std::max(width_bits, length_bits) > bits_max ||
+      offset > data.size() ||
+      (has_differences && (order < 1 || order > 2 || first_bytes < 1 || first_bytes > 4)))
+    return false;
+
+  const auto next_list = [&](std::uint64_t each_bits) {
+    return Bits(data, std::exchange(offset, offset + divide_up(groups * each_bits, std::uint64_t{8})));
+  };
+  Bits leasts = next_list(bits), widths = next_list(width_bits), lengths = next_list(length_bits);
+  Bits packed = next_list(0);
+  // Unsigned, so that the sums of a damaged field may wrap round.
+  const std::uint64_t least_of_all = has_differences ? signed_in(data, order * first_bytes, first_bytes) : 0;
+  std::uint64_t last = 0, slope = 0;
+  std::size_t at = 0;
+  for (std::uint64_t group = 0; group < groups; ++group) {
+    const std::uint64_t least = least_of_all + leasts.take(bits), width = width_min + widths.take(width_bits);
+    const std::uint64_t length =
+        group + 1 == groups ? last_length : length_min + length_unit * lengths.take(length_bits);
+    if (width > bits_max || length > to.size() - at) return false;
+    for (const std::size_t end = at + length; at < end; ++at) {
+      std::uint64_t value = least + packed.take(width) + (order > 0 ? last : 0) + (order > 1 ? slope : 0);
+      if (at < order) [[unlikely]]
+        value = number_in(data, at * first_bytes, first_bytes);
+      slope = value - std::exchange(last, value);
+      to[at] = scale(static_cast<double>(static_cast<std::int64_t>(value)));
+    }
+  }
+  return at == to.size() && !packed.has_overrun();
+}
+
+bool unpack_edition_1(ByteView message, std::span<float> to) {
+  std::array<ByteView, 3> sections;
+  ByteView rest = message.subspan(8);
+  for (ByteView& section : sections) {
+    const std::uint64_t length = rest.size() < 3 ? 0 : number_in(rest, 0, 3);
+    if (length < 12 || length > rest.size()) return false;
+    section = rest.first(length);
+    rest = rest.subspan(length);
+  }
+  const auto [product, grid, data] = sections;
+  constexpr std::uint64_t grid_and_no_bitmap = 0x80, head_bytes = 11;
+  if (!rest.empty() || product.size() < 28 || number_in(product, 7, 1) != grid_and_no_bitmap) return false;
+  // Any other packing has a flag in the upper half of this byte.
+  const std::uint64_t unused_bits = number_in(data, 3, 1), bits = number_in(data, 10, 1);
+  if (unused_bits > 15 || bits == 0 || bits > bits_max ||
+      (8 * (data.size() - head_bytes) - unused_bits) / bits != to.size())
+    return false;
+  // IBM's float: a sign, a power of 16, and a fraction of 24 bits.
+  const auto top = static_cast<int>(number_in(data, 6, 1));
+  const double magnitude = std::ldexp(static_cast<double>(number_in(data, 7, 3)), 4 * (top % 128 - 64) - 24);
+  const auto scale =
+      scale_of(top < 128 ? magnitude : -magnitude, signed_in(data, 4, 2), signed_in(product, 26, 2));
+  return scale && unpack_simple(data.subspan(head_bytes), bits, *scale, to);
+}
+
+bool unpack_edition_2(ByteView message, std::span<float> to) {
+  std::array<ByteView, 8> sections;
+  for (ByteView rest = message.subspan(16); !rest.empty();) {
+    const std::uint64_t length = rest.size() < 5 ? 0 : number_in(rest, 0, 4);
+    if (length < 5 || length > rest.size() || number_in(rest, 4, 1) >= sections.size()) return false;
+    sections[number_in(rest, 4, 1)] = rest.first(length);
+    rest = rest.subspan(length);
+  }
+  const ByteView grid = sections[3], how = sections[5], bitmap = sections[6];
+  constexpr std::uint64_t no_bitmap = 255;
+  if (grid.size() < 10 || how.size() < 21 || bitmap.size() != 6 || sections[7].empty() ||
+      number_in(bitmap, 5, 1) != no_bitmap || number_in(grid, 6, 4) != to.size() ||
+      number_in(how, 5, 4) != to.size())
+    return false;
+  const ByteView data = sections[7].subspan(5);
+  const std::uint64_t bits = number_in(how, 19, 1);
+  const auto scale = scale_of(std::bit_cast<float>(static_cast<std::uint32_t>(number_in(how, 11, 4))),
+                              signed_in(how, 15, 2), signed_in(how, 17, 2));
+  if (!scale || bits == 0 || bits > bits_max) return false;
+  switch (number_in(how, 9, 2)) {
+    case 0: return unpack_simple(data, bits, *scale, to);
+    case 2: return unpack_complex(how, false, data, bits, *scale, to);
+    case 3: return unpack_complex(how, true, data, bits, *scale, to);
+    case 42: return unpack_ccsds(how, data, bits, *scale, to);
+    default: return false;
+  }
+}
+
+}  // namespace
+
+std::optional<Bytes> unpack_usual(ByteView message, std::size_t points) {
+  if (message.size() < 20) return std::nullopt;
+  message = message.first(message.size() - 4);  // the end mark
+  Bytes floats(points * sizeof(float));
+  const std::span to(reinterpret_cast<float*>(floats.data()), points);
+  if (!(message[7] == std::byte{1} ? unpack_edition_1 : unpack_edition_2)(message, to)) return std::nullopt;
+  return floats;
+}
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,15 @@
+// Unpacks the GRIB fields that the large archives hold, with no trip to a helper: simple packing in both
+// editions, complex packing, and CCSDS. The floats have the same bits as those that ecCodes gives.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::dataset::grib {
+
+// The floats of a message with one field of so many `points`. Nothing if the message is in any way unusual:
+// if it has another packing, missing values, only one value, or a flaw. It is then left to ecCodes.
+std::optional<Bytes> unpack_usual(ByteView message, std::size_t points);
+
+}  // namespace tidewright::dataset::grib
