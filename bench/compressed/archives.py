@@ -10,15 +10,15 @@ from os import sched_getaffinity
 from pathlib import Path
 from typing import Any
 
-import eccodes
-import h5py
+import eccodes  # type: ignore[import-untyped]
+import h5py  # type: ignore[import-untyped]
 import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
 CYCLE = 11
 UNITS = {"u": "m s-1", "v": "m s-1", "w": "Pa s-1", "t": "K", "q": "kg kg-1"}
-# The edition and the packing: as in ERA5, in ECMWF's forecasts, and in NCEP's.
+# The edition and the packing: as in ERA5, in ECMWF's ensemble forecasts, and in NCEP's.
 GRIB = {
     "grib-simple": (1, "grid_simple"),
     "grib-ccsds": (2, "grid_ccsds"),
@@ -94,7 +94,9 @@ class Archive:
             for hour in range(self.hours + 1)
             if (hour + 3 * member) % CYCLE == phase
         ]
-        write = {"netcdf-levels": self.write_netcdf, "zarr-snapshots": self.write_zarr}.get(self.layout, self.write_grib)
+        write = {"netcdf-levels": self.write_netcdf, "zarr-snapshots": self.write_zarr}.get(
+            self.layout, self.write_grib
+        )
         write({name: self.values(name, phase) for name in UNITS}, places)
 
     def write_grib(self, snapshot: dict[str, Floats], places: list[tuple[Path, int]]) -> None:
@@ -114,16 +116,19 @@ class Archive:
         for k, level in enumerate(self.axes(range(0))["level"][0]):
             for name, values in snapshot.items():
                 message = eccodes.codes_grib_new_from_samples(f"regular_ll_pl_grib{edition}")
+                if edition == 2:
+                    eccodes.codes_set(message, "productDefinitionTemplateNumber", 1)
                 eccodes.codes_set_key_vals(message, grid | {"shortName": name, "level": int(level), "bitsPerValue": 16})
                 eccodes.codes_set_values(message, values[k].astype(float).ravel())
                 eccodes.codes_set(message, "packingType", packing)
                 messages.append(message)
         for folder, hour in places:
             date = datetime.datetime(2020, 1, 1) + datetime.timedelta(hours=hour)
+            analysis = {"dataDate": int(f"{date:%Y%m%d}"), "dataTime": 100 * date.hour}
+            forecast = {"dataDate": 20200101, "dataTime": 0, "step": hour, "perturbationNumber": int(folder.name[1:])}
             with open(folder / f"w{hour:03}.grib", "wb") as file:
                 for message in messages:
-                    eccodes.codes_set(message, "dataDate", int(f"{date:%Y%m%d}"))
-                    eccodes.codes_set(message, "dataTime", 100 * date.hour)
+                    eccodes.codes_set_key_vals(message, analysis if edition == 1 else forecast)
                     eccodes.codes_write(message, file)
         for message in messages:
             eccodes.codes_release(message)
