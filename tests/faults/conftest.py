@@ -80,11 +80,17 @@ def root():
 
 @pytest.fixture
 def separate(root, begin, tmp_path):
-    """`with separate(nodes, with_disks=, options=, threads=) as trial`: a cluster of separate machines."""
+    """`with separate(nodes, with_disks=, options=, threads=, zones=) as trial`: a cluster of separate machines.
+
+    Node i is in the zone `rack<i modulo zones>`.
+    """
 
     @contextlib.contextmanager
-    def start(nodes, with_disks=False, options=(), threads=1):
-        rig = machines.Machines(tmp_path, nodes, with_disks, lambda node: ["--threads", str(threads), *options])
+    def start(nodes, with_disks=False, options=(), threads=1, zones=0):
+        def options_of(node):
+            return ["--threads", str(threads), *options, *(["--zone", f"rack{node % zones}"] if zones else [])]
+
+        rig = machines.Machines(tmp_path, nodes, with_disks, options_of)
         yield from judged(begin(rig))
 
     return start

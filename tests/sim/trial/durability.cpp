@@ -3,7 +3,7 @@
 namespace tidewright::sim {
 
 void Durability::track(JobId id, const job::Job& outline) {
-  jobs_.try_emplace(id, Job{outline.shards(), outline.legs()});
+  jobs_.try_emplace(id, Job{outline.shards(), outline.legs(), outline.copies});
 }
 
 void Durability::on_new_coordinator() {
@@ -35,7 +35,8 @@ void Durability::take_stock() {
   }
   for (auto& [id, job] : jobs_) {
     const Cover now = cover_of(id, shelves, job.legs);
-    job.best = {std::max(job.best.drives, now.drives), std::max(job.best.hosts, now.hosts)};
+    job.best = {std::max(job.best.drives, now.drives), std::max(job.best.hosts, now.hosts),
+                std::max(job.best.zones, now.zones)};
   }
 }
 
@@ -54,17 +55,20 @@ Durability::Cover Durability::cover(JobId id, std::uint32_t legs) const {
 
 Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const {
   const Job& job = jobs_.at(id);
-  Cover least{shelves.size(), shelves.size()};
+  Cover least{shelves.size(), shelves.size(), shelves.size()};
   for (std::uint32_t shard = 0; shard < job.shards; ++shard) {
     for (std::uint32_t leg = 0; leg < std::min(job.legs, legs); ++leg) {
       std::size_t drives = 0;
-      std::set<std::string_view> hosts;
+      std::set<std::string_view> hosts, zones;
       for (std::size_t index = 0; index < shelves.size(); ++index) {
         if (!shelves[index].contains({id, shard, leg})) continue;
         ++drives;
-        hosts.insert(cluster_.settings(index).host);
+        const node::Settings& settings = cluster_.settings(index);
+        hosts.insert(settings.host);
+        zones.insert(settings.zone.empty() ? settings.host : settings.zone);
       }
-      least = {std::min(least.drives, drives), std::min(least.hosts, hosts.size())};
+      least = {std::min(least.drives, drives), std::min(least.hosts, hosts.size()),
+               std::min(least.zones, zones.size())};
     }
   }
   return least;

@@ -18,7 +18,7 @@ class Durability {
  public:
   // The least that any chunk of a job has.
   struct Cover {
-    std::size_t drives = 0, hosts = 0;
+    std::size_t drives = 0, hosts = 0, zones = 0;
   };
 
   explicit Durability(const Cluster& cluster) : cluster_(cluster), unnoticed_(cluster.size()) {}
@@ -34,13 +34,14 @@ class Durability {
   Cover best_cover(JobId id);
   // Of the first `legs`, at this instant and with no excuses.
   Cover cover(JobId id, std::uint32_t legs = ~0U) const;
+  std::size_t copies_wanted(JobId id) const { return jobs_.at(id).copies; }
   bool any_damage() const { return any_damage_; }
   enum class Kept { durably, once_synced };
   std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
 
  private:
   struct Job {
-    std::uint32_t shards = 0, legs = 0;
+    std::uint32_t shards = 0, legs = 0, copies = 0;
     Cover best;
   };
   using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node

@@ -60,13 +60,13 @@ void Judge::judge_done(JobId id, Job& job) {
   job.recorded_done = true;
   if (job.sample->doomed) breach(Promise::exact_trajectories, id, "done, though its physics throws");
   const Durability::Cover cover = durability_.best_cover(id);
-  if (cover.drives < 2) {
+  if (cover.drives < durability_.copies_wanted(id)) {
     breach(Promise::durable_when_done, id,
            fmt::format("done, with a chunk durable on {} drives", cover.drives));
   } else if (durability_.cover(id).drives < 2) {
     findings_.mark("a copy was destroyed in a race with done");
   }
-  job.done_on_one_host = cover.hosts < 2;
+  job.when_done = cover;
 }
 
 void Judge::judge_failure(const control::JobStatus& status, const Job& job) {
@@ -81,8 +81,10 @@ void Judge::judge_failure(const control::JobStatus& status, const Job& job) {
 }
 
 void Judge::on_view() {
-  if (store::Spread::of(onlooker_.view()).hosts > 1) return;
-  for (auto& [id, job] : jobs_) job.saw_one_host = true;
+  const store::Spread now = store::Spread::of(onlooker_.view());
+  for (auto& [id, job] : jobs_)
+    job.least_in_view = {std::min(job.least_in_view.hosts, now.hosts),
+                         std::min(job.least_in_view.zones, now.zones)};
 }
 
 // A coordinator that is stopped, or slow to pulse, cannot be expected to count that time.
@@ -102,9 +104,14 @@ void Judge::on_progress(const control::JobStatus& status, Duration now) {
 // A view is published a moment after it is acted on, so this can be judged only afterwards.
 void Judge::close() {
   for (const auto& [id, job] : jobs_) {
-    if (!job.done_on_one_host || job.saw_one_host) continue;
-    breach(Promise::durable_when_done, id,
-           "done with a chunk on one host, though several were always in view");
+    if (!job.when_done) continue;
+    const auto due = [&](std::size_t in_view) { return std::min(in_view, durability_.copies_wanted(id)); };
+    if (job.when_done->hosts < due(job.least_in_view.hosts))
+      breach(Promise::durable_when_done, id,
+             "done with a chunk on too few hosts, though more were always in view");
+    if (job.when_done->zones < due(job.least_in_view.zones))
+      breach(Promise::durable_when_done, id,
+             "done with a chunk in too few zones, though more were always in view");
   }
 }
 

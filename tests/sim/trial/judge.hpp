@@ -44,7 +44,8 @@ class Judge {
     // What it last showed, when and under whose lead, and for how long that has been so with no reason.
     std::tuple<std::string, double, std::uint64_t, std::uint64_t> shown;
     Duration shown_at{}, unexplained_for{};
-    bool done_on_one_host = false, saw_one_host = false;
+    std::optional<Durability::Cover> when_done;
+    store::Spread least_in_view{store::copies_max, store::copies_max};
   };
   void judge_done(JobId id, Job& job);
   void judge_stored_until(const control::JobStatus& status, Job& job);

@@ -38,14 +38,31 @@ Saboteur::Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Dur
   Victims others = choose(Role::everyone);
   std::erase(others, first);
   dice_.shuffle(others);
-  const auto apart = std::ranges::find_if(
-      others, [&](std::size_t node) { return cluster.settings(node).host != cluster.settings(first).host; });
-  spared_ = {first, apart == others.end() ? others.front() : *apart};
+  spared_ = {first};
+  spare_one_of(others);
+}
+
+// The first of those that are furthest from the spared: a job cannot end unless its copies can lie apart.
+void Saboteur::spare_one_of(const Victims& nodes) {
+  const auto nearness = [&](std::size_t node) {
+    const node::Settings& one = cluster_.settings(node);
+    int most = 0;
+    for (const std::size_t spared : spared_) {
+      const node::Settings& other = cluster_.settings(spared);
+      most = std::max(most, (node == spared) + (one.host == other.host) * 2 +
+                                (!one.zone.empty() && one.zone == other.zone));
+    }
+    return most;
+  };
+  spared_.push_back(std::ranges::min(nodes, {}, nearness));
 }
 
 // Each seed uses a few kinds of fault, again and again: that finds more than a little of everything.
 void Saboteur::plan_storm(const Scenario& scenario) {
   const std::uint64_t steps = scenario.steps();
+  if (std::ranges::any_of(scenario.errands,
+                          [](const auto& each) { return each.job.submission.job.copies > 2; }))
+    spare_one_of(choose(Role::everyone));
   cue_awaited_ = scenario.cue_awaited;
   steps_between_backups_ = steps / 3 + 1;
   std::vector<const Faults::Kind*> kinds(dice_.one_of({1, 2, 3, 3, 8}));

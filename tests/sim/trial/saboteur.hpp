@@ -39,6 +39,7 @@ class Saboteur {
     bool lasting;
   };
 
+  void spare_one_of(const Victims& nodes);
   void await_next();
   void launch();
   void deal(const Strike& strike);
@@ -58,7 +59,7 @@ class Saboteur {
 
   std::vector<Strike> plan_;
   std::size_t next_ = 0, pending_ = 0;
-  Victims spared_;  // by lasting faults: two nodes, on two hosts if there are two
+  Victims spared_;  // by lasting faults: a node for each copy
   std::uint64_t back_up_at_step_ = 0;
   std::uint64_t steps_between_backups_ = 0;
   Duration cue_awaited_{};

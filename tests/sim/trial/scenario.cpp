@@ -143,6 +143,19 @@ Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes)
   return scenario;
 }
 
+Scenario draw_in_zones(Dice dice) {
+  Scenario scenario = draw_scenario(dice.fork(), false, dice.chance(0.2), false);
+  while (scenario.nodes.size() < 4 || scenario.nodes.size() > 30) scenario.nodes = draw_nodes(dice.fork());
+  const std::uint64_t zones = dice.between(1, 4);
+  std::map<std::string, std::string> zone_of_host;
+  for (auto& [settings, starts_at] : scenario.nodes) {
+    const std::string drawn = dice.chance(0.1) ? "" : fmt::format("z{}", dice.below(zones));
+    settings.zone = zone_of_host.try_emplace(settings.host, drawn).first->second;
+  }
+  for (Scenario::Errand& errand : scenario.errands) errand.job.submission.job.copies = dice.one_of({2U, 3U});
+  return scenario;
+}
+
 Scenario draw_long_haul(Dice dice) {
   Scenario scenario = draw_scenario(dice.fork(), false, dice.chance(0.5), false);
   // An hour of heartbeats is dear, and more nodes would leave room for every shard.

@@ -39,5 +39,6 @@ struct Scenario {
 Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes);
 // Legs of hours, faults that last as long, thousands of shards, or many old jobs.
 Scenario draw_long_haul(Dice dice);
+Scenario draw_in_zones(Dice dice);
 
 }  // namespace tidewright::sim

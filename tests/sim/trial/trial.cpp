@@ -4,6 +4,7 @@
 
 #include "client/results.hpp"
 #include "sim/trial/cut_watcher.hpp"
+#include "sim/trial/drainer.hpp"
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
 
@@ -21,7 +22,8 @@ class Trial {
   Trial(std::uint64_t seed, const TrialOptions& options)
       : stormy_(!options.scenario),
         dice_(seed),
-        scenario_(options.scenario ? *options.scenario
+        scenario_(options.scenario              ? *options.scenario
+                  : seed >= first_seed_in_zones ? draw_in_zones(dice_.fork())
                   : seed >= first_seed_of_long_hauls
                       ? draw_long_haul(dice_.fork())
                       : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids,
@@ -46,7 +48,12 @@ class Trial {
     };
     if (stormy_) saboteur_.plan_storm(scenario_);
     if (stormy_ && options.unequal) saboteur_.aim_at_cuts();
-    if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_, users_});
+    const Stage stage{world_, cluster_, onlooker_, durability_, users_};
+    if (seed >= first_seed_in_zones) {
+      User& user = users_.emplace_back(world_, cluster_, "drainer", drainer(stage, findings_, dice_.fork()));
+      world_.after(dice_.between(1s, 12s), [&user] { user.start(); });
+    }
+    if (options.meddle) options.meddle(stage);
   }
   ~Trial() { world_.end(); }
 
@@ -191,8 +198,9 @@ class Trial {
   }
 
   bool all_have_copies(std::size_t copies) const {
-    return std::ranges::all_of(jobs_in(JobState::done),
-                               [&](JobId id) { return durability_.cover(id).drives >= copies; });
+    return std::ranges::all_of(jobs_in(JobState::done), [&](JobId id) {
+      return durability_.cover(id).drives >= std::max(copies, durability_.copies_wanted(id));
+    });
   }
 
   // A partition that never heals may leave the coordinator with its victims, and the others outside.

@@ -31,6 +31,8 @@ struct TrialOptions {
 constexpr std::uint64_t first_seed_with_grids = 1'000'000'000'000;
 constexpr std::uint64_t first_seed_on_meshes = 2'000'000'000'000;  // most jobs are on curvilinear grids too
 constexpr std::uint64_t first_seed_of_long_hauls = 3'000'000'000'000;
+constexpr std::uint64_t first_seed_in_zones =
+    4'000'000'000'000;  // some jobs ask for three copies; nodes are drained
 
 Findings run_trial(std::uint64_t seed, const TrialOptions& options = {});
 
