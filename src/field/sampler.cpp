@@ -131,6 +131,9 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
     span.last.fill(focus_.cells[a] - 1);
     span.stride.fill(focus_.strides[a]);
     span.period.fill(ruler.cells);
+    span.float_cells.fill(box_.points() * focus_.components < 1 << 24 ? static_cast<float>(focus_.cells[a])
+                                                                      : 0);
+    span.float_stride.fill(static_cast<float>(focus_.strides[a]));
     focus_.own_first[a] = place[a] * bricks_.shape().cells[a];
     focus_.own_end[a] = focus_.own_first[a] + bricks_.shape().cells[a];
   }

@@ -17,20 +17,24 @@ namespace {  // the kernels' files are compiled for processors that a machine ma
 constexpr std::int32_t first_cell_max = 500'000;
 constexpr float cells_ahead_max = 0x1p22f;
 
-// Of degrees, up to the polar latitude.
+// The cosine of degrees, up to the polar latitude, is a series in this.
 template <class Real>
-[[gnu::always_inline]] inline Real float_cosine(Real latitude, auto fma) {
-  constexpr std::array<float, 7> terms = [] {
-    std::array<float, 7> all{};
-    double term = 1;
-    for (int i = 0; i < 7; term *= -maths::degree * maths::degree * 64 / ((2 * i + 1) * (2 * i + 2)), ++i)
-      all[i] = static_cast<float>(term);
-    return all;
-  }();
-  const Real square = latitude * latitude * (1.f / 64);  // or the last term would be subnormal
-  Real sum = terms[6] - Real{};
+[[gnu::always_inline]] inline Real square_for_cosine(Real latitude) {
+  return latitude * latitude * (1.f / 64);  // or the last term would be subnormal
+}
+constexpr std::array<float, 7> cosine_terms = [] {
+  std::array<float, 7> all{};
+  double term = 1;
+  for (int i = 0; i < 7; term *= -maths::degree * maths::degree * 64 / ((2 * i + 1) * (2 * i + 2)), ++i)
+    all[i] = static_cast<float>(term);
+  return all;
+}();
+
+[[gnu::always_inline]] inline float float_cosine(float latitude) {
+  const float square = square_for_cosine(latitude);
+  float sum = cosine_terms[6];
 #pragma GCC unroll 6
-  for (int i = 5; i >= 0; --i) sum = fma(sum, square, terms[i] - Real{});
+  for (int i = 5; i >= 0; --i) sum = fused(sum, square, cosine_terms[i]);
   return sum;
 }
 
@@ -104,10 +108,7 @@ using Slope = std::array<float, 3>;
       to.fill(__builtin_nan(""));
       return true;
     }
-    if (on_sphere)
-      slope[0] *= 1 / float_cosine(
-                          latitude, [](float a, float b, float c)
-                                        __attribute__((always_inline)) { return fused(a, b, c); });
+    if (on_sphere) slope[0] *= 1 / float_cosine(latitude);
     if (stage == 0) first_slope = slope;
 #pragma GCC unroll 3
     for (int a = 0; a < 3; ++a)

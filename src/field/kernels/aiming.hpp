@@ -31,38 +31,43 @@ Words wrapped(Words cell, const Span& span) {
   return least(cell, least(cell + period, cell - period));
 }
 
-Floats narrowed(const Lanes<double>& values, int lane) {
+Floats narrowed(const Lanes<double>& values, std::ptrdiff_t lane) {
   return narrowed(read<Doubles>(&values[lane]), read<Doubles>(&values[lane + doubles]));
 }
 
-// The cell, and the part of it, of `width` lanes along an axis that is not evenly spaced.
-void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane, unsigned live, Doubles (&x)[2],
-                     Words& cell, Floats& part) {
-  unsigned moved = 0;  // never a NaN, whose part will be one too
-  for (int h = 0; h < 2; ++h) {
-    const int i = lane + h * doubles;
-    x[h] = clamped(x[h], all_of(ruler.low), all_of(ruler.high));
-    moved |= (less(x[h], read<Doubles>(&recent.low[i])) | at_most(read<Doubles>(&recent.high[i]), x[h]))
-             << h * doubles;
-  }
-  if (moved &= live; moved != 0) [[unlikely]] {
-    double values[width];
-    write(values, x[0]);
-    write(values + doubles, x[1]);
-    for (; moved != 0; moved &= moved - 1)
-      recent.find(ruler, lane + __builtin_ctz(moved), values[__builtin_ctz(moved)]);
-  }
-  const auto part_of = [&](int h) {
-    const int i = lane + h * doubles;
+// The lanes of a register that are not in their recent cells. A NaN is, and its part will be one too.
+unsigned beyond_recent(const RecentCells& recent, std::ptrdiff_t lane, const Doubles (&x)[2]) {
+  const auto half = [&](int h) {
+    const std::ptrdiff_t i = lane + h * doubles;
+    return less(x[h], read<Doubles>(&recent.low[i])) | at_most(read<Doubles>(&recent.high[i]), x[h]);
+  };
+  return half(0) | half(1) << doubles;
+}
+
+Floats parts_of_recent(const RecentCells& recent, std::ptrdiff_t lane, const Doubles (&x)[2]) {
+  const auto half = [&](int h) {
+    const std::ptrdiff_t i = lane + h * doubles;
     return (x[h] - read<Doubles>(&recent.low[i])) * read<Doubles>(&recent.per_width[i]);
   };
-  cell = read<Words>(&recent.cell[lane]);
-  part = narrowed(part_of(0), part_of(1));
+  return narrowed(half(0), half(1));
+}
+
+// For `width` lanes along an axis that is not evenly spaced. Returns their parts of their recent cells.
+Floats locate_unevenly(const Ruler& ruler, RecentCells& recent, std::ptrdiff_t lane, unsigned live,
+                       Doubles (&x)[2]) {
+  if ((beyond_recent(recent, lane, x) & live) != 0) [[unlikely]] {
+    double values[width];
+    for (int h = 0; h < 2; ++h)
+      write(&values[h * doubles], x[h] = clamped(x[h], all_of(ruler.low), all_of(ruler.high)));
+    for (unsigned moved = beyond_recent(recent, lane, x) & live; moved != 0; moved &= moved - 1)
+      recent.find(ruler, lane + __builtin_ctz(moved), values[__builtin_ctz(moved)]);
+  }
+  return parts_of_recent(recent, lane, x);
 }
 
 // Ruler::locate for `width` lanes along one axis. Adds to their places, and returns their parts.
 template <int a>
-Floats locate_coordinates(Focus& focus, Doubles (&x)[2], int lane, unsigned live, Places& places) {
+Floats locate_coordinates(Focus& focus, Doubles (&x)[2], std::ptrdiff_t lane, unsigned live, Places& places) {
   const Ruler& ruler = focus.rulers[a];
   const Span& span = focus.spans[a];
   if (ruler.turn > 0) {
@@ -79,7 +84,8 @@ Floats locate_coordinates(Focus& focus, Doubles (&x)[2], int lane, unsigned live
     cell = upper;
     part = __builtin_convertvector(Ints(lower >> 1), Floats) * 0x1p-31f;
   } else {
-    locate_unevenly(ruler, focus.recent[a], lane, live, x, cell, part);
+    part = locate_unevenly(ruler, focus.recent[a], lane, live, x);
+    cell = read<Words>(&focus.recent[a].cell[lane]);
   }
   cell -= read<Words>(span.origin.data());
   places.add(ruler.turn > 0 && ruler.periodic ? wrapped(cell, span) : cell, span);
@@ -87,13 +93,16 @@ Floats locate_coordinates(Focus& focus, Doubles (&x)[2], int lane, unsigned live
 }
 
 // The weights of the later snapshot, for `width` lanes.
-Floats weigh(const Focus& focus, const Lanes<double>& times, double ahead, int lane, Places& places) {
-  const auto weight_of = [&](int i) {
+Floats later_weights(const Focus& focus, const Lanes<double>& times, double ahead, std::ptrdiff_t lane) {
+  const auto weight_of = [&](std::ptrdiff_t i) {
     return (read<Doubles>(&times[i]) + ahead - focus.earlier_time) * focus.per_duration;
   };
-  const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
-  places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
-  return weight;
+  return narrowed(weight_of(lane), weight_of(lane + doubles));
+}
+
+Tests are_in_window(Floats weights) {
+  return and_at_most(and_at_most(no_tests(), -time_weight_slack - Floats{}, weights), weights,
+                     1 + time_weight_slack - Floats{});
 }
 
 // Probes say where `width` lanes are to be sampled. These are given their positions and times.
@@ -103,23 +112,25 @@ struct AtPositions {
   const Lanes<double>& times;
 
   // Returns the weights of the later snapshot.
-  Floats begin(int lane, Places& places) const {
-    const auto beyond = [&](int i) {
+  Floats begin(std::ptrdiff_t lane, Places& places) const {
+    const auto beyond = [&](std::ptrdiff_t i) {
       const Doubles latitude = read<Doubles>(&at[1][i]);
       return less(latitude, all_of(focus.grid_latitudes[0])) |
              less(all_of(focus.grid_latitudes[1]), latitude);
     };
     const unsigned polar = focus.degrees_per_metre > 0 ? beyond(lane) | beyond(lane + doubles) << doubles : 0;
-    if (polar != 0) [[unlikely]]
-      places.astray |= where(polar);
-    return weigh(focus, times, 0, lane, places);
+    const Floats weights = later_weights(focus, times, 0, lane);
+    if (const unsigned astray = polar | (passing(are_in_window(weights)) ^ all_lanes); astray != 0)
+        [[unlikely]]
+      places.astray |= where(astray);
+    return weights;
   }
   template <int a>
-  Floats locate(int lane, unsigned live, Places& places) const {
+  Floats locate(std::ptrdiff_t lane, unsigned live, Places& places) const {
     Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
     return locate_coordinates<a>(focus, x, lane, live, places);
   }
-  Floats z(int lane) const { return narrowed(at[2], lane); }
+  Floats z(std::ptrdiff_t lane) const { return narrowed(at[2], lane); }
 };
 
 // `width` lanes that have been located along x and y.
@@ -131,7 +142,7 @@ struct Footing {
 };
 using Footings = std::array<Footing, lanes_max / width>;
 
-Footing footing_of(auto& probes, int lane, unsigned live) {
+Footing footing_of(auto& probes, std::ptrdiff_t lane, unsigned live) {
   Places places{};
   const Floats weight = probes.begin(lane, places);
   const Floats x = probes.template locate<0>(lane, live, places);
@@ -139,41 +150,53 @@ Footing footing_of(auto& probes, int lane, unsigned live) {
   return {places, weight, x, y};
 }
 
-// Locates `count` lanes along x and y, and loads the ground's corners for those that have changed column.
+// Notes the offsets of `width` lanes in place of their last. Returns the live lanes for which those differ.
+LaneMask replace(Lanes<std::uint32_t>& kept, std::ptrdiff_t lane, unsigned live, Words offsets) {
+  const unsigned moved = differing(offsets, read<Words>(&kept[lane])) & live;
+  if (live != all_lanes) [[unlikely]]
+    offsets |= where(~live);
+  write(&kept[lane], offsets);
+  return LaneMask{moved} << lane;
+}
+
+// Loads the ground's corners for a lane that has changed column.
+void load_column(Focus& focus, std::size_t lane, bool has_three) {
+  Columns& columns = focus.columns;
+  const std::size_t first = focus.slots[focus.ground_variable].start +
+                            (has_three ? columns.offsets[lane] / 3 : columns.offsets[lane] / 2);
+  const std::size_t dy = focus.scalar_strides[1];
+#pragma GCC unroll 4
+  for (int c = 0; c < 4; ++c) {
+    const float before = focus.earlier[first + c % 2 + c / 2 * dy];
+    columns.grounds[c + 4][lane] = focus.later[first + c % 2 + c / 2 * dy] - before;
+    columns.grounds[c][lane] = before;
+  }
+}
+
+// Locates `count` lanes along x and y, and loads the columns of those that have changed theirs.
 // Which those are cannot be foreseen, so one loop takes the whole batch's.
 void find_columns(Focus& focus, int count, auto& probes, Footings& footings) {
-  Columns& columns = focus.columns;
   LaneMask moved = 0;
-  for (int lane = 0; lane < count; lane += width) {
+  for (std::ptrdiff_t lane = 0; lane < count; lane += width) {
     const unsigned live = first_lanes(count) >> lane & all_lanes;
     const Places places = (footings[lane / width] = footing_of(probes, lane, live)).places;
-    moved |= LaneMask{differing(places.offset, read<Words>(&columns.offsets[lane])) & live} << lane;
-    write(&columns.offsets[lane], live == all_lanes ? places.offset : places.offset | where(~live));
+    moved |= replace(focus.columns.offsets, lane, live, places.offset);
   }
-  const std::size_t start = focus.slots[focus.ground_variable].start, dy = focus.scalar_strides[1];
-  const float *earlier = focus.earlier + start, *later = focus.later + start;
-  for (const bool has_three = focus.components == 3; moved != 0; moved &= moved - 1) {
-    const int lane = __builtin_ctzll(moved);
-    const std::size_t first = has_three ? columns.offsets[lane] / 3 : columns.offsets[lane] / 2;
-#pragma GCC unroll 4
-    for (int c = 0; c < 4; ++c) {
-      columns.grounds[c][lane] = earlier[first + c % 2 + c / 2 * dy];
-      columns.grounds[c + 4][lane] = later[first + c % 2 + c / 2 * dy];
-    }
-  }
+  for (; moved != 0; moved &= moved - 1) load_column(focus, __builtin_ctzll(moved), focus.components == 3);
 }
 
 // The surface pressure, in z's units.
-Floats ground_at(const Focus& focus, int lane, const Footing& at) {
+Floats ground_at(const Focus& focus, std::ptrdiff_t lane, Floats x, Floats y, Floats later_weight) {
   const auto now = [&](int c) -> Floats {
     const auto& grounds = focus.columns.grounds;
-    return lerp(read<Floats>(&grounds[c][lane]), read<Floats>(&grounds[c + 4][lane]), at.later_weight);
+    return fused(later_weight, read<Floats>(&grounds[c + 4][lane]), read<Floats>(&grounds[c][lane]));
   };
-  return lerp(lerp(now(0), now(2), at.y), lerp(now(1), now(3), at.y), at.x) * focus.ground_to_z;
+  return lerp(lerp(now(0), now(2), y), lerp(now(1), now(3), y), x) * focus.ground_to_z;
 }
 
-Ints can_stand_on(const Levels& levels, Floats ground) {
-  return (ground > levels.ground_min) & (ground < levels.ground_max);
+Tests can_stand_on(const Levels& levels, Floats ground) {
+  return and_less(and_less(no_tests(), levels.ground_min - Floats{}, ground), ground,
+                  levels.ground_max - Floats{});
 }
 
 // Levels::search, by counting. A lane that moves has most often taken a new particle, so a guess is no help,
@@ -188,71 +211,82 @@ std::int32_t cell_among(const Levels& levels, float z, float ground) {
   return (above < levels.cells ? above : levels.cells) - 1;
 }
 
-// locate_all() on hybrid levels. Along z, it repeats Levels::locate.
-void locate_in_columns(Focus& focus, int count, auto& probes, auto done) {
+Floats side_of_cells(const Columns& columns, int side, std::ptrdiff_t lane, Floats ground) {
+  return fused(read<Floats>(&columns.b[side][lane]), ground, read<Floats>(&columns.ap[side][lane]));
+}
+
+// On hybrid levels, for `width` lanes. Says which are still in their cells, and so have these parts.
+Tests parts_in_columns(const Focus& focus, std::ptrdiff_t lane, Floats z, Floats ground, Floats& parts) {
+  const Floats low = side_of_cells(focus.columns, 0, lane, ground),
+               high = side_of_cells(focus.columns, 1, lane, ground);
+  parts = (z - low) / (high - low);
+  return and_less(and_at_most(can_stand_on(*focus.hybrid, ground), low, z), z, high);
+}
+
+// Levels::locate for any such lanes. Returns their parts, or NaN where no levels can stand on the ground.
+[[gnu::noinline]] Floats locate_in_columns(Focus& focus, std::ptrdiff_t lane, unsigned live, Floats z,
+                                           Floats ground) {
   const Levels& levels = *focus.hybrid;
   Columns& columns = focus.columns;
-  Footings footings;
-  find_columns(focus, count, probes, footings);
-
-  alignas(64) Lanes<float> zs, grounds;
-  const auto side_of_cell = [&](int side, int lane, Floats ground) {
-    return fused(read<Floats>(&columns.b[side][lane]), ground, read<Floats>(&columns.ap[side][lane]));
+  const auto side_of_cell = [&](int side) { return side_of_cells(columns, side, lane, ground); };
+  Floats low = side_of_cell(0), high = side_of_cell(1);
+  const Tests sound = can_stand_on(levels, ground);
+  const auto level = [&](std::int32_t k) {
+    return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
   };
-  LaneMask moved = 0;
-  for (int lane = 0; lane < count; lane += width) {
-    Footing& footing = footings[lane / width];
-    const Floats ground = ground_at(focus, lane, footing);
-    const auto level = [&](std::int32_t k) {
-      return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
-    };
-    const Floats lowest = level(levels.cells);
-    const Floats z = clamped(probes.z(lane), level(0), lowest);
-    const Ints sound = can_stand_on(levels, ground);
-    footing.places.astray |= Words(~sound);
-    write(&zs[lane], z);
-    write(&grounds[lane], ground);
-    // A NaN never moves, and its part will be one too.
-    const Floats low = side_of_cell(0, lane, ground), high = side_of_cell(1, lane, ground);
-    moved |= LaneMask{differing(Words(sound & ((z < low) | ((high <= z) & (high < lowest)))), Words{})}
-             << lane;
-  }
-  for (moved &= first_lanes(count); moved != 0; moved &= moved - 1) {
-    const int lane = __builtin_ctzll(moved);
-    const std::int32_t cell = columns.cell[lane] = cell_among(levels, zs[lane], grounds[lane]);
+  const Floats lowest = level(levels.cells);
+  z = Floats(Words(clamped(z, level(0), lowest)) | where(~passing(sound)));
+  // A NaN never moves, and its part will be one too.
+  unsigned moving = live & (passing(and_less(sound, z, low)) |
+                            passing(and_less(and_at_most(sound, high, z), high, lowest)));
+  if (moving != 0) {
+    float zs[width], grounds[width];
+    write(zs, z);
+    write(grounds, ground);
+    for (; moving != 0; moving &= moving - 1) {
+      const int i = __builtin_ctz(moving);
+      const std::int32_t cell = columns.cell[lane + i] = cell_among(levels, zs[i], grounds[i]);
 #pragma GCC unroll 2
-    for (int side = 0; side < 2; ++side) {
-      columns.ap[side][lane] = levels.ap[cell + side];
-      columns.b[side][lane] = levels.b[cell + side];
+      for (int side = 0; side < 2; ++side) {
+        columns.ap[side][lane + i] = levels.ap[cell + side];
+        columns.b[side][lane + i] = levels.b[cell + side];
+      }
     }
+    low = side_of_cell(0), high = side_of_cell(1);
   }
-  for (int lane = 0; lane < count; lane += width) {
-    Footing footing = footings[lane / width];
-    const Floats ground = read<Floats>(&grounds[lane]), low = side_of_cell(0, lane, ground);
-    footing.places.offset += read<Words>(&columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
-    done(lane, first_lanes(count) >> lane & all_lanes, footing,
-         (read<Floats>(&zs[lane]) - low) / (side_of_cell(1, lane, ground) - low));
-  }
+  return (z - low) / (high - low);
+}
+
+// Of the cells of `width` lanes, from their columns'.
+Words offsets_in_columns(const Focus& focus, std::ptrdiff_t lane) {
+  return read<Words>(&focus.columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
 }
 
 // Locates `count` lanes along every axis. For each `width` of them it calls done(lane, live, footing, parts
 // along z). On a single level, z is not looked at.
 template <Z kind>
 void locate_all(Focus& focus, int count, auto& probes, auto done) {
-  if constexpr (kind == Z::hybrid) return locate_in_columns(focus, count, probes, done);
+  Footings footings;
+  if constexpr (kind == Z::hybrid) find_columns(focus, count, probes, footings);
   const LaneMask all_live = first_lanes(count);
-  for (int lane = 0; lane < count; lane += width) {
+  for (std::ptrdiff_t lane = 0; lane < count; lane += width) {
     const unsigned live = all_live >> lane & all_lanes;
-    Footing footing = footing_of(probes, lane, live);
+    Footing footing = kind == Z::hybrid ? footings[lane / width] : footing_of(probes, lane, live);
     Floats z{};
     if constexpr (kind == Z::fixed) z = probes.template locate<2>(lane, live, footing.places);
+    if constexpr (kind == Z::hybrid) {
+      const Floats ground = ground_at(focus, lane, footing.x, footing.y, footing.later_weight);
+      if ((live & ~passing(parts_in_columns(focus, lane, probes.z(lane), ground, z))) != 0)
+        z = locate_in_columns(focus, lane, live, probes.z(lane), ground);
+      footing.places.offset += offsets_in_columns(focus, lane);
+    }
     done(lane, live, footing, z);
   }
 }
 
 // So that a lane whose z is not a number is left undone there too.
 struct AtPositionsOnALevel : AtPositions {
-  Floats begin(int lane, Places& places) const {
+  Floats begin(std::ptrdiff_t lane, Places& places) const {
     places.astray |= Words(~(z(lane) <= __builtin_inff()));
     return AtPositions::begin(lane, places);
   }

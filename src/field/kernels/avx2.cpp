@@ -31,6 +31,17 @@ Floats fused(Floats a, Floats b, Floats c) { return _mm256_fmadd_ps(a, b, c); }
 Floats clamped(Floats x, Floats low, Floats high) { return _mm256_min_ps(high, _mm256_max_ps(low, x)); }
 Words least(Words a, Words b) { return Words(_mm256_min_epu32(__m256i(a), __m256i(b))); }
 
+// For each float, whether a test holds: its sign. Each of these adds its test to those so far.
+using Tests = Ints;
+Tests no_tests() { return ~Ints{}; }
+Tests and_less(Tests so_far, Floats a, Floats b) { return so_far & Ints(_mm256_cmp_ps(a, b, _CMP_LT_OQ)); }
+Tests and_at_most(Tests so_far, Floats a, Floats b) { return so_far & Ints(_mm256_cmp_ps(a, b, _CMP_LE_OQ)); }
+// From +0 up to `end`, which is not negative.
+Tests and_below(Tests so_far, Floats x, Floats end) {
+  return so_far & Ints(Words(x) - Words(end)) & ~Ints(x);
+}
+unsigned passing(Tests tests) { return _mm256_movemask_ps(Floats(tests)); }
+
 Floats floor_of(Floats x) { return _mm256_floor_ps(x); }
 Ints truncated(Floats x) { return Ints(_mm256_cvttps_epi32(x)); }
 // Within each quad: two floats of `a`, and then two of `b`.
@@ -45,6 +56,10 @@ WordsOfDoubles words_of(Doubles a, Doubles b) {
   return {Words(_mm256_shuffle_ps(first, second, 0xdd)), Words(_mm256_shuffle_ps(first, second, 0x88))};
 }
 Floats narrowed(Doubles a, Doubles b) { return _mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)); }
+// From the float with this number on.
+Doubles widened(const Floats* values, std::ptrdiff_t first) {
+  return _mm256_cvtps_pd(read<__m128>(reinterpret_cast<const float*>(values) + first));
+}
 Doubles half_of(Floats values, int half) {
   return _mm256_cvtps_pd(half == 0 ? _mm256_castps256_ps128(values) : _mm256_extractf128_ps(values, 1));
 }

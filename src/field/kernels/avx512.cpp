@@ -27,6 +27,19 @@ Floats clamped(Floats x, Floats low, Floats high) { return _mm512_min_ps(high, _
 Words least(Words a, Words b) { return Words(_mm512_min_epu32(__m512i(a), __m512i(b))); }
 Words where(unsigned lanes) { return Words(_mm512_movm_epi32(lanes)); }
 
+// For each float, whether a test holds. Each of these adds its test to those so far.
+using Tests = __mmask16;
+Tests no_tests() { return 0xffff; }
+Tests and_less(Tests so_far, Floats a, Floats b) { return _mm512_mask_cmp_ps_mask(so_far, a, b, _CMP_LT_OQ); }
+Tests and_at_most(Tests so_far, Floats a, Floats b) {
+  return _mm512_mask_cmp_ps_mask(so_far, a, b, _CMP_LE_OQ);
+}
+// From +0 up to `end`, which is not negative.
+Tests and_below(Tests so_far, Floats x, Floats end) {
+  return _mm512_mask_cmplt_epu32_mask(so_far, __m512i(x), __m512i(end));
+}
+unsigned passing(Tests tests) { return tests; }
+
 Floats floor_of(Floats x) { return _mm512_floor_ps(x); }
 Ints truncated(Floats x) { return Ints(_mm512_cvttps_epi32(x)); }
 // Within each quad: two floats of `a`, and then two of `b`.
@@ -47,6 +60,10 @@ WordsOfDoubles words_of(Doubles a, Doubles b) {
 }
 Floats narrowed(Doubles a, Doubles b) {
   return _mm512_insertf32x8(_mm512_castps256_ps512(_mm512_cvtpd_ps(a)), _mm512_cvtpd_ps(b), 1);
+}
+// From the float with this number on.
+Doubles widened(const Floats* values, std::ptrdiff_t first) {
+  return _mm512_cvtps_pd(read<__m256>(reinterpret_cast<const float*>(values) + first));
 }
 Doubles half_of(Floats values, int half) {
   return _mm512_cvtps_pd(half == 0 ? _mm512_castps512_ps256(values) : _mm512_extractf32x8_ps(values, 1));

@@ -29,12 +29,30 @@ class CellsOfLanes {
   void load(std::size_t lane, std::size_t offset) const {
     const float *earlier = earlier_ + offset, *later = later_ + offset;
     float* const to = kept_ + starts[lane];
+    asm("" : "+r"(earlier), "+r"(later));  // so that each row is one of these and a fixed index
 #pragma GCC unroll 2
     for (int y = 0; y < 2; ++y) {
-#pragma GCC unroll 3
+      if constexpr (components == 3) {
+        __m256 rows[2][2];  // earlier, or the rise to the later; by z
+#pragma GCC unroll 2
+        for (int z = 0; z < 2; ++z) {
+          rows[0][z] = _mm256_loadu_ps(earlier + (y * dy_ + z * dz_));
+          asm("" : "+x"(rows[0][z]));  // or the compiler would read it twice
+          rows[1][z] = _mm256_loadu_ps(later + (y * dy_ + z * dz_)) - rows[0][z];
+        }
+#pragma GCC unroll 2
+        for (int side = 0; side < 2; ++side) {
+          const auto& [lower, upper] = rows[side];
+          write(to + place_of(y, side, 0), _mm256_castps256_ps128(lower));
+          write(to + place_of(y, side, 1), _mm256_castps256_ps128(upper));
+          write(to + place_of(y, side, 2), _mm256_extractf128_ps(_mm256_shuffle_ps(lower, upper, 0x44), 1));
+        }
+        continue;
+      }
+#pragma GCC unroll 2
       for (int q = 0; q < quads; ++q) {
         __m128 before = quad_at(earlier + y * dy_, q);
-        asm("" : "+x"(before));  // or the compiler would read it twice
+        asm("" : "+x"(before));
         write(to + place_of(y, 0, q), before);
         write(to + place_of(y, 1, q), quad_at(later + y * dy_, q) - before);
       }
@@ -42,10 +60,11 @@ class CellsOfLanes {
   }
 
   // For `width` lanes: along time, y, z and x, as Kernels::blend does.
-  void blend(int lane, Floats x, Floats y, Floats z, Floats later_weight, Floats (&wind)[3]) const {
+  void blend(std::ptrdiff_t lane, Floats x, Floats y, Floats z, Floats later_weight,
+             Floats (&wind)[3]) const {
     Floats four[4], rest[4];
     const auto take = [&]<int j> {
-      const float* const from = kept_ + std::ptrdiff_t{lane * 4 + j * width} * 4 * quads;
+      const float* const from = kept_ + (lane * 4 + std::ptrdiff_t{j} * width) * 4 * quads;
       const auto spread = [](Floats values) { return mixed<0x55 * j>(values, values); };
       const auto now = [&](int row, int q) {
         return fused(spread(later_weight), read<Floats>(from + place_of(row, 1, q)),
@@ -92,10 +111,9 @@ class CellsOfLanes {
   }();
 
   __m128 quad_at(const float* corner, int quad) const {
-    if (components > 1 && quad < 2) return _mm_loadu_ps(corner + quad * dz_);
-    const float* const pair = components == 1 ? corner : corner + 4;
-    const auto lower = __m128(_mm_loadu_si64(pair));
-    return has_levels ? _mm_loadh_pi(lower, reinterpret_cast<const __m64*>(pair + dz_)) : lower;
+    if (components > 1) return _mm_loadu_ps(corner + quad * dz_);
+    const auto lower = __m128(_mm_loadu_si64(corner));
+    return has_levels ? _mm_loadh_pi(lower, reinterpret_cast<const __m64*>(corner + dz_)) : lower;
   }
 
   float* kept_;
@@ -103,11 +121,16 @@ class CellsOfLanes {
   std::size_t dy_, dz_;
 };
 
-// A few lines at a time, so that they arrive while the arithmetic goes on.
-void warm_a_little(Focus& focus) {
+// A few lines at a time, so that they arrive while the arithmetic goes on. Some lane is at `offset`.
+void warm_a_little(Focus& focus, std::size_t offset) {
   constexpr std::size_t line_floats = 16, lines = 8;
   Warming& warming = focus.warming;
   if (warming.floats_done >= warming.floats) return;
+  // Particles come level by level, and a large brick would push its own first levels out of the cache.
+  const std::size_t ahead =
+      focus.strides[2] == 0 ? warming.floats : 2 * static_cast<std::size_t>(focus.strides[2]);
+  if (const std::size_t due = offset + ahead; due > warming.floats_due) warming.floats_due = due;
+  if (warming.floats_done >= warming.floats_due) return;
   for (std::size_t line = 0; line < lines; ++line) {
     _mm_prefetch(focus.earlier + warming.floats_done + line * line_floats, _MM_HINT_T1);
     _mm_prefetch(focus.later + warming.floats_done + line * line_floats, _MM_HINT_T1);
@@ -125,12 +148,10 @@ void sample(Focus& focus, const auto& cells, Lanes<std::uint32_t>& kept, int cou
   } parts[lanes_max / width];
   LaneMask moved = 0;
   locate_all<kind>(focus, count, probes, [&](int lane, unsigned live, const Footing& at, Floats z) {
-    std::uint32_t* const offsets = &kept[lane];
-    moved |= LaneMask{differing(at.places.offset, read<Words>(offsets)) & live} << lane;
-    write(offsets, live == all_lanes ? at.places.offset : at.places.offset | where(~live));
+    moved |= replace(kept, lane, live, at.places.offset);
     parts[lane / width] = {at.x_or_nan(), at.y, z, at.later_weight};
   });
-  warm_a_little(focus);
+  warm_a_little(focus, kept[0]);
   for (; moved != 0; moved &= moved - 1)
     cells.load(__builtin_ctzll(moved), kept[__builtin_ctzll(moved)] / per_point);
   for (int lane = 0; lane < count; lane += width) {

@@ -52,11 +52,13 @@ Vec in_grid_units(const Vec& wind, const Focus& focus) {
           wind[2] * focus.to_grid_units[2]};
 }
 
+RecentCells::RecentCells() { low.fill(INFINITY); }
+
 void RecentCells::find(const Ruler& ruler, int lane, double x) {
   const std::int32_t found = ruler.search(x);
   cell[lane] = found;
   low[lane] = ruler.points[found];
-  high[lane] = found + 1 < ruler.cells ? ruler.points[found + 1] : std::numeric_limits<double>::infinity();
+  high[lane] = found + 1 < ruler.cells ? ruler.points[found + 1] : std::nextafter(ruler.high, INFINITY);
   per_width[lane] = ruler.per_width(found);
 }
 

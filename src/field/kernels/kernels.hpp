@@ -26,14 +26,16 @@ struct alignas(64) RecentCells {
   Lanes<double> low{}, high{}, per_width{};
   Lanes<std::int32_t> cell{};
 
+  RecentCells();  // in which no lane is
   void find(const Ruler& ruler, int lane, double x);
 };
 
 // The column in which each lane was last seen, and on hybrid levels its cell there.
 struct alignas(64) Columns {
   static constexpr std::uint32_t nowhere = ~0u;
-  Lanes<std::uint32_t> offsets{};         // of the column's first corner, within a level of the brick
-  std::array<Lanes<float>, 8> grounds{};  // the surface pressure there: x fastest, then y, then time
+  Lanes<std::uint32_t> offsets{};  // of the column's first corner, within a level of the brick
+  std::array<Lanes<float>, 8>
+      grounds{};  // the surface pressure there: x fastest, then y; and its rises in time
   std::array<Lanes<float>, 2> ap{}, b{};  // of the cell's two levels
   Lanes<std::int32_t> cell{};
 
@@ -67,11 +69,25 @@ struct alignas(64) Span {
   Copies origin;  // what the ruler gives for its first cell
   Copies last;    // its last cell, counted from there
   Copies stride, period;
+  // Its cells and its stride, as floats. It has no cells if a float cannot hold each offset in the brick.
+  std::array<float, 16> float_cells, float_stride;
 };
 
-// For a crowd, the whole brick is brought into the processor's cache.
+// For a crowd, the brick is brought into the processor's cache, a little ahead of the particles.
 struct Warming {
-  std::size_t floats = 0, floats_done = 0;  // of each snapshot's wind
+  std::size_t floats = 0, floats_due = 0, floats_done = 0;  // of each snapshot's wind
+};
+
+// The numbers of step_on_axes() that depend only on the scheme and on dt, for the last of those.
+struct StepFactors {
+  struct Stage {
+    double seconds;
+    float units[3], cells[3], weight;
+  };
+  const Scheme* scheme = nullptr;
+  double dt = 0;
+  Stage stages[4]{};
+  double whole[3]{}, shared[3]{};
 };
 
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
@@ -102,6 +118,7 @@ struct Focus {
   const ScalarSlot* slots = nullptr;  // by variable
   std::array<bool, 3> at_wall{};
   Warming warming;
+  StepFactors factors;
   std::array<Span, 3> spans;
   std::array<RecentCells, 3> recent;
   KeptCells kept;

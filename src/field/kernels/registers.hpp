@@ -10,9 +10,8 @@ namespace {
 
 template <class Vector>
 [[gnu::always_inline]] inline Vector read(const void* from) {
-  Vector vector;
-  __builtin_memcpy(&vector, from, sizeof vector);
-  return vector;
+  typedef Vector Unaligned __attribute__((aligned(1), may_alias));
+  return *static_cast<const Unaligned*>(from);  // a memcpy to an array would keep it out of registers
 }
 
 template <class Element, class Vector>

@@ -85,7 +85,10 @@ LaneMask advect(Focus& focus, const Scheme& scheme, int count, Vecs& positions, 
     return 0;
   }
   return for_grid(focus, count, [&]<int components, Z kind> {
-    return advect_in<components, kind>(focus, scheme, count, positions, times, dt);
+    const bool all_even =
+        focus.rulers[0].even && focus.rulers[1].even && (kind != Z::fixed || focus.rulers[2].even);
+    return (all_even ? advect_in<components, kind, true>
+                     : advect_in<components, kind, false>)(focus, scheme, count, positions, times, dt);
   });
 }
 
@@ -110,9 +113,10 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
   const AtPositions probes{focus, at, times};
   if (has_cells) find_columns(focus, count, probes, footings);
   for (int lane = 0; has_cells && lane < count; lane += width) {
-    const Places& places = footings[lane / width].places;
-    const Floats values = ground_at(focus, lane, footings[lane / width]);
-    const Words known = Words(values) | Words((places.astray != 0) | ~can_stand_on(levels, values));
+    const auto& [places, later_weight, x, y] = footings[lane / width];
+    const Floats values = ground_at(focus, lane, x, y, later_weight);
+    const Words known =
+        Words(values) | Words(places.astray != 0) | where(~passing(can_stand_on(levels, values)));
 #pragma GCC unroll 2
     for (int h = 0; h < 2; ++h) {
       const int i = lane + h * doubles;
