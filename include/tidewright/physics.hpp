@@ -235,7 +235,7 @@ class Recorder {
  public:
   // A float is stored in 4 bytes, a double in 8, and a whole number in 4 or 8.
   template <class T>
-  void operator()(std::string_view name, T value, std::string_view units = "") {
+  [[gnu::always_inline]] void operator()(std::string_view name, T value, std::string_view units = "") {
     static_assert(std::is_arithmetic_v<T> || std::is_enum_v<T>, "only numbers can be recorded");
     if constexpr (std::is_floating_point_v<T>) {
       put(name, static_cast<std::conditional_t<sizeof(T) == 4, float, double>>(value), units);
@@ -247,7 +247,7 @@ class Recorder {
   }
   // As x, y and z, or on a sphere lon, lat and z. position<float>(p) takes half the room.
   template <class Real = double>
-  void position(const auto& particle) {
+  [[gnu::always_inline]] void position(const auto& particle) {
     put_position(particle.position, std::is_same_v<Real, float>);
   }
 
@@ -263,6 +263,8 @@ class Recorder {
 }  // namespace tidewright
 
 #include "detail/bunch.hpp"
+#include "detail/packer.hpp"
+// It needs both of those.
 #include "detail/entry.hpp"
 
 // The physics' type; and then NoSeed or NoRecord, if it needs them.

@@ -65,6 +65,8 @@ struct Entry {
   void (*seed)(const void* physics, Bunch&, int lane, const Field&, const Parameters& start);
   Step step;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
+  // As record() for these lanes, with a Packer.
+  void (*pack)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, ColumnKeeper&);
   // Optional: as record() for these lanes, with a Picker that does not want the position.
   void (*pick)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, std::span<Pick>);
   const void* shared = nullptr;  // for create(), in an entry that is made at run time
@@ -352,13 +354,22 @@ struct Adapter {
     }
   }
 
-  static void record(const void* physics, const Bunch& bunch, int i, const Field& field, Recorder& out) {
+  [[gnu::always_inline]] static void record(const void* physics, const Bunch& bunch, int i,
+                                            const Field& field, Recorder& out) {
     const One one = take(bunch, i);
     if constexpr (records) {
       static_cast<const P*>(physics)->record(one, field, out);
     } else {
       out.position(one);
     }
+  }
+
+  static void pack(const void* physics, const Bunch& bunch, LaneMask lanes, Cursor& cursor,
+                   const Field& field, ColumnKeeper& keeper) {
+    Packer::pack(
+        lanes, cursor, keeper, [&](int i, Recorder& out) __attribute__((always_inline)) {
+          record(physics, bunch, i, field, out);
+        });
   }
 };
 
@@ -404,6 +415,7 @@ constexpr Entry entry_of() {
           A::seed,
           A::step,
           A::record,
+          A::pack,
           nullptr,
           nullptr,
           true,

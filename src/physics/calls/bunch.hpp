@@ -4,6 +4,7 @@
 #include <cstring>
 #include <tidewright/physics.hpp>
 
+#include "base/bytes.hpp"
 #include "field/kernels/kernels.hpp"
 #include "physics/calls/aligned_bytes.hpp"
 
@@ -23,6 +24,13 @@ inline void copy_lanes(const Vecs& from, Vecs& to) {
   for (int a = 0; a < 3; ++a) to[a] = from[a];
 }
 
+[[gnu::always_inline]] inline void copy_state(const std::byte* from, std::size_t size, std::byte* to) {
+  if (size == 8)
+    std::memcpy(to, from, 8);
+  else if (size > 0)
+    copy_small({from, size}, to);
+}
+
 class Bunch : public detail::Bunch {
  public:
   Bunch(std::size_t state_size, int lanes)
@@ -38,7 +46,7 @@ class Bunch : public detail::Bunch {
   void copy_outcome(const Bunch& from, int from_lane, int lane) {
     set_lane(position, lane, lane_of(from.position, from_lane));
     stopped[lane] = from.stopped[from_lane];
-    if (state_size_ > 0) std::memcpy(state(lane), from.state(from_lane), state_size_);
+    copy_state(from.state(from_lane), state_size_, state(lane));
   }
   // What it may not.
   void copy_identity(const Bunch& from, int from_lane, int lane) {

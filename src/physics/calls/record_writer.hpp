@@ -1,4 +1,4 @@
-// Turns what a physics records into a record's bytes.
+// Defines and checks the columns of what a physics records, and holds the bytes that a Packer makes of it.
 #pragma once
 
 #include <tidewright/physics.hpp>
@@ -11,41 +11,32 @@ namespace tidewright::physics {
 // Whether a RecordWriter could have defined these.
 bool are_sound(std::span<const job::Column> columns);
 
-class RecordWriter final : public Recorder {
+class RecordWriter final : public detail::ColumnKeeper {
  public:
   // If the job has no columns yet, the first record defines them.
   RecordWriter(const job::Job& job, Complaint& complaint);
+  RecordWriter(const RecordWriter&) = delete;
 
-  void clear() { next_byte_ = 0; }
-  void begin();
-  void end();
-  // Those made since clear(), one after another.
-  ByteView records() const { return {room_.data(), next_byte_}; }
+  // Makes room for a Packer to write so many records.
+  void begin(std::size_t count);
+  // Those, one after another.
+  ByteView records() const { return {room_.data(), count_ * record_bytes_}; }
   const std::vector<job::Column>& columns() const { return columns_; }
 
  private:
-  using Type = job::Column::Type;
-
-  void put(std::string_view name, double value, std::string_view units) override;
-  void put(std::string_view name, float value, std::string_view units) override;
-  void put(std::string_view name, std::int64_t value, std::string_view units) override;
-  void put(std::string_view name, std::int32_t value, std::string_view units) override;
-  void put_position(const Vec& position, bool as_floats) override;
-  void put_value(std::string_view name, Type type, auto value, std::string_view units);
-  template <class Real>
-  void put_position_as(Type type, const Vec& position);
-  void write(auto value);
-  void define_or_complain(std::string_view name, Type type, std::string_view units);
+  void expect(const detail::Column* next, std::string_view name, detail::ColumnType type,
+              std::string_view units) override;
+  void expect_position(const detail::Column* next, detail::ColumnType type) override;
+  void expect_end(const detail::Column* next) override;
   void define(job::Column column);
+  void show_columns();
 
   const field::Description& field_;
   Complaint& complaint_;
   std::vector<job::Column> columns_;
-  bool defining_;
-  std::size_t record_bytes_;
+  std::vector<detail::Column> shown_;  // the same for a Packer, which never move
+  std::size_t record_bytes_, count_ = 0;
   Bytes room_;
-  std::size_t next_column_ = 0, next_byte_ = 0;
-  std::optional<std::pair<std::size_t, Type>> known_position_;  // its first column
 };
 
 }  // namespace tidewright::physics

@@ -182,15 +182,8 @@ Result<> Runner::seed(Bunch& bunch) {
 
 std::optional<Runner::Trouble> Runner::write_records(const Bunch& bunch, LaneMask lanes) {
   announce(Function::record, bunch, std::countr_zero(lanes));
-  return call([&] {
-    for (writer_.clear(); lanes != 0; lanes &= lanes - 1) {
-      const int lane = std::countr_zero(lanes);
-      progress_.move_to(lane);
-      writer_.begin();
-      entry_.record(physics_, bunch, lane, field_, writer_);
-      writer_.end();
-    }
-  });
+  writer_.begin(std::popcount(lanes));
+  return call([&] { entry_.pack(physics_, bunch, lanes, progress_, field_, writer_); });
 }
 
 Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {

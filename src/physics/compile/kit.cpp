@@ -9,6 +9,7 @@ EMBED(kit_header, "tidewright/physics.hpp");
 EMBED(kit_atmosphere, "tidewright/atmosphere.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
+EMBED(kit_packer, "tidewright/detail/packer.hpp");
 EMBED(kit_forward, "tidewright/detail/forward.hpp");
 EMBED(kit_random, "tidewright/detail/random.hpp");
 EMBED(kit_declarations, "tidewright/detail/maths.hpp");
@@ -22,6 +23,7 @@ std::span<const File> files() {
                              {"tidewright/atmosphere.hpp", {kit_atmosphere, kit_atmosphere_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
+                             {"tidewright/detail/packer.hpp", {kit_packer, kit_packer_end}},
                              {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},
                              {"tidewright/detail/random.hpp", {kit_random, kit_random_end}},
                              {"tidewright/detail/maths.hpp", {kit_declarations, kit_declarations_end}},

@@ -78,6 +78,9 @@ class Instance {
             .step = step,
             .record = [](const void* self, const detail::Bunch& bunch, int lane, const Field& field,
                          Recorder& out) { at(self).record(bunch, lane, field, out); },
+            .pack = [](const void* self, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor,
+                       const Field& field,
+                       detail::ColumnKeeper& keeper) { at(self).pack(bunch, lanes, cursor, field, keeper); },
             .pick = [](const void* self, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor,
                        const Field& field,
                        std::span<detail::Pick> picks) { at(self).pick(bunch, lanes, cursor, field, picks); },
@@ -138,7 +141,10 @@ class Instance {
   }
 
   void record(const detail::Bunch& bunch, int lane, const Field& field, Recorder& out) {
-    out.position(Particle<>{{bunch.position[0][lane], bunch.position[1][lane], bunch.position[2][lane]}});
+    const struct {
+      Vec position;
+    } particle{{bunch.position[0][lane], bunch.position[1][lane], bunch.position[2][lane]}};
+    out.position(particle);
     if (recorded_keywords_) {
       const Word* state = static_cast<const Word*>(bunch.states) + lane * program_.keywords.size();
       for (const auto [keyword, column] : *recorded_keywords_) record_column(out, *column, state[keyword]);
@@ -151,6 +157,12 @@ class Instance {
          .field = &field,
          .recorder = &out},
         1);
+  }
+
+  void pack(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
+            detail::ColumnKeeper& keeper) {
+    detail::Packer::pack(lanes, cursor, keeper,
+                         [&](int lane, Recorder& out) { record(bunch, lane, field, out); });
   }
 
   void pick(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,

@@ -5,6 +5,7 @@
 #include "field/kernels/in_vectors.hpp"
 #include "physics/visits/grid_adder.hpp"
 #include "physics/visits/line_up.hpp"
+#include "physics/visits/record_queue.hpp"
 #include "physics/visits/stint.hpp"
 #include "physics/visits/visitor.hpp"
 
@@ -49,6 +50,19 @@ class EachLane {
   LaneMask rest_;
 };
 
+// Field by field, so that each comes straight to its register.
+[[gnu::always_inline]] inline ParticleHeader header_at(const std::byte* place) {
+  const auto coordinate = [&](int a) {
+    return load<double>(place + offsetof(ParticleHeader, position) + a * sizeof(double));
+  };
+  return {.position = {coordinate(0), coordinate(1), coordinate(2)},
+          .trajectory = load<Trajectory>(place + offsetof(ParticleHeader, trajectory)),
+          .step = load<Step>(place + offsetof(ParticleHeader, step)),
+          .home = load<NodeId>(place + offsetof(ParticleHeader, home)),
+          .ending = load<Ending>(place + offsetof(ParticleHeader, ending)),
+          .flags = load<std::uint8_t>(place + offsetof(ParticleHeader, flags))};
+}
+
 // Steps a visit's particles a batch at a time. Each lane has its own step number, and when its
 // particle leaves, the next one takes its place. Most steps need nothing done for a single lane.
 class BatchVisitor final : public Visitor {
@@ -67,15 +81,16 @@ class BatchVisitor final : public Visitor {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
              task.member < job_.field.members && visit.particles.size() % particle_bytes_ == 0);
     visit_ = visit;
-    outcomes_ = &outcomes;
+    outcomes_ = {outcomes.particles, outcomes.destinations, outcomes.first};
     window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = stage_.windows.end(visit.window);
     grids_.begin(task.member);
     boarding_ = Stint(task.visit_time_max);
-    bunch_.size = 0;
+    start_.step = never;
     bunch_.seed = job_.seeding.seed;
     bunch_.member = task.member;
     bunch_.first_trajectory = task.member * job_.seeding.count;
+    records_.begin(outcomes.records);
     const Result<std::uint64_t> steps =
         runner_.focus_on(bricks, task.member, visit.brick, stage_.windows.snapshots(visit.window))
             .and_then([&] { return step_until_empty(Stint(task.visit_time_max)); });
@@ -90,14 +105,18 @@ class BatchVisitor final : public Visitor {
   struct Ticket {
     std::uint32_t number;  // among the outcomes
     NodeId home;
+    Ending ending;
     std::uint8_t journey;  // its flags of that kind
     Step release;          // if it had taken no step when it came here
     Step leg_end;
     Step next_record;
   };
-  struct Stops {
-    Step after, leg_end, next_record;
+  // What all particles share that board at one step.
+  struct Start {
+    Step step, leg_end, next_record, until;
+    double time;
   };
+  static constexpr int boarding_min = 12;
   static constexpr Step never = ~Step{0};
 
   Result<std::uint64_t> step_until_empty(Stint stint) {
@@ -108,11 +127,8 @@ class BatchVisitor final : public Visitor {
     waiting_.begin(visit_.particles, interior_);
     runner_.expect(waiting_.size());
 
-    while (bunch_.size < batch_size_max && !waiting_.empty()) {
-      const Result<bool> boarded = board(bunch_.size);
-      TW_TRY(boarded);
-      bunch_.size += *boarded ? 1 : 0;
-    }
+    bunch_.size = 0;
+    TW_TRY(refill(0));
     std::uint64_t steps = 0;
     while (bunch_.size > 0) {
       const Result<LaneMask> missing = runner_.step(bunch_);
@@ -124,108 +140,183 @@ class BatchVisitor final : public Visitor {
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = runner_.outside(bunch_, low, high);
       const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;
-      TW_TRY(due != 0 ? attend(due, *missing, outside) : grids_.add(bunch_, field::first_lanes(bunch_.size)));
+      TW_TRY(due != 0 ? attend(timed, *missing, outside)
+                      : grids_.add(bunch_, field::first_lanes(bunch_.size)));
       if (stint.is_over()) put_off_the_rest();
     }
+    TW_TRY(records_.flush());
     return steps;
   }
 
-  // Takes the next of the visit's particles. Says whether it has a step to take in this lane.
-  Result<bool> board(int lane) {
-    const std::uint32_t taken = waiting_.take();
-    const ByteView particle = waiting_.particle(taken);
-    const auto header = load<ParticleHeader>(particle.data());
+  // Gives these lanes, and those beyond the batch, to the next of the visit's particles. A few wait for more,
+  // and the batch closes up: lanes that board together are due together, so that most steps have none to
+  // attend to.
+  Result<> refill(LaneMask gaps) {
+    if (LaneMask free = gaps | ~field::first_lanes(bunch_.size); std::popcount(free) >= boarding_min) {
+      LaneMask unrecorded = 0;
+      for (free = board_usual(free, unrecorded); free != 0 && !waiting_.empty();
+           free = board_usual(free, unrecorded))
+        TW_TRY(see_to_next(std::countr_zero(free)));
+      bunch_.size = std::bit_width(~free);
+      gaps = free & field::first_lanes(bunch_.size);
+      if (unrecorded != 0) TW_TRY(record(unrecorded));
+    }
+    while (gaps != 0) {  // from the last lane down, since the last may move into a gap
+      const int lane = std::bit_width(gaps) - 1, last = --bunch_.size;
+      gaps ^= LaneMask{1} << lane;
+      if (lane == last) continue;
+      bunch_.copy_identity(bunch_, last, lane);
+      bunch_.copy_outcome(bunch_, last, lane);
+      tickets_[lane] = tickets_[last];
+      until_[lane] = until_[last];
+    }
+    return {};
+  }
+
+  // Fills gaps for as long as the next particle is sound, and has steps to take from start_. Returns the
+  // rest.
+  [[gnu::noinline]] LaneMask board_usual(LaneMask gaps, LaneMask& unrecorded) {
+    if (start_.step >= job_.timeline.steps) return gaps;
+    const std::uint64_t count = job_.seeding.count;
+    LaneMask setting_out = 0;
+    for (; gaps != 0 && !waiting_.empty(); gaps &= gaps - 1) {
+      const ParticleHeader header = header_at(waiting_.particle(waiting_.next()).data());
+      if (header.step != start_.step || header.ending != Ending::not_yet ||
+          header.flags & ParticleHeader::placeless || header.trajectory - bunch_.first_trajectory >= count ||
+          !is_finite(header.position)) [[unlikely]]
+        break;
+      board(std::countr_zero(gaps), header);
+      setting_out |= header.flags & ParticleHeader::unrecorded ? gaps & -gaps : 0;
+    }
+    unrecorded |= setting_out;
+    return gaps;
+  }
+  static_assert((ParticleHeader::stopped_by_seed & ParticleHeader::placeless) != 0);
+
+  // Makes the next particle a usual one, or is done with it. It may use this lane.
+  Result<> see_to_next(int lane) {
+    const ParticleHeader header = header_at(waiting_.particle(waiting_.next()).data());
     const job::Timeline& timeline = job_.timeline;
-    const std::uint64_t id = header.trajectory - bunch_.first_trajectory;
-    if (id >= job_.seeding.count || !is_finite(header.position) || header.step > timeline.steps ||
-        header.ending != Ending::not_yet) {
+    if (header.trajectory - bunch_.first_trajectory >= job_.seeding.count || !is_finite(header.position) ||
+        header.step > timeline.steps || header.ending != Ending::not_yet) {
       return failure(fmt::format("trajectory {} cannot be at step {} of member {}", header.trajectory,
                                  header.step, bunch_.member));
     }
     const Step begins = std::min(header.step, timeline.steps - 1);
     if (begins < window_begin_ || begins >= window_end_) {
-      pass_on(taken, {stage_.windows.containing(begins), stage_.bricks.containing(header.position)});
-      return false;
+      pass_on(waiting_.take(),
+              {stage_.windows.containing(begins), stage_.bricks.containing(header.position)});
+      return {};
     }
-
-    set_lane(bunch_.position, lane, header.position);
-    bunch_.time[lane] = timeline.time_at(header.step);
-    bunch_.id[lane] = id;
-    bunch_.step[lane] = header.step;
-    bunch_.stopped[lane] = false;
-    copy_small(particle.subspan(sizeof header, bunch_.state_size()), bunch_.state(lane));
-    if (last_stops_.after != header.step) {
-      last_stops_ = {header.step, job_.leg_end(begins / job_.plan.leg_steps),
-                     (header.step / timeline.record_every + 1) * timeline.record_every};
-    }
-    tickets_[lane] = {.number = outcomes_->first + taken,
-                      .home = header.home,
-                      .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
-                      .release = header.flags & ParticleHeader::at_release ? header.step : never,
-                      .leg_end = last_stops_.leg_end,
-                      .next_record = last_stops_.next_record};
-    plan_ahead(lane);
+    start_ = {.step = header.step,
+              .leg_end = job_.leg_end(begins / job_.plan.leg_steps),
+              .next_record = (header.step / timeline.record_every + 1) * timeline.record_every,
+              .time = timeline.time_at(header.step)};
+    start_.until = std::min({start_.next_record, start_.leg_end, window_end_});
 
     Ending ending = header.ending_at_release();
     if (ending == Ending::not_yet && header.step == timeline.steps) ending = Ending::reached_end;
-    endings_[lane] = ending;
+    if (ending == Ending::not_yet) return {};
+    board(lane, header);
+    tickets_[lane].ending = ending;
     if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
-    if (ending == Ending::not_yet) return true;
+    TW_TRY(records_.flush());
     leave(lane, Destination::home());
     if (boarding_.is_over()) put_off_those_waiting();
-    return false;
+    return {};
   }
 
-  void plan_ahead(int lane) {
-    until_[lane] = std::min({tickets_[lane].next_record, tickets_[lane].leg_end, window_end_});
+  // Takes the next particle, which has this header.
+  [[gnu::always_inline]] void board(std::size_t lane, const ParticleHeader& header) {
+    const std::uint32_t taken = waiting_.take(), number = outcomes_.first + taken;
+    __builtin_prefetch(&outcomes_.destinations[number], 1, 2);
+    __builtin_prefetch(outcomes_.particles + number * particle_bytes_, 1, 2);
+#pragma GCC unroll 3
+    for (int a = 0; a < 3; ++a) bunch_.position[a][lane] = header.position[a];
+    bunch_.time[lane] = start_.time;
+    bunch_.id[lane] = header.trajectory - bunch_.first_trajectory;
+    bunch_.step[lane] = header.step;
+    bunch_.stopped[lane] = false;
+    tickets_[lane] = {.number = number,
+                      .home = header.home,
+                      .ending = Ending::not_yet,
+                      .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
+                      .release = header.flags & ParticleHeader::at_release ? header.step : never,
+                      .leg_end = start_.leg_end,
+                      .next_record = start_.next_record};
+    until_[lane] = start_.until;
+    copy_state(waiting_.particle(taken).data() + sizeof header, bunch_.state_size(), bunch_.state(lane));
   }
 
-  // After a step that, for the `due` lanes, may have ended at a record or at some edge. Those that are not
-  // `outside` need no settling, and may stay until their window ends. Often all lanes are due at once, so
-  // each pass takes them all: the physics is called once, and no bytes are read back just after they were
-  // written, which would stall.
-  Result<> attend(LaneMask due, LaneMask missing, LaneMask outside) {
-    LaneMask recorded = 0, leaving = 0;
-    for (const int lane : EachLane(due)) {
+  // After a step that may have ended at a record or at some edge. Those that are not `outside` need no
+  // settling, and may stay until their window ends. Often all lanes are due at once, so each pass takes them
+  // all.
+  Result<> attend(LaneMask timed, LaneMask missing, LaneMask outside) {
+    LaneMask recorded = 0, ended = 0, astray = 0;
+    Lanes<field::BrickIndex> bricks;
+    for (const int lane : EachLane((outside | grounded_.left | grounded_.missing) & ~missing)) {
       const LaneMask bit = LaneMask{1} << lane;
-      if (outside & ~missing & bit && !is_finite(lane_of(bunch_.position, lane))) return blame_position(lane);
-      if (missing & bit ? end_as_missing(lane) : settle(lane, outside & bit)) recorded |= bit;
+      if (outside & bit && !is_finite(lane_of(bunch_.position, lane))) return blame_position(lane);
+      if (settle(lane, outside & bit)) {
+        ended |= bit;
+      } else if (outside & bit && !lingers(lane)) {
+        bricks[lane] = stage_.bricks.containing(lane_of(bunch_.position, lane));
+        astray |= bricks[lane] != visit_.brick ? bit : 0;
+      }
+    }
+    for (const int lane : EachLane(missing)) {
+      recorded |= LaneMask{end_as_missing(lane)} << lane;
+      leave(lane, Destination::home());
     }
     TW_TRY(grids_.add(bunch_, field::first_lanes(bunch_.size) & ~missing));
-    if (recorded != 0) TW_TRY(record(recorded));
 
-    Lanes<field::BrickIndex> bricks;
-    for (const int lane : EachLane(due)) {
-      const bool goes_on = !goes_home(lane), in_window = bunch_.step[lane] < window_end_;
-      const bool may_have_left =
-          in_window || !vicinity_.is_known ? outside >> lane & 1 && !lingers(lane) : !is_in_interior(lane);
-      bricks[lane] =
-          goes_on && may_have_left ? stage_.bricks.containing(lane_of(bunch_.position, lane)) : visit_.brick;
-      if (goes_on && bricks[lane] == visit_.brick && in_window) continue;
-      leaving |= LaneMask{1} << lane;
+    const Turnover turnover = see_off((timed & ~missing) | ended | astray, astray);
+    const auto send_to = [&](int lane, field::BrickIndex brick) {
+      outcomes_.destinations[tickets_[lane].number].brick = brick;
+    };
+    for (const int lane : EachLane(turnover.going_on & astray)) send_to(lane, bricks[lane]);
+    if (const LaneMask near = turnover.going_on & ~astray; near != 0 && vicinity_.is_known) {
+      for (const int lane : EachLane(near & runner_.outside(bunch_, interior_.low, interior_.high)))
+        send_to(lane, stage_.bricks.containing(lane_of(bunch_.position, lane)));
     }
-    for (const int lane : EachLane(leaving)) {
-      const std::uint32_t window = visit_.window + (bunch_.step[lane] < window_end_ ? 0 : 1);
-      leave(lane, goes_home(lane) ? Destination::home() : Destination{window, bricks[lane]});
+    if (recorded |= turnover.recorded; recorded != 0) TW_TRY(record(recorded));
+    return (turnover.left | missing) != 0 ? refill(turnover.left | missing) : Result<>();
+  }
+
+  struct Turnover {
+    LaneMask recorded = 0, left = 0;
+    LaneMask going_on = 0;  // those that left, and not for home
+  };
+  // Lets those of these settled lanes leave that must, as if none had changed brick.
+  [[gnu::noinline]] Turnover see_off(LaneMask lanes, LaneMask astray) {
+    const Step last_step = job_.timeline.steps, record_every = job_.timeline.record_every;
+    LaneMask recorded = 0, left = 0, going_on = 0;
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const std::size_t lane = std::countr_zero(lanes);
+      const LaneMask bit = lanes & -lanes;
+      const Step step = bunch_.step[lane];
+      Ticket& ticket = tickets_[lane];
+      if ((bunch_.stopped[lane] || step == last_step) && ticket.ending != Ending::left_domain)
+        ticket.ending = bunch_.stopped[lane] ? Ending::stopped : Ending::reached_end;
+      if (ticket.ending != Ending::not_yet || step == ticket.next_record) recorded |= bit;
+      Destination to = Destination::home();
+      if (ticket.ending == Ending::not_yet && step != ticket.leg_end) {
+        if (step < window_end_ && (astray & bit) == 0) {
+          if (step == ticket.next_record) ticket.next_record += record_every;
+          until_[lane] = std::min({ticket.next_record, ticket.leg_end, window_end_});
+          continue;
+        }
+        to = {visit_.window + (step < window_end_ ? 0 : 1), visit_.brick};
+        going_on |= bit;
+      }
+      left |= bit;
+      leave(lane, to);
     }
-    while (leaving != 0) {  // from the last lane down, since the last may move into a gap
-      const int lane = std::bit_width(leaving) - 1;
-      leaving ^= LaneMask{1} << lane;
-      TW_TRY(refill(lane));
-    }
-    return {};
+    return {recorded, left, going_on};
   }
 
   bool lingers(int lane) const {
     return vicinity_.is_known && stage_.edges.includes(vicinity_, lane_of(bunch_.position, lane));
-  }
-
-  bool is_in_interior(int lane) const {
-    bool inside = true;
-    for (int a = 0; a < 3; ++a)
-      inside &=
-          (bunch_.position[a][lane] >= interior_.low[a]) & (bunch_.position[a][lane] <= interior_.high[a]);
-    return inside;
   }
 
   Result<> blame_position(int lane) {
@@ -233,7 +324,7 @@ class BatchVisitor final : public Visitor {
     return tl::unexpected(runner_.blame_position(bunch_, lane, Function::step));
   }
 
-  // Finds whether the particle has ended. Says whether it is to be recorded.
+  // Says whether an edge or the ground has ended the particle.
   bool settle(int lane, bool outside) {
     bool in_domain = (grounded_.left >> lane & 1) == 0;
     if (outside) {
@@ -241,16 +332,10 @@ class BatchVisitor final : public Visitor {
       in_domain &= stage_.edges.settle(position);
       set_lane(bunch_.position, lane, position);
     }
-    const Step step = bunch_.step[lane];
-    endings_[lane] = !in_domain                      ? Ending::left_domain
-                     : bunch_.stopped[lane]          ? Ending::stopped
-                     : step == job_.timeline.steps   ? Ending::reached_end
-                     : grounded_.missing >> lane & 1 ? Ending::missing_data
-                                                     : Ending::not_yet;
-    if (endings_[lane] == Ending::not_yet && step != tickets_[lane].next_record) return false;
-    tickets_[lane].next_record += job_.timeline.record_every;
-    plan_ahead(lane);
-    return true;
+    tickets_[lane].ending = !in_domain                      ? Ending::left_domain
+                            : grounded_.missing >> lane & 1 ? Ending::missing_data
+                                                            : Ending::not_yet;
+    return tickets_[lane].ending != Ending::not_yet;
   }
 
   // The runner has put back its position and State, and here its clock is put back.
@@ -258,28 +343,8 @@ class BatchVisitor final : public Visitor {
   bool end_as_missing(int lane) {
     const Step step = --bunch_.step[lane];
     bunch_.time[lane] = job_.timeline.time_at(step);
-    endings_[lane] = Ending::missing_data;
+    tickets_[lane].ending = Ending::missing_data;
     return step != tickets_[lane].release && step % job_.timeline.record_every != 0;
-  }
-
-  bool goes_home(int lane) const {
-    return endings_[lane] != Ending::not_yet || bunch_.step[lane] == tickets_[lane].leg_end;
-  }
-
-  Result<> refill(int lane) {
-    while (!waiting_.empty()) {
-      const Result<bool> boarded = board(lane);
-      TW_TRY(boarded);
-      if (*boarded) return {};
-    }
-    const int last = --bunch_.size;
-    if (lane == last) return {};
-    bunch_.copy_identity(bunch_, last, lane);
-    bunch_.copy_outcome(bunch_, last, lane);
-    tickets_[lane] = tickets_[last];
-    until_[lane] = until_[last];
-    endings_[lane] = endings_[last];
-    return {};
   }
 
   void put_off_the_rest() {
@@ -293,26 +358,21 @@ class BatchVisitor final : public Visitor {
   }
 
   Result<> record(LaneMask lanes) {
-    return runner_.record(bunch_, lanes).map([&](ByteView values) {
-      Records& records = outcomes_->records;
-      for (const int lane : EachLane(lanes))
-        records.places.push_back({tickets_[lane].number, bunch_.step[lane]});
-      append(records.values, values);
-    });
+    return records_.add(bunch_, lanes, [&](int lane) { return tickets_[lane].number; });
   }
 
   // For a particle that took no lane.
   void pass_on(std::uint32_t taken, Destination to) {
-    const std::size_t number = outcomes_->first + taken;
-    std::memmove(outcomes_->particles + number * particle_bytes_, waiting_.particle(taken).data(),
+    const std::size_t number = outcomes_.first + taken;
+    std::memmove(outcomes_.particles + number * particle_bytes_, waiting_.particle(taken).data(),
                  particle_bytes_);
-    outcomes_->destinations[number] = to;
+    outcomes_.destinations[number] = to;
   }
 
   [[gnu::always_inline]] void leave(int lane, Destination to) {
     const std::size_t number = tickets_[lane].number;
-    pack(header_of(lane), lane, outcomes_->particles + number * particle_bytes_);
-    outcomes_->destinations[number] = to;
+    pack(header_of(lane), lane, outcomes_.particles + number * particle_bytes_);
+    outcomes_.destinations[number] = to;
   }
 
   [[gnu::always_inline]] ParticleHeader header_of(int lane) const {
@@ -321,7 +381,7 @@ class BatchVisitor final : public Visitor {
             .trajectory = bunch_.first_trajectory + bunch_.id[lane],
             .step = step,
             .home = tickets_[lane].home,
-            .ending = endings_[lane],
+            .ending = tickets_[lane].ending,
             .flags = static_cast<std::uint8_t>(
                 tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
   }
@@ -332,6 +392,7 @@ class BatchVisitor final : public Visitor {
     const auto put = [&](std::size_t offset, auto value) {
       std::memcpy(place + offset, &value, sizeof value);
     };
+#pragma GCC unroll 3
     for (int a = 0; a < 3; ++a)
       put(offsetof(ParticleHeader, position) + a * sizeof(double), header.position[a]);
     put(offsetof(ParticleHeader, trajectory), header.trajectory);
@@ -341,7 +402,7 @@ class BatchVisitor final : public Visitor {
     put(offsetof(ParticleHeader, flags), header.flags);
     // A State may end short of the last word, and the place has been used before.
     if (particle_bytes_ > sizeof header) put(particle_bytes_ - 8, std::uint64_t{0});
-    copy_small({bunch_.state(lane), bunch_.state_size()}, place + sizeof header);
+    copy_state(bunch_.state(lane), bunch_.state_size(), place + sizeof header);
   }
 
   const Stage& stage_;
@@ -350,11 +411,11 @@ class BatchVisitor final : public Visitor {
   Bunch bunch_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
   Lanes<Ticket> tickets_{};
-  Lanes<Ending> endings_{};
   const std::size_t particle_bytes_;
   const Vec leeway_;
 
   GridAdder grids_{job_, runner_};
+  RecordQueue records_{runner_};
   field::Sampler::Grounded grounded_;  // by the last step
   Visit visit_;
   field::Edges::Interior interior_{};
@@ -362,9 +423,13 @@ class BatchVisitor final : public Visitor {
   LineUp waiting_;
   Stint boarding_{
       std::chrono::nanoseconds::max()};  // particles that end at release take no step, but a record
-  const Outcomes* outcomes_ = nullptr;
+  struct {
+    std::byte* particles;
+    Destination* destinations;
+    std::uint32_t first;
+  } outcomes_{};
   Step window_begin_ = 0, window_end_ = 0;
-  Stops last_stops_{.after = never};  // most particles of a visit board at the same step
+  Start start_{};  // most particles of a visit board at the same step
 };
 
 }  // namespace

@@ -16,8 +16,8 @@ constexpr int bins = bins_along[1] * bins_along[2];
 void LineUp::begin(ByteView particles, const field::Edges::Interior& brick) {
   const std::size_t count = particles.size() / particle_bytes_;
   particles_ = particles;
-  taken_ = 0;
   order_.resize(count);
+  next_ = order_.data();
   if (count < sorted_min) return std::iota(order_.begin(), order_.end(), 0);
 
   field::Vec scale;

@@ -15,16 +15,17 @@ class LineUp {
 
   // The particles must outlive the last take(). Any positions will do, even NaN.
   void begin(ByteView particles, const field::Edges::Interior& brick);
-  std::size_t size() const { return order_.size() - taken_; }
+  std::size_t size() const { return order_.data() + order_.size() - next_; }
   bool empty() const { return size() == 0; }
-  // Returns the next particle's number in the visit.
+  // The next particle's number in the visit.
+  std::uint32_t next() const { return *next_; }
   std::uint32_t take() {
     if (size() > prefetched_ahead) {
-      const std::byte* const soon = particle(order_[taken_ + prefetched_ahead]).data();
+      const std::byte* const soon = particle(next_[prefetched_ahead]).data();
       __builtin_prefetch(soon);
       __builtin_prefetch(soon + std::min<std::size_t>(particle_bytes_, 64) - 1);
     }
-    return order_[taken_++];
+    return *next_++;
   }
   ByteView particle(std::size_t number) const {
     return {&particles_[number * particle_bytes_], particle_bytes_};
@@ -37,7 +38,7 @@ class LineUp {
   ByteView particles_;
   std::vector<std::uint32_t> order_;
   std::vector<std::uint8_t> bins_;
-  std::size_t taken_ = 0;
+  const std::uint32_t* next_ = nullptr;
 };
 
 }  // namespace tidewright::physics

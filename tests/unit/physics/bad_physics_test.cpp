@@ -208,13 +208,13 @@ TEST(Submission, RefusesTheSameMistakesInAFinalType) {
 }
 
 TEST(Submission, RefusesColumnsThatNoRecordCouldHave) {
-  // It knows where a RecordWriter keeps its columns.
+  // It knows where a Packer keeps its RecordWriter, and where that keeps its columns.
   const auto forging = [](const std::string& change) {
     return refusal_of(R"(
       void step(tw::Batch<>&, const tw::Field&, double) const {}
       void record(const tw::Particle<>&, const tw::Field&, tw::Recorder& out) const {
         struct Column { std::string name; char type; };
-        Column* volatile& first = reinterpret_cast<Column* volatile*>(&out)[3];
+        Column* volatile& first = reinterpret_cast<Column* volatile* volatile*>(&out)[1][7];
         if (first) *first = {"a", 1};
         out("a", 1.0f);
         Column& column = *first;
