@@ -20,7 +20,9 @@ def field():
         "x": ("x", np.linspace(0, 10000, 21), metres),
     }
     winds = np.random.default_rng(1).uniform(-0.01, 0.02, (2, 4, 11, 21))
-    return xr.Dataset({name: (tuple(axes), wind, {"units": "m/s"}) for name, wind in zip("uv", winds)}, axes)
+    return xr.Dataset(
+        {name: (tuple(axes), wind, {"units": "m/s"}) for name, wind in zip("uv", winds, strict=True)}, axes
+    )
 
 
 @pytest.fixture
