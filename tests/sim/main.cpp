@@ -20,6 +20,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   positive("--particle-weight", options.shrinkage.particles, "Particles that one simulated stands for");
   positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
   positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
+  command.add_flag("--only-along-x", options.shrinkage.only_along_x, "Keep every row and level of the field");
   command.add_option("--legs", options.shrinkage.legs, "Trace only this many, planned as part of the whole");
   positive("--jobs", options.jobs, "Run it this many times in turn, each with other particles");
   command.add_option("--rest-us", options.rest_us, "An idle node looks for tasks no more often than this");
@@ -43,6 +44,10 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--frame-us", options.frame_us, "For sending and receiving one frame");
   command.add_option("--byte-ns", options.byte_ns, "For sending and receiving each of its bytes");
   command.add_option("--tunnel-us", options.tunnel_us, "For each frame that enters or leaves a machine");
+  command.add_option("--tunnel-byte-ns", options.tunnel_byte_ns,
+                     "For each byte that enters or leaves a node");
+  command.add_option("--stored-byte-ns", options.stored_byte_ns,
+                     "For sorting, sealing and writing each byte of results");
   command.add_option("--latency-us", options.latency_us, "One way");
   positive("--network-gbit-s", options.network_gbit_s, "Of each machine");
   positive("--disk-mb-s", options.disk_mb_s, "Of each machine");

@@ -92,6 +92,10 @@ field::Description Archive::describe() const {
   const std::int32_t strips = divide_up(points(job_.full.field, 2), points(files, 2));
   const std::int32_t rows = std::max<std::int32_t>(divide_up(points(files, 1), strips), rows_min);
   files.files.layouts = {{.slab = {points(files, 0), rows, 1}}};
+  if (points(files, 2) == points(job_.full.field, 2)) {
+    const field::Index brick = job_.full.plan.bricks.cells;
+    files.files.layouts = {{.slab = {points(files, 0), brick[1], brick[2]}}};
+  }
   files.files.files = {{{"archive"}}};
   for (std::uint32_t member = 0; member < files.members; ++member)
     files.files.members.emplace_back(files.variables.size(),

@@ -42,7 +42,7 @@ Meter::~Meter() {
 Meter::Reading Meter::read(std::size_t node) const {
   const EventLoop& loop = processes_[node]->loop;
   return {processes_[node]->network.traffic(), loop.callback_time(), loop.task_time(),
-          loop.cores().tunnel_cpu()};
+          loop.cores().aside_cpu()};
 }
 
 void Meter::time_callbacks(std::size_t node, HostTime& time) {
@@ -90,7 +90,7 @@ void Meter::print_nodes(double elapsed_s) const {
   };
   time_row("seconds stepping and loading", &Reading::task_time);
   time_row("seconds messaging", &Reading::callback_time);
-  time_row("seconds in its machine's tunnel", &Reading::tunnel_cpu);
+  time_row("seconds of its machine on bytes, aside", &Reading::aside_cpu);
   row("connections used",
       [&](std::size_t node, auto&&...) { return processes_[node]->network.connections_used_since(began_); });
   row("peak MiB sent and not yet handled",

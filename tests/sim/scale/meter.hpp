@@ -18,7 +18,7 @@ class Meter {
  private:
   struct Reading {
     Network::Traffic traffic;
-    Duration callback_time{}, task_time{}, tunnel_cpu{};
+    Duration callback_time{}, task_time{}, aside_cpu{};
   };
   struct HostTime {
     Duration total{}, longest{};

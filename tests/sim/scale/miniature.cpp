@@ -103,7 +103,7 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   for (int axis = 0; axis < 3 && full.field.axes[axis].cells() > 0; ++axis) {
     const std::uint64_t whole_cells = full.field.axes[axis].cells(),
                         brick_cells = full.plan.bricks.cells[axis];
-    brick.push_back(divide_up(brick_cells, shrinkage.cells));
+    brick.push_back(divide_up(brick_cells, axis > 0 && shrinkage.only_along_x ? 1 : shrinkage.cells));
     cells.push_back(divide_up(whole_cells * brick.back(), brick_cells));
     const double reach = full.field.speed_max[axis] * std::abs(full.timeline.dt) * shrinkage.steps;
     halo.push_back(std::max(1.0, std::ceil(reach * brick.back() / brick_cells)));

@@ -12,6 +12,7 @@ struct Shrinkage {
   std::uint32_t steps = 1;      // likewise
   std::uint32_t cells = 1;      // likewise, along each axis
   std::uint32_t legs = 0;       // if not 0, the job ends after this many, but keeps the plan of the whole
+  bool only_along_x = false;    // so tiles keep their true share of halo
 };
 
 struct Miniature {

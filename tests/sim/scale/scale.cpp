@@ -30,6 +30,12 @@ Conditions conditions_of(const ScaleOptions& options, const Miniature& job) {
                         .frame_cpu = scaled(1us, options.frame_us),
                         .byte_cpu_ns = options.byte_ns,
                         .tunnel_cpu = scaled(1us, options.tunnel_us)};
+  // Network threads take nearly all of a byte's cost off the event loop.
+  if (options.threads >= 4) conditions.network.byte_cpu_ns /= 10;
+  conditions.network.aside_byte_ns.fill((options.byte_ns - conditions.network.byte_cpu_ns) / 2 +
+                                        options.tunnel_byte_ns);
+  // Every stored byte goes once from its home to a second disk.
+  conditions.network.aside_byte_ns[std::size_t(platform::Channel::store)] += options.stored_byte_ns / 2;
   conditions.disk.sync_latency = scaled(1ms, options.sync_ms);
   conditions.disk.bytes_per_second =
       options.disk_mb_s * 1e6 / options.nodes_per_machine / job.particle_weight();

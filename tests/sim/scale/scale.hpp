@@ -25,7 +25,7 @@ struct ScaleOptions {
 
   // On the standard machine, where the yardstick takes 50 ns a step.
   double step_ns = 33, particle_ns = 40, visit_us = 10, task_us = 5, field_byte_ns = 0.4;
-  double frame_us = 54, byte_ns = 2.8, tunnel_us = 0;
+  double frame_us = 54, byte_ns = 1, stored_byte_ns = 4, tunnel_us = 0, tunnel_byte_ns = 0;
   double latency_us = 700, network_gbit_s = 10;
   double file_mb_s = 0;  // if not 0, the field is in files, which give all nodes together this much
   double inflate_byte_ns = 5;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "platform/network.hpp"
 #include "sim/world/dice.hpp"
 
 namespace tidewright::sim {
@@ -19,6 +20,8 @@ struct NetworkConditions {
   Duration frame_cpu{};       // half is charged to each end
   double byte_cpu_ns = 0;     // likewise
   Duration tunnel_cpu{};      // if not 0, frames between machines also pass the tunnel of each
+  // By channel: what a byte costs at each end, on other threads than the event loop's.
+  std::array<double, platform::channel_count> aside_byte_ns{};
 };
 
 struct DiskConditions {

@@ -5,12 +5,12 @@ namespace {
 
 using platform::seconds;
 
-constexpr double tunnel_memory_s = 0.02;
+constexpr double aside_memory_s = 0.02;
 
 }  // namespace
 
-double Cores::tunnel_load(Duration now) const {
-  return tunnel_load_ / (1 + seconds(now - tunnel_used_at_) / tunnel_memory_s);
+double Cores::aside_load(Duration now) const {
+  return aside_load_ / (1 + seconds(now - aside_used_at_) / aside_memory_s);
 }
 
 double Cores::pace(double others) const {
@@ -19,15 +19,15 @@ double Cores::pace(double others) const {
 }
 
 double Cores::slowness(Duration now) const {
-  const double others = wanted_ + (tunnel_load_ > 0 ? tunnel_load(now) : 0);
+  const double others = wanted_ + (aside_load_ > 0 ? aside_load(now) : 0);
   return pace(others) * std::max(1.0, (others + 1) / count_);
 }
 
-Duration Cores::pass_tunnel(Duration now, Duration cpu) {
-  const Duration took = scaled(cpu, pace(wanted_ + tunnel_load(now)));
-  tunnel_load_ = tunnel_load(now) + seconds(took) / tunnel_memory_s;
-  tunnel_used_at_ = now;
-  tunnel_cpu_ += took;
+Duration Cores::work_aside(Duration now, Duration cpu) {
+  const Duration took = scaled(cpu, pace(wanted_ + aside_load(now)));
+  aside_load_ = aside_load(now) + seconds(took) / aside_memory_s;
+  aside_used_at_ = now;
+  aside_cpu_ += took;
   return took;
 }
 

@@ -19,19 +19,19 @@ class Cores {
   // What multiplies the time of one more thread's work. Where cores are too few, it grows in proportion.
   double slowness(Duration now) const;
 
-  // A virtual network's tunnel runs on these same cores. Returns how long it takes for this frame.
-  Duration pass_tunnel(Duration now, Duration cpu);
-  Duration tunnel_cpu() const { return tunnel_cpu_; }
+  // Network threads, and a virtual network's tunnel, run on these same cores. Returns how long this takes.
+  Duration work_aside(Duration now, Duration cpu);
+  Duration aside_cpu() const { return aside_cpu_; }
 
  private:
-  double tunnel_load(Duration now) const;
+  double aside_load(Duration now) const;
   double pace(double others) const;  // while that many other threads want cores
 
   const unsigned count_;
   const Slowness slowness_;
   unsigned wanted_ = 0;
-  Duration tunnel_used_at_{}, tunnel_cpu_{};
-  double tunnel_load_ = 0;  // in cores, lately
+  Duration aside_used_at_{}, aside_cpu_{};
+  double aside_load_ = 0;  // in cores, lately
 };
 
 }  // namespace tidewright::sim

@@ -129,7 +129,7 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
       other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire;
       arrival = std::max(arrival, other->inlet_free_at_);
     }
-    arrival += time_on_the_way(other);
+    arrival += time_on_the_way(other, scaled(1ns, frame.size * conditions.aside_byte_ns[lane]));
   }
   arrival = mine.last_arrival[lane] = std::max(arrival, mine.last_arrival[lane]);
   if (fabric_.dice_.chance(conditions.reorder_chance)) arrival += fabric_.dice_.any_scale(1ms, 2s);
@@ -138,15 +138,14 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
   });
 }
 
-Duration Network::time_on_the_way(const Network* other) {
+Duration Network::time_on_the_way(const Network* other, Duration aside) {
   const NetworkConditions& conditions = fabric_.conditions_;
   const Duration latency = conditions.latency + fabric_.dice_.between(Duration{}, conditions.jitter);
-  if (other == nullptr || conditions.tunnel_cpu == Duration{}) return latency;
+  if (other == nullptr || conditions.tunnel_cpu + aside == Duration{}) return latency;
   Cores &here = loop_.cores(), &there = other->loop_.cores();
-  if (&here == &there) return loopback_latency;
-  const Duration now = fabric_.scheduler_.now();
-  return here.pass_tunnel(now, conditions.tunnel_cpu) + latency +
-         there.pass_tunnel(now, conditions.tunnel_cpu);
+  const Duration now = fabric_.scheduler_.now(), cpu = aside + conditions.tunnel_cpu;
+  if (&here == &there) return loopback_latency + here.work_aside(now, 2 * aside);
+  return here.work_aside(now, cpu) + latency + there.work_aside(now, cpu);
 }
 
 void Network::arrive(const SharedConnection& connection, Frame frame) {

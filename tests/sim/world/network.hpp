@@ -86,7 +86,7 @@ class Network : public platform::Network {
 
   SharedConnection connect(Peer to);
   void transmit(const SharedConnection& connection, Frame frame);
-  Duration time_on_the_way(const Network* other);
+  Duration time_on_the_way(const Network* other, Duration aside);
   void arrive(const SharedConnection& connection, Frame frame);
   void retransmit(const SharedConnection& connection, Duration backoff, Duration patience);
   void hand_over(const SharedConnection& connection, Frame frame);
