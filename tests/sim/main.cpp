@@ -29,6 +29,8 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   positive("--threads", options.threads, "Of each node");
   positive("--nodes-per-machine", options.nodes_per_machine, "They share its cores, network and disk");
   positive("--cores-per-machine", options.cores_per_machine, "By default, one for each thread");
+  command.add_option("--machines-per-zone", options.machines_per_zone,
+                     "If given, a loss or pause takes a zone");
   command.add_option("--machines", options.machines_file, "Their speeds, as in tests/sim/scale/machines.txt");
   positive("--field-memory-mib", options.field_memory_mib, "Of each node");
   positive("--particle-memory-mib", options.particle_memory_mib, "Of each node");

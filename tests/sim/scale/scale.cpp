@@ -118,13 +118,16 @@ class LargeRun {
       const auto share = [](double mib, double weight) {
         return static_cast<std::uint64_t>(mib * MiB / weight);
       };
-      cluster_.add({.address = fmt::format("{}:{}", host, node),
-                    .host = host,
-                    .threads = options_.threads,
-                    .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
-                    .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight()),
-                    .cache_disk_bytes = static_cast<std::uint64_t>(options_.cache_disk_gib * GiB)},
-                   cores);
+      cluster_.add(
+          {.address = fmt::format("{}:{}", host, node),
+           .host = host,
+           .zone =
+               options_.machines_per_zone > 0 ? fmt::format("z{}", node / nodes_that_fail_together()) : "",
+           .threads = options_.threads,
+           .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
+           .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight()),
+           .cache_disk_bytes = static_cast<std::uint64_t>(options_.cache_disk_gib * GiB)},
+          cores);
       if (archive_) archive_->mount(cluster_.machine(node), options_.cache_disk_gib * GiB);
       world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
     }
@@ -236,16 +239,20 @@ class LargeRun {
     }
   }
 
+  std::size_t nodes_that_fail_together() const {
+    return std::size_t{options_.nodes_per_machine} * std::max(options_.machines_per_zone, 1U);
+  }
+
   void deal_faults() {
+    const std::size_t together = nodes_that_fail_together();
     for (std::uint32_t fault = 0; fault < options_.losses + options_.pauses; ++fault) {
       const Duration at =
           world_.dice.between(scaled(1s, options_.faults_from_s), scaled(1s, options_.faults_until_s));
-      const std::size_t first =
-          world_.dice.below(options_.nodes) / options_.nodes_per_machine * options_.nodes_per_machine;
-      fmt::print("node {}'s machine will {} after {:.1f} s\n", first,
+      const std::size_t first = world_.dice.below(options_.nodes) / together * together;
+      fmt::print("node {}'s {} will {} after {:.1f} s\n", first,
+                 options_.machines_per_zone > 0 ? "zone" : "machine",
                  fault < options_.losses ? "be lost" : "pause", seconds(at));
-      for (std::size_t node = first;
-           node < std::min<std::size_t>(first + options_.nodes_per_machine, options_.nodes); ++node) {
+      for (std::size_t node = first; node < std::min<std::size_t>(first + together, options_.nodes); ++node) {
         Machine& machine = cluster_.machine(node);
         if (fault < options_.losses) {
           world_.after(at, [&machine] { machine.lose_power(); });

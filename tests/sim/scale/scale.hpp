@@ -19,6 +19,7 @@ struct ScaleOptions {
   std::uint32_t nodes = 16;
   std::uint16_t threads = 1;
   std::uint32_t nodes_per_machine = 1;
+  std::uint32_t machines_per_zone = 0;  // if not 0, nodes name zones, and a fault takes a whole one
   std::uint32_t cores_per_machine = 0;  // 0: one for each thread
   std::string machines_file;            // their speeds; if there is none, all are the standard machine
   double field_memory_mib = 64, particle_memory_mib = 256, cache_disk_gib = 0;
