@@ -25,7 +25,7 @@ TIDEWRIGHT_VECTORISED double angle_of(double y, double x) noexcept asm("tidewrig
 TIDEWRIGHT_VECTORISED double normal_of(double word) noexcept asm("tidewright_vector_normal");
 
 // Where a great circle ends that sets out with so many metres east and north. With 0 degrees a metre, the
-// grid is flat.
+// grid is flat. Either all lanes of a register are on a flat grid, or none is.
 TIDEWRIGHT_VECTORISED double moved_x(double x, double y, double east, double north,
                                      double degrees_per_metre) noexcept asm("tidewright_vector_moved_x");
 TIDEWRIGHT_VECTORISED double moved_y(double y, double east, double north, double degrees_per_metre) noexcept

@@ -17,11 +17,12 @@ class Random {
   Random() = default;
   Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when);
 
-  // In [0, 1): a word's top 53 bits, in two exact parts, since only AVX-512 converts such an integer.
+  // In [0, 1): a word's top 53 bits. Only AVX-512 converts such an integer, so 52 of them make a number from
+  // 1 up, and the last says whether to take off 1 or the double just below. That is exact.
   [[gnu::always_inline]] double uniform() {
-    constexpr std::uint64_t one = 0x3ffULL << 52, last = (0x3ffULL - 53) << 52;
+    constexpr std::uint64_t one = 0x3ffULL << 52;
     const std::uint64_t word = bits();
-    return (real(word >> 12 | one) - 1) + real(-(word >> 11 & 1) & last);
+    return real(word >> 12 | one) - real(one - (word >> 11 & 1));
   }
   [[gnu::always_inline]] double normal() { return detail::normal_of(real(bits())); }  // mean 0, deviation 1
   [[gnu::always_inline]] std::uint64_t bits() {

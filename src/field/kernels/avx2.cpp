@@ -41,6 +41,11 @@ Tests and_below(Tests so_far, Floats x, Floats end) {
   return so_far & Ints(Words(x) - Words(end)) & ~Ints(x);
 }
 unsigned passing(Tests tests) { return _mm256_movemask_ps(Floats(tests)); }
+__m256i no_tests_of_doubles() { return ~__m256i{}; }
+__m256i and_at_most(__m256i so_far, Doubles a, Doubles b) {
+  return so_far & __m256i(_mm256_cmp_pd(a, b, _CMP_LE_OQ));
+}
+unsigned passing(__m256i of_doubles) { return _mm256_movemask_pd(Doubles(of_doubles)); }
 
 Floats floor_of(Floats x) { return _mm256_floor_ps(x); }
 Ints truncated(Floats x) { return Ints(_mm256_cvttps_epi32(x)); }

@@ -39,6 +39,10 @@ Tests and_below(Tests so_far, Floats x, Floats end) {
   return _mm512_mask_cmplt_epu32_mask(so_far, __m512i(x), __m512i(end));
 }
 unsigned passing(Tests tests) { return tests; }
+__mmask8 no_tests_of_doubles() { return 0xff; }
+__mmask8 and_at_most(__mmask8 so_far, Doubles a, Doubles b) {
+  return _mm512_mask_cmp_pd_mask(so_far, a, b, _CMP_LE_OQ);
+}
 
 Floats floor_of(Floats x) { return _mm512_floor_ps(x); }
 Ints truncated(Floats x) { return Ints(_mm512_cvttps_epi32(x)); }

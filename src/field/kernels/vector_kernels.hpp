@@ -129,16 +129,22 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
   return first_lanes(count) & ~inside;
 }
 
-LaneMask outside(Focus&, int count, const Vecs& at, const Vec& low, const Vec& high) {
+[[gnu::flatten]] LaneMask outside(Focus&, int count, const Vecs& at, const Vec& low, const Vec& high) {
   LaneMask inside = 0;
-  for (int lane = 0; lane < count; lane += doubles) {
-    unsigned within = all_lanes;
+  for (std::ptrdiff_t first = 0; first < count; first += 16) {
+    unsigned these = 0;
+#pragma GCC unroll 4
+    for (int i = 0; i < 16; i += doubles) {
+      auto within = no_tests_of_doubles();
 #pragma GCC unroll 3
-    for (int a = 0; a < 3; ++a) {
-      const Doubles x = read<Doubles>(&at[a][lane]);
-      within &= at_most(all_of(low[a]), x) & at_most(x, all_of(high[a]));
+      for (int a = 0; a < 3; ++a) {
+        auto x = read<Doubles>(&at[a][first + i]);
+        asm("" : "+v"(x));  // or the compiler would read it twice
+        within = and_at_most(and_at_most(within, all_of(low[a]), x), x, all_of(high[a]));
+      }
+      these |= passing(within) << i;
     }
-    inside |= LaneMask{within} << lane;
+    inside |= LaneMask{these} << first;
   }
   return first_lanes(count) & ~inside;
 }

@@ -38,5 +38,5 @@ void interleaved(Word a, Word b, Word (&both)[2]) {
 void tidewright::field::maths::begin_randoms_avx2(std::uint64_t seed, std::uint64_t first,
                                                   const std::uint64_t* ids, const std::uint32_t* steps,
                                                   int count, Random* randoms) {
-  begin_randoms<2>(seed, first, ids, steps, count, randoms);
+  begin_randoms<4>(seed, first, ids, steps, count, randoms);
 }

@@ -196,11 +196,15 @@ struct Arc {
   FORMULA Arc(Real y, Real east_metres, Real north_metres, Real degrees_per_metre, Truth& usual)
       : east(east_metres * degrees_per_metre), north(north_metres * degrees_per_metre) {
     const Real cosine = polynomial<taylor<10>(0, 2, -1, degree)>(y * y);
-    usual = ((size_of(east) + size_of(north) < cosine * (0.01 / degree)) & (size_of(y) <= 90)) |
-            (degrees_per_metre == 0);
+    usual = (size_of(east) + size_of(north) < cosine * (0.01 / degree)) & (size_of(y) <= 90);
     secant = 1 / cosine;
     bend = polynomial<taylor<7>(1, 2, -1, degree)>(y * y) * (y * degree) * secant;
   }
+  FORMULA Real moved_x(Real x) const {
+    const Real along = east * secant;
+    return x + fused(along, north * bend, along);
+  }
+  FORMULA Real moved_y(Real y) const { return y + fused(east * east * -0.5, bend, north); }
 
   Real east, north, secant, bend;
 };
@@ -228,17 +232,17 @@ struct LongArc {
   Real x, y, z;
 };
 
-// A single number has no need to go through the formula.
-FORMULA bool is_surely_flat(Real degrees_per_metre) {
-  return sizeof(Real) == sizeof(double) && all_hold(degrees_per_metre == 0);
+FORMULA bool is_flat(Real degrees_per_metre) {
+  double first = 0;
+  __builtin_memcpy(&first, &degrees_per_metre, sizeof first);
+  return first == 0;
 }
 
 FORMULA Real whole_moved_x(Real x, Real y, Real east, Real north, Real degrees_per_metre) {
-  if (is_surely_flat(degrees_per_metre)) return x + east;
+  if (is_flat(degrees_per_metre)) return x + east;
   Truth is_short{};
   const Arc arc(y, east, north, degrees_per_metre, is_short);
-  const Real along = arc.east * arc.secant;
-  const Real near = x + (degrees_per_metre == 0 ? east : fused(along, arc.north * arc.bend, along));
+  const Real near = arc.moved_x(x);
   if (all_hold(is_short)) [[likely]]
     return near;
   const LongArc end(y, arc);
@@ -247,11 +251,10 @@ FORMULA Real whole_moved_x(Real x, Real y, Real east, Real north, Real degrees_p
 }
 
 FORMULA Real whole_moved_y(Real y, Real east, Real north, Real degrees_per_metre) {
-  if (is_surely_flat(degrees_per_metre)) return y + north;
+  if (is_flat(degrees_per_metre)) return y + north;
   Truth is_short{};
   const Arc arc(y, east, north, degrees_per_metre, is_short);
-  const Real near =
-      y + (degrees_per_metre == 0 ? north : fused(arc.east * arc.east * -0.5, arc.bend, arc.north));
+  const Real near = arc.moved_y(y);
   if (all_hold(is_short)) [[likely]]
     return near;
   const LongArc end(y, arc);

@@ -25,6 +25,10 @@ template <auto rare, class... Arguments>
   return results;
 }
 
+std::uint64_t two_keys(std::uint64_t key, std::uint64_t round, std::uint64_t increment) {
+  return (key + round * increment) << 32 | static_cast<std::uint32_t>(key + (round + 1) * increment);
+}
+
 // Philox4x32-10, of which Random123 has no vector form. Each of its words is the lower half of a lane.
 template <int chains>
 [[gnu::always_inline]] inline void begin_randoms(std::uint64_t seed, std::uint64_t first,
@@ -43,9 +47,18 @@ template <int chains>
     for (std::uint64_t round = 0; round < 10; ++round) {
 #pragma GCC unroll 4
       for (Word(&c)[4] : counters) {
-        const Word a = product_of_halves(c[0], 0xD2511F53), b = product_of_halves(c[2], 0xCD9E8D57);
-        c[0] = upper_half(b) ^ c[1] ^ (seed + round * 0x9E3779B9), c[1] = b;
-        c[2] = upper_half(a) ^ c[3] ^ ((seed >> 32) + round * 0xBB67AE85), c[3] = a;
+        Word a = product_of_halves(c[0], 0xD2511F53), b = product_of_halves(c[2], 0xCD9E8D57);
+        if constexpr (width == 8) {  // whose processors take three operands at once
+          c[0] = upper_half(b) ^ c[1] ^ (seed + round * 0x9E3779B9);
+          c[2] = upper_half(a) ^ c[3] ^ ((seed >> 32) + round * 0xBB67AE85);
+        } else {
+          // A product's upper half goes into this round and its lower into the next, so one operation keys
+          // both.
+          if (round % 2 == 0)
+            b ^= two_keys(seed, round, 0x9E3779B9), a ^= two_keys(seed >> 32, round, 0xBB67AE85);
+          c[0] = upper_half(b) ^ c[1], c[2] = upper_half(a) ^ c[3];
+        }
+        c[1] = b, c[3] = a;
       }
     }
 #pragma GCC unroll 4

@@ -84,26 +84,32 @@ constexpr Function of_two(std::string_view name) {
 // So few are quicker one at a time. Seeds and records, which have one lane, are among them.
 bool are_few(LaneMask lanes) { return std::popcount(lanes) <= batch_size_max / 8; }
 
-// Makes a Function of code that g++ can vectorise, which is run for all lanes. Idle ones are given ones,
-// since what they hold might take the slow way.
+// The lanes as far as the last register that has any of these.
+std::uint64_t whole_registers(LaneMask lanes) { return (std::bit_width(lanes) + 7U) / 8 * 8; }
+
+// Makes a Function of code that g++ can vectorise, which is run for whole registers. Idle ones are given
+// ones, since what they hold might take the slow way.
 template <class Code, class Signature = decltype(+Code())>
 struct AllLanes;
 template <class Code, class Returned, class... Arguments>
 struct AllLanes<Code, Returned (*)(Lane, Arguments...)> {
   static void run(Context& context, const Call& call, Register* registers, LaneMask lanes) {
     if (are_few(lanes)) return EachLane<Code>::run(context, call, registers, lanes);
-    field::in_vectors(context.set,
-                      [&] { run(context, call, registers, lanes, std::index_sequence_for<Arguments...>()); });
+    field::in_vectors(context.set, [&] {
+      constexpr std::index_sequence_for<Arguments...> each;
+      ~lanes == 0 ? run<true>(context, call, registers, lanes, each)
+                  : run<false>(context, call, registers, lanes, each);
+    });
   }
-  template <std::size_t... n>
+  template <bool are_all, std::size_t... n>
   static void run(Context& context, const Call& call, Register* registers, LaneMask lanes,
                   std::index_sequence<n...>) {
     const std::array<const double*, sizeof...(n)> from = {registers[call.from[n]].real.data()...};
     double* to[words_in<Returned>];
     for (std::size_t k = 0; k < words_in<Returned>; ++k) to[k] = registers[call.to[k]].real.data();
 #pragma GCC ivdep
-    for (std::uint64_t i = 0; i < batch_size_max; ++i) {
-      const auto argument = [&](double given) { return (lanes >> i & 1) != 0 ? given : 1.0; };
+    for (std::uint64_t i = 0, end = whole_registers(lanes); i < end; ++i) {
+      const auto argument = [&](double given) { return are_all || (lanes >> i & 1) != 0 ? given : 1.0; };
       const Returned result = Code()({context, call, static_cast<int>(i)}, argument(from[n][i])...);
       if constexpr (std::is_same_v<Returned, Vec>)
         to[0][i] = result[0], to[1][i] = result[1], to[2][i] = result[2];
@@ -139,7 +145,7 @@ void draw_numbers(Context& context, const Call& call, Register* registers, LaneM
   if (idle != 0) before = context.bunch->randoms;
   field::in_vectors(context.set, [=] {
 #pragma GCC ivdep
-    for (int i = 0; i < batch_size_max; ++i) numbers[i] = (randoms[i].*draw)();
+    for (std::uint64_t i = 0, end = whole_registers(lanes); i < end; ++i) numbers[i] = (randoms[i].*draw)();
   });
   for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
     randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];

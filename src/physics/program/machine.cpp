@@ -202,8 +202,16 @@ template <int width>
         EACH_LANE result.real[i] = sums[i];
         break;
       }
-      case +Operation::keyword: load_keyword(&state(now.literal), keywords, lanes, to()); break;
-      case +Operation::set_keyword: store_keyword(x, active, &state(now.literal), keywords); break;
+      case +Operation::keyword:
+        if (const Word* const values = &state(now.literal); keywords == 1 && lanes == width)
+          make(LANE(values[i]));
+        else
+          load_keyword(values, keywords, lanes, to());
+        break;
+      case +Operation::set_keyword:
+        keywords == 1 && active == all ? copy_active(&state(0), x.word)
+                                       : store_keyword(x, active, &state(now.literal), keywords);
+        break;
       case +Operation::call: {
         const Call& call = program_.calls[now.literal];
         // An old integer in an idle lane would look like a subnormal number, on which arithmetic is slow.

@@ -27,12 +27,19 @@ Vec leeway_of(const job::Job& job, const field::Bricks& bricks) {
 
 // Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
 LaneMask tick(detail::Bunch& __restrict bunch, const Lanes<Step>& __restrict until, double start, double dt) {
-  LaneMask due = 0;
-  for (std::uint64_t i = 0; i < batch_size_max; ++i) {
+  Step any_timed = 0;
+  std::uint64_t any_stopped = 0;
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < batch_size_max; ++i) {
     const Step step = ++bunch.step[i];
     bunch.time[i] = start + static_cast<std::int32_t>(step) * dt;
-    due |= (bunch.stopped[i] | LaneMask{step == until[i]}) << i;
+    any_timed |= step == until[i] ? ~Step{0} : 0;
+    any_stopped |= bunch.stopped[i];
   }
+  if ((any_timed | any_stopped) == 0) return 0;
+  LaneMask due = 0;
+  for (std::uint64_t i = 0; i < batch_size_max; ++i)
+    due |= (bunch.stopped[i] | LaneMask{bunch.step[i] == until[i]}) << i;
   return due & field::first_lanes(bunch.size);
 }
 
