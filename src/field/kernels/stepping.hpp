@@ -14,6 +14,14 @@ namespace {
 constexpr int pack = 2, pack_lanes = pack * width;
 #define EACH_OF_PACK _Pragma("GCC unroll 4") for (std::ptrdiff_t r = 0; r < pack; ++r)
 
+// The start of a loop that must stay one, or a step's code would outgrow the processor's cache of
+// instructions.
+std::ptrdiff_t opaque_zero() {
+  std::ptrdiff_t zero = 0;
+  asm("" : "+r"(zero));
+  return zero;
+}
+
 // A pack on its way through a step.
 struct Paths {
   Words upper[3][pack];                 // where they began: as their rulers count cells,
@@ -120,9 +128,7 @@ class BatchStep {
   LaneMask take(int stages) {
     Paths all[lanes_max / pack_lanes];
     const auto for_each_pack = [&](auto code) {
-#pragma GCC unroll 1
-      for (std::ptrdiff_t p = 0; p * pack_lanes < (pack_lanes == lanes_max ? 1 : count_); ++p)
-        code(all[p], p * pack_lanes);
+      for (std::ptrdiff_t p = opaque_zero(); p * pack_lanes < count_; ++p) code(all[p], p * pack_lanes);
     };
     for_each_pack([&](Paths& paths, std::ptrdiff_t first) { begin(paths, first); });
     for (int stage = 0; stage < stages; ++stage) {
@@ -333,8 +339,7 @@ class BatchStep {
   void sample(int stage, Paths& paths, std::ptrdiff_t first) const {
     const Floats weight = focus_.factors.stages[stage].weight - Floats{};
     const std::ptrdiff_t lanes = count_ - first < pack_lanes ? count_ - first : pack_lanes;
-#pragma GCC unroll 1
-    for (std::ptrdiff_t r = 0; r * width < lanes; ++r) {
+    for (std::ptrdiff_t r = opaque_zero(); r * width < lanes; ++r) {
       Floats slope[3];
       cells().blend(first + r * width, paths.parts[0][r], paths.parts[1][r],
                     kind == Z::single ? Floats{} : paths.parts[2][r], paths.later_weight[r], slope);
