@@ -1,8 +1,8 @@
 # core-46: large meshes, grids and numbers of shards take a node beyond its overhead
 
 - Class: other promise
-- State: open
-- Test: `tests/system/test_memory.py::test_a_home_of_many_sum_shards_keeps_to_its_overhead`, `tests/system/test_memory.py::test_a_node_with_a_large_mesh_keeps_to_its_overhead` (expected to fail)
+- State: open for shards and packed cells. A mesh now counts as field memory
+- Test: `tests/system/test_memory.py::test_a_home_of_many_sum_shards_keeps_to_its_overhead`, `tests/system/test_memory.py::test_a_large_mesh_counts_as_field_memory`, `tests/system/test_memory.py::test_a_coordinator_of_very_many_shards_keeps_to_its_overhead` (expected to fail)
 - Found by: an independent review of the documents against the list of promises
 
 **How it showed.** The overhead's parts, at their bounds, add up to more than is stated. These are the peaks of real one-thread nodes, without their workers, in MiB. No job failed.
@@ -17,6 +17,9 @@
 
 **Cause.** Each sum shard had 12 MiB for cells that are not yet packed, however many shared a node. And three things grow with the job and count against neither flag: a mesh, the coordinator's entries for shards, and packed cells.
 
-**Fix.** A job's sum shards on one node now share those 12 MiB. The rest is open. Every node needs the whole mesh to place a particle, so to count it against `--field-memory` would refuse sound jobs, and to load it in parts is a new design. So is keeping the coordinator's entries, or packed cells, on disk.
+**Fix.** A job's sum shards on one node now share those 12 MiB. Beyond its first 16 MiB, a mesh now comes out of the wind's cache, and `submit` refuses one whose reading would not fit `--field-memory`.
+That refuses some sound jobs, but the default now grows with the machine. The reading's second copy is not taken from the caches of other jobs that run meanwhile.
+
+The rest is open. To refuse a job for its shards would not bound the coordinator, which keeps entries for every stored job. Keeping those, or packed cells, on disk is a new design.
 
 **Cost.** The ensemble with grids took 20 s for 14, in single runs on a busy machine. For the rest, allow what [cluster.md](../../docs/cluster.md#memory) lists on top of the overhead.

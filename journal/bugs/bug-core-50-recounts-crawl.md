@@ -1,14 +1,18 @@
 # core-50: recounts crawl if a job has far more particles than the nodes have room for
 
 - Class: other promise
-- State: open
-- Test: `tests/system/test_failing_seeds.py::test_grids_are_counted_again_in_time_with_very_little_memory` (expected to fail)
+- State: fixed: the legs are no longer spoilt, and waves do not wait for the beat
+- Test: `tests/system/test_recounts.py::test_grids_are_counted_again_in_time_with_very_little_memory`, `tests/system/test_tuning.py::test_shards_that_take_turns_through_many_legs_are_not_counted_again`
 - Found by: the simulator, in seeds 3000074020287 and 1000075001439, which fail in 0.7.0 too
 
 **How it showed.** A job with grids had 2,277 shards, on three nodes with as little as 1 KiB for particles. After some faults, each of its 26 legs was counted again, in 229 s. That exceeds the hour which such a seed is allowed. In a build with more patience it ended after 101 minutes, with the right results. In the second seed a leg took one second, and members that began after all faults had ended were counted again too.
 
-**Cause.** A leg is counted again in waves that fit an eighth of `--particle-memory`, here one shard for each node. Each wave waits for two surveys of the nodes, some 0.3 s, however little work it is. Why every leg was spoilt was not traced; homes that lack room are a known cause.
+**Cause.** A leg is counted again in waves that fit an eighth of `--particle-memory`, here one shard for each node. Each wave waits for two surveys of the nodes, some 0.3 s, however little work it is.
 
-**Fix.** None was tried. Larger waves would exceed the memory, and a wave that does not wait could begin before the last has gone.
+The legs were spoilt by no fault. Shards that take turns cannot wait for sums, so the first runs through the whole job while no leg can close. A sum shard turned away all sums beyond its 48th open leg, however few their cells.
+That is also why [the promise check](../promise-checks-of-0.9.0.md) saw some 170 recounts.
 
-**Cost.** Time only, and the job keeps moving. Raise `--particle-memory`.
+**Fix.** A sum shard takes such sums until it holds half a million cells. A job of 200 legs went from 152 recounts to at most three, and the second seed ends after 41 s, where it had not after 193.
+The coordinator also surveys again at once during the first beat of a wave. By itself that took a leg of that seed from 1.2 s to 0.37.
+
+**Cost.** Larger grids whose shards take turns still have their later legs counted twice, and so do legs beyond some three thousand.
