@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.hpp"
+
 namespace tidewright::control {
 
 store::Holding as_holding(JobId job, const store::Filed& filed) {
@@ -18,7 +20,13 @@ store::Filed filed_in(const std::vector<store::Holding>& holdings) {
           {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low}};
 }
 
+std::uint32_t inventory_turns(std::uint32_t shards) {
+  constexpr std::uint32_t shards_per_turn = 32768, turns_max = 8;
+  return std::clamp<std::uint32_t>(divide_up(shards, shards_per_turn), 1, turns_max);
+}
+
 void InventoryFeed::set(InventoryDelta::Key key, Shard& shard, std::vector<store::Holding> holdings) {
+  untold_.erase(key);
   if (shard.holdings == holdings) return;
   by_change_.erase(shard.change);
   shard = {++changes_, std::move(holdings)};
@@ -36,6 +44,25 @@ void InventoryFeed::update(const std::vector<store::Holding>& inventory) {
 
 void InventoryFeed::update(InventoryDelta::Key key, std::vector<store::Holding> holdings) {
   if (!holdings.empty() || shards_.contains(key)) set(key, shards_[key], std::move(holdings));
+}
+
+void InventoryFeed::update_at_leisure(InventoryDelta::Key key, std::vector<store::Holding> holdings) {
+  const auto still_holds = [](const store::Holding& told, const store::Holding& now) {
+    return told == now || (told.first_leg == now.first_leg && told.before == now.before &&
+                           told.end_leg < now.end_leg && told.synced && now.synced);
+  };
+  const auto known = shards_.find(key);
+  if (known == shards_.end() || !std::ranges::equal(known->second.holdings, holdings, still_holds))
+    return update(key, std::move(holdings));
+  untold_[key] = std::move(holdings);
+}
+
+void InventoryFeed::release(const std::function<bool(InventoryDelta::Key)>& is_due) {
+  for (auto next = untold_.begin(); next != untold_.end();)
+    if (const auto here = next++; is_due(here->first)) {
+      auto news = untold_.extract(here);
+      update(news.key(), std::move(news.mapped()));
+    }
 }
 
 void InventoryFeed::acknowledge(std::uint64_t change) {

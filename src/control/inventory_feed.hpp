@@ -2,6 +2,7 @@
 // any of them may be lost.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -27,12 +28,19 @@ struct InventoryDelta {
   void serialize(auto& archive) { archive(base, next, complete, shards); }
 };
 
+// The coordinator could not read of every new leg of a very large job. So its shards take this many turns, of
+// a beat each, at telling that they have grown.
+std::uint32_t inventory_turns(std::uint32_t shards);
+
 class InventoryFeed {
  public:
   static constexpr std::size_t shards_per_delta_max = 1024, holdings_per_delta_max = 2048;
 
   void update(const std::vector<store::Holding>& inventory);
   void update(InventoryDelta::Key key, std::vector<store::Holding> holdings);  // of one shard
+  // The same, but if all that was told of the shard still holds, the news waits for `release`.
+  void update_at_leisure(InventoryDelta::Key key, std::vector<store::Holding> holdings);
+  void release(const std::function<bool(InventoryDelta::Key)>& is_due);
   // The reader has every change up to this one. A new reader starts again from 0.
   void acknowledge(std::uint64_t change);
   InventoryDelta delta() const;
@@ -46,6 +54,7 @@ class InventoryFeed {
 
   std::map<InventoryDelta::Key, Shard> shards_;
   std::map<std::uint64_t, InventoryDelta::Key> by_change_;
+  std::map<InventoryDelta::Key, std::vector<store::Holding>> untold_;
   std::uint64_t changes_ = 0, acknowledged_ = 0;
 };
 

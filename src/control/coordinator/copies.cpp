@@ -37,6 +37,8 @@ NodeId choose_target(std::size_t choice, const Census& census, const auto& next)
 
 void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
                   OrdersByNode& orders) {
+  const Duration grace =
+      repair_grace + census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_single;
     if (leg == legs_ && shards_[index].leg == legs_) continue;
@@ -47,8 +49,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
     }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
     const bool at_once = hurry && !homes.is_tended(index, census);
-    if (census.now - shard.since < (at_once ? census.pace.patience() : repair_grace + census.pace.slack))
-      continue;
+    if (census.now - shard.since < (at_once ? census.pace.patience() : grace)) continue;
 
     shard.ordered_at = census.now;
     if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
