@@ -127,8 +127,9 @@ void warm_a_little(Focus& focus, std::size_t offset) {
   Warming& warming = focus.warming;
   if (warming.floats_done >= warming.floats) return;
   // Particles come level by level, and a large brick would push its own first levels out of the cache.
-  const std::size_t ahead =
-      focus.strides[2] == 0 ? warming.floats : 2 * static_cast<std::size_t>(focus.strides[2]);
+  constexpr std::size_t ahead_min = 1 << 16;
+  const std::size_t levels = 2 * static_cast<std::size_t>(focus.strides[2]),
+                    ahead = levels > ahead_min ? levels : ahead_min;
   if (const std::size_t due = offset + ahead; due > warming.floats_due) warming.floats_due = due;
   if (warming.floats_done >= warming.floats_due) return;
   for (std::size_t line = 0; line < lines; ++line) {

@@ -94,6 +94,7 @@ class BatchVisitor final : public Visitor {
     grids_.begin(task.member);
     boarding_ = Stint(task.visit_time_max);
     start_.step = never;
+    while (left_ > 4096) left_ /= 2, left_early_ /= 2;
     bunch_.seed = job_.seeding.seed;
     bunch_.member = task.member;
     bunch_.first_trajectory = task.member * job_.seeding.count;
@@ -155,11 +156,12 @@ class BatchVisitor final : public Visitor {
     return steps;
   }
 
-  // Gives these lanes, and those beyond the batch, to the next of the visit's particles. A few wait for more,
-  // and the batch closes up: lanes that board together are due together, so that most steps have none to
-  // attend to.
+  // Gives these lanes, and those beyond the batch, to the next of the visit's particles. Lanes that board
+  // together are due together, so that most steps have none to attend to. So if few leave early, the batch
+  // closes up over their gaps, and waits for more.
   Result<> refill(LaneMask gaps) {
-    if (LaneMask free = gaps | ~field::first_lanes(bunch_.size); std::popcount(free) >= boarding_min) {
+    LaneMask free = gaps | ~field::first_lanes(bunch_.size);
+    if (8 * left_early_ > left_ || std::popcount(free) >= boarding_min) {
       LaneMask unrecorded = 0;
       for (free = board_usual(free, unrecorded); free != 0 && !waiting_.empty();
            free = board_usual(free, unrecorded))
@@ -317,6 +319,7 @@ class BatchVisitor final : public Visitor {
         going_on |= bit;
       }
       left |= bit;
+      ++left_, left_early_ += step != until_[lane] ? 1 : 0;
       leave(lane, to);
     }
     return {recorded, left, going_on};
@@ -436,7 +439,8 @@ class BatchVisitor final : public Visitor {
     std::uint32_t first;
   } outcomes_{};
   Step window_begin_ = 0, window_end_ = 0;
-  Start start_{};  // most particles of a visit board at the same step
+  std::uint64_t left_ = 0, left_early_ = 0;  // of the last few thousand
+  Start start_{};                            // most particles of a visit board at the same step
 };
 
 }  // namespace
