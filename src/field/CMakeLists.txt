@@ -38,11 +38,9 @@ set_source_files_properties(sampler.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp
 set_source_files_properties(slab.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 
 # kernels.cpp chooses among these at run time. GCC 12 takes its own intrinsics for uninitialised.
-# Their operations are interleaved by hand, and -ftree-ter would put each chain together again.
-set(in_order -fno-tree-slp-vectorize $<$<CXX_COMPILER_ID:GNU>:-fno-tree-ter>)
-set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};${in_order};-mavx2;-mfma;-mbmi;-mbmi2")
+set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx2;-mfma;-mbmi;-mbmi2")
 set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
-  "${TIDEWRIGHT_OPTIMISE_FULLY};${in_order};-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
+  "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
 set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/c_kernels.cpp grids/c_step.cpp grids/curvilinear.cpp
