@@ -10,4 +10,16 @@ constexpr std::uint64_t divide_up(std::uint64_t whole, std::uint64_t piece) {
   return (whole + piece - 1) / piece;
 }
 
+// Divides many numbers by the same one, exactly, with a multiplication for each.
+class Divisor {
+ public:
+  explicit constexpr Divisor(std::uint32_t divisor) : reciprocal_(~std::uint64_t{0} / divisor) {}
+  constexpr std::uint32_t quotient(std::uint32_t dividend) const {
+    return static_cast<std::uint32_t>(__uint128_t{reciprocal_} * (std::uint64_t{dividend} + 1) >> 64);
+  }
+
+ private:
+  std::uint64_t reciprocal_;
+};
+
 }  // namespace tidewright

@@ -5,6 +5,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/item_size.hpp"
+
 namespace tidewright::job {
 namespace {
 
@@ -24,11 +26,14 @@ void Digest::add(Trajectory trajectory, double time, ByteView values) {
 // With the hash inlined, the processor overlaps the records' multiplications.
 [[gnu::flatten]] void Digest::add(Trajectory trajectory, std::span<const double> times, ByteView values) {
   if (times.empty()) return;
-  const std::size_t size = values.size() / times.size();
-  Digest sum = *this;
-  for (std::size_t i = 0; i < times.size(); ++i)
-    sum += digest_of(trajectory, times[i], values.subspan(i * size, size));
-  *this = sum;
+  *this += with_item_size(values.size() / times.size(), [&](auto size) {
+    __uint128_t sum = 0;
+    for (std::size_t i = 0; i < times.size(); ++i) {
+      const Digest one = digest_of(trajectory, times[i], {values.data() + i * size, size});
+      sum += __uint128_t{one.high} << 64 | one.low;
+    }
+    return Digest{static_cast<std::uint64_t>(sum), static_cast<std::uint64_t>(sum >> 64)};
+  });
 }
 
 Digest& Digest::operator+=(const Digest& other) {

@@ -4,6 +4,7 @@
 #include <bit>
 #include <string_view>
 
+#include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "field/description.hpp"
 
@@ -49,6 +50,24 @@ struct ParticleHeader {
   }
 };
 static_assert(sizeof(ParticleHeader) == 40);
+
+// Reads a header's fields where they lie. To load the whole header is to copy it to the stack first.
+class ParticleView {
+ public:
+  explicit ParticleView(const std::byte* particle) : at_(particle) {}
+
+  double coordinate(std::size_t axis) const {
+    return load<double>(at_ + offsetof(ParticleHeader, position) + axis * sizeof(double));
+  }
+  Trajectory trajectory() const { return load<Trajectory>(at_ + offsetof(ParticleHeader, trajectory)); }
+  Step step() const { return load<Step>(at_ + offsetof(ParticleHeader, step)); }
+  NodeId home() const { return load<NodeId>(at_ + offsetof(ParticleHeader, home)); }
+  Ending ending() const { return load<Ending>(at_ + offsetof(ParticleHeader, ending)); }
+  std::uint8_t flags() const { return load<std::uint8_t>(at_ + offsetof(ParticleHeader, flags)); }
+
+ private:
+  const std::byte* at_;
+};
 
 // One row of a seed file.
 struct Seed {

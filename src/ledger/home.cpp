@@ -17,7 +17,6 @@ constexpr std::uint32_t attempts_before_staying = 3;
 constexpr std::uint32_t deserted_surveys_min = 2;
 // A leg's account is looked through whenever one of its stretches is deserted.
 constexpr Step stretches_max = 8;
-constexpr std::size_t prefetched_items = 24;
 
 }  // namespace
 
@@ -30,6 +29,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       stretch_steps_(job.timeline.record_every *
                      divide_up(divide_up(job.plan.leg_steps, job.timeline.record_every), stretches_max)),
       range_(job.trajectories_of(first.shard)),
+      first_id_(static_cast<ParticleId>(range_.first % job.seeding.count)),
       leg_bytes_(job::leg_bytes(job)),
       seeds_(std::move(seeds)),
       last_closed_(now) {
@@ -91,15 +91,14 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
   return &open.leg;
 }
 
-// Calls prefetch(i), and a little later take_one(i, rest of the item), which returns a Leg::Verdict.
-Result<> Home::take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one) {
+// Calls take_one(i, rest of the item), which returns a Leg::Verdict.
+Result<> Home::take_each(const Bundle& bundle, const Leg& leg, auto&& take_one) {
   const std::size_t size = item_bytes(job_, bundle.head.kind);
-  const auto first_id = static_cast<ParticleId>(range_.first % job_.seeding.count);
   const ByteView items = bundle.items.view();
   for (std::size_t at = 0, ahead = 0; at < items.size(); at += size) {
-    for (; ahead < std::min(at + prefetched_items * size, items.size()); ahead += size)
-      prefetch(load<ParticleId>(&items[ahead]) - first_id);
-    const std::size_t i = load<ParticleId>(&items[at]) - first_id;
+    for (; ahead < std::min(at + Leg::prefetched_items * size, items.size()); ahead += size)
+      leg.prefetch_arrival(load<ParticleId>(&items[ahead]) - first_id_);
+    const std::size_t i = load<ParticleId>(&items[at]) - first_id_;
     if (take_one(i, items.subspan(at, size).subspan(sizeof(ParticleId))) == Leg::Verdict::differs)
       return tl::unexpected(differing_results(job_, range_.first + i, job_.leg_end(bundle.head.leg)));
   }
@@ -111,31 +110,28 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
   Leg* const leg = open(head.leg, ahead_max, now);
   if (leg == nullptr) return {};
   const Step leg_end = job_.leg_end(head.leg);
-  const auto prefetch_arrival = [leg](std::size_t i) { leg->prefetch_arrival(i); };
-  const auto no_prefetch = [](std::size_t) {};
   switch (head.kind) {
     case ResultKind::record: {
       note_sign(head.step);
       const std::optional<std::size_t> row = leg->row_of(head.step);
-      if (!row)
-        return take_each(bundle, no_prefetch, [](std::size_t, ByteView) { return Leg::Verdict::differs; });
-      return take_each(
-          bundle, [leg, at = *row](std::size_t i) { leg->prefetch_record(i, at); },
-          [leg, at = *row](std::size_t i, ByteView values) { return leg->take_record(i, at, values); });
+      if (!row) return take_each(bundle, *leg, [](std::size_t, ByteView) { return Leg::Verdict::differs; });
+      if (const auto i = leg->take_records(*row, first_id_, bundle.items.view()))
+        return tl::unexpected(differing_results(job_, range_.first + *i, leg_end));
+      return {};
     }
     case ResultKind::odd_record:
-      return take_each(bundle, no_prefetch, [&](std::size_t i, ByteView rest) {
+      return take_each(bundle, *leg, [&](std::size_t i, ByteView rest) {
         note_odd_sign(load<Step>(rest.data()));
         return leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
       });
     case ResultKind::ending:
-      return take_each(bundle, no_prefetch, [&](std::size_t i, ByteView rest) {
+      return take_each(bundle, *leg, [&](std::size_t i, ByteView rest) {
         return leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
       });
     case ResultKind::checkpoint:
     case ResultKind::returned:
       note_sign(leg_end);
-      return take_each(bundle, prefetch_arrival, [&](std::size_t i, ByteView checkpoint) {
+      return take_each(bundle, *leg, [&](std::size_t i, ByteView checkpoint) {
         const Leg::Verdict verdict = leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
         if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
           note_returned(head.leg, i, now);
@@ -177,7 +173,9 @@ void Home::note_odd_sign(Step step) {
 
 void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {
   if (leg.is_released_here(i)) return release_seed(i, flags);
-  leg.before().append_particle(i, range_.first + i, released_);
+  const std::size_t at = released_.size();
+  released_.resize(at + job_.particle_bytes());
+  leg.before().write_particle(i, range_.first + i, &released_[at]);
   mark_released(flags);
 }
 

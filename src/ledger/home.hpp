@@ -76,7 +76,7 @@ class Home {
   void note_odd_sign(Step step);  // between multiples of record_every
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
-  Result<> take_each(const Bundle& bundle, auto&& prefetch, auto&& take_one);
+  Result<> take_each(const Bundle& bundle, const Leg& leg, auto&& take_one);
 
   std::size_t stretch_of(std::uint32_t leg, Step step) const;
   job::Occupancy::Range steps_of(std::uint32_t leg, std::size_t stretch) const;
@@ -96,6 +96,7 @@ class Home {
   NodeId self_;
   Step stretch_steps_;
   job::TrajectoryRange range_;
+  ParticleId first_id_;
   std::size_t leg_bytes_;  // for each trajectory
   Bytes released_;
   Bytes seeds_;  // until the last leg with a release is closed

@@ -2,10 +2,27 @@
 
 #include <fmt/format.h>
 
+#include "base/item_size.hpp"
+
 namespace tidewright::ledger {
 
 using job::Ending;
 using job::ParticleHeader;
+
+namespace {
+
+[[gnu::always_inline]] inline Leg::Verdict enter_record(std::byte* values, std::uint64_t* filled,
+                                                        std::size_t i, const std::byte* record, auto size) {
+  std::byte* const place = values + i * size;
+  const std::uint64_t bit = std::uint64_t{1} << i % 64;
+  if (filled[i / 64] & bit) [[unlikely]]
+    return std::memcmp(place, record, size) == 0 ? Leg::Verdict::repeated : Leg::Verdict::differs;
+  filled[i / 64] |= bit;
+  copy_item(record, size, place);
+  return Leg::Verdict::fresh;
+}
+
+}  // namespace
 
 void Arrivals::add(std::size_t i, Step step, Ending ending, ByteView checkpoint) {
   if (count_++ == 0) endings_.assign(particles_, none);
@@ -20,15 +37,15 @@ void Arrivals::add(std::size_t i, Step step, Ending ending, ByteView checkpoint)
   copy_small(checkpoint, &checkpoints_[i * checkpoint_bytes_]);
 }
 
-void Arrivals::append_particle(std::size_t i, Trajectory trajectory, Bytes& to) const {
-  ParticleHeader header{.trajectory = trajectory, .step = step(i), .ending = endings_[i]};
-  const std::size_t at = to.size();
-  to.resize(at + sizeof header + checkpoint_bytes_ - sizeof header.position);
-  if (is_alive(i)) {
-    header.position = load<field::Vec>(checkpoint(i).data());
-    copy_small(checkpoint(i).subspan(sizeof header.position), to.data() + at + sizeof header);
-  }
-  std::memcpy(&to[at], &header, sizeof header);
+void Arrivals::write_particle(std::size_t i, Trajectory trajectory, std::byte* to) const {
+  const auto put = [to](std::size_t offset, auto value) { std::memcpy(to + offset, &value, sizeof value); };
+  put(offsetof(ParticleHeader, trajectory), trajectory);
+  put(offsetof(ParticleHeader, step), step(i));
+  put(offsetof(ParticleHeader, home), no_node);
+  put(offsetof(ParticleHeader, ending), endings_[i]);
+  if (!is_alive(i)) return;
+  std::memcpy(to + offsetof(ParticleHeader, position), checkpoint(i).data(), sizeof(field::Vec));
+  copy_small(checkpoint(i).subspan(sizeof(field::Vec)), to + sizeof(ParticleHeader));
 }
 
 Leg::Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Releases> releases,
@@ -54,6 +71,45 @@ void Leg::allocate(Row& row) const {
 std::optional<std::size_t> Leg::row_of(Step step) const {
   if (step < begin_ || step > end_ || step % every_ != 0) return std::nullopt;
   return step / every_ - first_row_;
+}
+
+std::optional<std::size_t> Leg::take_records(std::size_t row, ParticleId first_id, ByteView items) {
+  Row& kept = rows_[row];
+  if (!kept.values) allocate(kept);
+  return with_item_size(record_bytes_, [&](auto size) {
+    // In locals, since a store of bytes might change anything else.
+    std::byte* const values = kept.values.get();
+    std::uint64_t* const filled = kept.filled.data();
+    const std::size_t stride = sizeof(ParticleId) + size;
+    const std::byte *const end = items.data() + items.size(), *ahead = items.data();
+    const ParticleId first = first_id;
+    const auto announce_next = [&] {
+      const std::size_t i = load<ParticleId>(std::exchange(ahead, ahead + stride)) - first;
+      __builtin_prefetch(values + i * size, 1);
+      __builtin_prefetch(filled + i / 64, 1);
+    };
+    for (std::size_t count = 0; count < prefetched_items && ahead < end; ++count) announce_next();
+    std::optional<std::size_t> differing;
+    std::size_t fresh = 0;
+    for (const std::byte* item = items.data(); item < end && !differing; item += stride) {
+      if (ahead < end) announce_next();
+      const std::size_t i = load<ParticleId>(item) - first;
+      const Verdict verdict = enter_record(values, filled, i, item + sizeof(ParticleId), size);
+      if (verdict == Verdict::fresh) ++fresh;
+      if (verdict == Verdict::differs) differing = i;
+    }
+    records_ += fresh;
+    return differing;
+  });
+}
+
+Leg::Verdict Leg::take_record(std::size_t i, std::size_t row, ByteView values) {
+  Row& kept = rows_[row];
+  if (!kept.values) allocate(kept);
+  const Verdict verdict =
+      enter_record(kept.values.get(), kept.filled.data(), i, values.data(), record_bytes_);
+  if (verdict == Verdict::fresh) ++records_;
+  return verdict;
 }
 
 Leg::Verdict Leg::take_odd_record(std::size_t i, Step step, ByteView values) {
@@ -131,23 +187,27 @@ bool Leg::has_heard_of(std::size_t i) const {
 
 bool Leg::gather(std::size_t i, std::span<const Row* const> rows, std::byte* to) const {
   constexpr std::size_t ahead_bytes = 256;  // there are more rows than the processor follows by itself
-  const std::size_t size = record_bytes_;
-  for (const Row* row : rows) {
-    if (!row->has(i)) return false;
-    const std::byte* from = &row->values[i * size];
-    __builtin_prefetch(from + ahead_bytes);
-    copy_small({from, size}, std::exchange(to, to + size));
-  }
-  return true;
+  return with_item_size(record_bytes_, [=](auto size) {
+    std::byte* place = to;
+    for (const Row* row : rows) {
+      if (!row->has(i)) return false;
+      const std::byte* from = &row->values[i * size];
+      __builtin_prefetch(from + ahead_bytes);
+      copy_item(from, size, std::exchange(place, place + size));
+    }
+    return true;
+  });
 }
 
 Result<SharedBytes> Leg::seal(store::Tally& tally) const {
   const Trajectory first = job_->trajectories_of(key_.shard).first;
-  Bytes particles;
-  particles.reserve(arrivals_->count() * job_->particle_bytes());
+  const std::size_t particle_bytes = job_->particle_bytes();
+  Bytes particles(arrivals_->count() * particle_bytes);
+  std::byte* next = particles.data();
   for (std::size_t i = 0; i < releases_->steps.size(); ++i) {
     if (takes_part(i) != arrivals_->has(i)) return tl::unexpected(differing_results(*job_, first + i, end_));
-    if (arrivals_->has(i)) arrivals_->append_particle(i, first + i, particles);
+    if (arrivals_->has(i))
+      arrivals_->write_particle(i, first + i, std::exchange(next, next + particle_bytes));
   }
 
   const std::uint64_t before = store::outcome_of(key_.shard, tally);

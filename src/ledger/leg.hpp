@@ -28,14 +28,14 @@ class Arrivals {
   ByteView checkpoint(std::size_t i) const {
     return {&checkpoints_[i * checkpoint_bytes_], checkpoint_bytes_};
   }
-  void prefetch(std::size_t i) const {
+  [[gnu::always_inline]] void prefetch(std::size_t i) const {
     if (!checkpoints_) return;
     __builtin_prefetch(&checkpoints_[i * checkpoint_bytes_], 1);
     __builtin_prefetch(&checkpoints_[(i + 1) * checkpoint_bytes_ - 1], 1);
     __builtin_prefetch(&endings_[i], 1);
   }
-  // Appends the particle's travelling form. One that has ended has no position or State.
-  void append_particle(std::size_t i, Trajectory trajectory, Bytes& to) const;
+  // Writes the particle's travelling form over zeros. One that has ended has no position or State.
+  void write_particle(std::size_t i, Trajectory trajectory, std::byte* to) const;
 
   std::size_t count() const { return count_; }
   std::size_t alive() const { return alive_; }
@@ -70,12 +70,13 @@ class Leg {
   enum class Verdict { fresh, repeated, differs };
   // The row of the records made at a multiple of record_every. Nothing if the leg has no such step.
   std::optional<std::size_t> row_of(Step step) const;
+  // Takes a bundle's items, whose ids count from `first_id`. Stops at one that differs, and returns its
+  // particle.
+  std::optional<std::size_t> take_records(std::size_t row, ParticleId first_id, ByteView items);
   Verdict take_record(std::size_t i, std::size_t row, ByteView values);
-  // Results come in no order, so each would wait for memory unless it were announced a little earlier.
-  void prefetch_record(std::size_t i, std::size_t row) const {
-    if (const Row& kept = rows_[row]; kept.values) __builtin_prefetch(&kept.values[i * record_bytes_], 1);
-  }
-  void prefetch_arrival(std::size_t i) const { arrivals_->prefetch(i); }
+  // Results come in no order, so each would wait for memory unless it were announced this many earlier.
+  static constexpr std::size_t prefetched_items = 24;
+  [[gnu::always_inline]] void prefetch_arrival(std::size_t i) const { arrivals_->prefetch(i); }
   Verdict take_odd_record(std::size_t i, Step step, ByteView values);
   Verdict take_arrival(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
@@ -149,18 +150,5 @@ class Leg {
   std::optional<Course> last_course_;
   std::uint64_t last_records_due_ = 0;
 };
-
-inline Leg::Verdict Leg::take_record(std::size_t i, std::size_t row, ByteView values) {
-  Row& kept = rows_[row];
-  if (!kept.values) allocate(kept);
-  std::byte* place = &kept.values[i * record_bytes_];
-  const std::uint64_t bit = std::uint64_t{1} << i % 64;
-  if (kept.filled[i / 64] & bit)
-    return std::memcmp(place, values.data(), record_bytes_) == 0 ? Verdict::repeated : Verdict::differs;
-  kept.filled[i / 64] |= bit;
-  copy_small(values, place);
-  ++records_;
-  return Verdict::fresh;
-}
 
 }  // namespace tidewright::ledger

@@ -51,7 +51,7 @@ void Bins::move_to_room(Bin& bin, std::size_t room) {
 Bins::Bin& Bins::open(std::uint64_t key, std::size_t room) {
   move_to_room(bins_.emplace_back(Bin{key}), room);
   std::size_t first_unlisted = bins_.size() - 1;
-  if (2 * bins_.size() > table_.size()) {
+  if (8 * bins_.size() > table_.size()) {  // each collision costs a mispredicted branch
     table_.assign(4 * table_.size(), 0);
     first_unlisted = 0;
   }

@@ -2,12 +2,14 @@
 
 #include <bit>
 
+#include "base/item_size.hpp"
+
 namespace tidewright::physics {
 namespace {
 
 using job::ParticleHeader;
 
-std::uint32_t& entry_for(Destination wanted, std::vector<std::uint32_t>& table, const auto& runs) {
+inline std::uint32_t& entry_for(Destination wanted, std::vector<std::uint32_t>& table, const auto& runs) {
   for (std::size_t place = std::bit_cast<std::uint64_t>(wanted) * 0x9e3779b97f4a7c15 >> 40;; ++place) {
     std::uint32_t& entry = table[place & (table.size() - 1)];
     if (entry == 0 || runs[entry - 1].destination == wanted) return entry;
@@ -16,8 +18,7 @@ std::uint32_t& entry_for(Destination wanted, std::vector<std::uint32_t>& table, 
 
 }  // namespace
 
-inline std::uint32_t Delivery::run_of(Destination destination) {
-  if (const std::uint32_t entry = entry_for(destination, table_, runs_); entry != 0) return entry - 1;
+std::uint32_t Delivery::begin_run(Destination destination) {
   runs_.push_back({destination});
   std::size_t first_unlisted = runs_.size() - 1;
   if (4 * runs_.size() > table_.size()) {
@@ -34,9 +35,9 @@ void Delivery::make(ByteView particles, std::span<const Destination> destination
   const std::span keys = room_in(keys_, records.places.size());
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const auto [number, step] = records.places[i];
-    const auto header = load<ParticleHeader>(&particles[number * particle_bytes_]);
-    keys[i] = {header.trajectory, step, header.home,
-               static_cast<std::uint8_t>(header.flags & ParticleHeader::journey)};
+    const job::ParticleView particle(&particles[number * particle_bytes_]);
+    keys[i] = {particle.trajectory(), step, particle.home(),
+               static_cast<std::uint8_t>(particle.flags() & ParticleHeader::journey)};
   }
   if (!keys.empty()) outlet.record(keys, records.values);
   if (!records.sums.empty()) outlet.add(records.sums);
@@ -46,18 +47,22 @@ void Delivery::make(ByteView particles, std::span<const Destination> destination
   table_.assign(256, 0);
   const std::span run_numbers = room_in(run_numbers_, destinations.size());
   for (std::size_t i = 0; i < destinations.size(); ++i) {
-    run_numbers[i] = run_of(destinations[i]);
+    const std::uint32_t entry = entry_for(destinations[i], table_, runs_);
+    run_numbers[i] = entry != 0 ? entry - 1 : begin_run(destinations[i]);
     runs_[run_numbers[i]].end += particle_bytes_;
   }
   if (runs_.size() > 1) {
     std::size_t begin = 0;
     for (Run& run : runs_) begin += std::exchange(run.end, begin);
     const std::span sorted = room_in(sorted_, particles.size());
-    for (std::size_t i = 0; i < destinations.size(); ++i) {
-      std::size_t& end = runs_[run_numbers[i]].end;
-      copy_small(particles.subspan(i * particle_bytes_, particle_bytes_), &sorted[end]);
-      end += particle_bytes_;
-    }
+    with_item_size<sizeof(ParticleHeader), 96>(particle_bytes_, [&](auto size) {
+      Run* const runs = runs_.data();
+      std::byte* const to = sorted.data();
+      const std::byte* particle = particles.data();
+      for (const std::uint32_t run : run_numbers)
+        copy_item(std::exchange(particle, particle + size), size,
+                  to + std::exchange(runs[run].end, runs[run].end + size));
+    });
     particles = sorted;
   }
   for (std::size_t begin = 0; const auto& [to, end] : runs_) {

@@ -46,7 +46,7 @@ class Delivery {
     Destination destination;
     std::size_t end = 0;  // first its size, and then where its next particle goes
   };
-  std::uint32_t run_of(Destination destination);
+  std::uint32_t begin_run(Destination destination);
 
   const std::size_t particle_bytes_;
   std::vector<RecordKey> keys_;

@@ -50,36 +50,44 @@ std::optional<std::vector<std::uint64_t>> Inspection::steps_of(const Task& task,
   const field::BrickIndex bricks = stage_.bricks.count();
   const std::span spans = room_in(spans_, destinations.size());
   std::vector<std::uint64_t> steps;
-  bool sound = true;
   std::size_t number = 0;
   Step leg_begin = 0, leg_end = 0;  // of the particle before, which most share
+  // Likewise, the window that it went on to. At first no step lies in it.
+  std::uint32_t next_window = 0;
+  Step next_begin = 1, next_end = 0;
   for (const Visit& visit : task.visits) {
     const Step window_end = windows.end(visit.window);
     std::uint64_t taken = 0;
     for (std::size_t at = 0; at < visit.particles.size(); at += bytes, ++number) {
-      const auto before = load<ParticleHeader>(&visit.particles[at]);
-      const auto after = load<ParticleHeader>(&particles[number * bytes]);
+      const job::ParticleView before(&visit.particles[at]), after(&particles[number * bytes]);
+      const Step first = before.step(), last = after.step();
       const Destination to = destinations[number];
-      if (before.step < leg_begin || before.step >= leg_end) {
-        leg_begin = job_.leg_begin(job_.leg_of(before.step));
-        leg_end = job_.leg_end(job_.leg_of(before.step));
+      if (first < leg_begin || first >= leg_end) {
+        leg_begin = job_.leg_begin(job_.leg_of(first));
+        leg_end = job_.leg_end(job_.leg_of(first));
       }
       // Flags can only be lost, and never those of the journey.
-      sound &= after.trajectory == before.trajectory && after.home == before.home &&
-               (after.flags | (before.flags & ~ParticleHeader::journey)) == before.flags &&
-               after.step >= before.step &&
-               after.step <= std::max(before.step, std::min(leg_end, window_end)) &&
-               after.ending <= Ending::missing_data && is_finite(after.position);
+      if (after.trajectory() != before.trajectory() || after.home() != before.home() ||
+          (after.flags() | (before.flags() & ~ParticleHeader::journey)) != before.flags() || last < first ||
+          last > std::max(first, std::min(leg_end, window_end)) || after.ending() > Ending::missing_data ||
+          !is_finite({after.coordinate(0), after.coordinate(1), after.coordinate(2)}))
+        return std::nullopt;
       if (to == Destination::home()) {
-        sound &= after.ending != Ending::not_yet || after.step == leg_end;
+        if (after.ending() == Ending::not_yet && last != leg_end) return std::nullopt;
       } else {
-        const Step next = std::min(after.step, last_step);
-        sound &= after.ending == Ending::not_yet && (after.step < leg_end || after.step == before.step) &&
-                 to.brick < bricks && to.window < windows.count() && next >= windows.begin(to.window) &&
-                 next < windows.end(to.window);
+        if (after.ending() != Ending::not_yet || (last >= leg_end && last != first) || to.brick >= bricks)
+          return std::nullopt;
+        const Step next = std::min(last, last_step);
+        if (to.window != next_window || next < next_begin || next >= next_end) {
+          if (to.window >= windows.count()) return std::nullopt;
+          next_window = to.window;
+          next_begin = windows.begin(to.window);
+          next_end = windows.end(to.window);
+          if (next < next_begin || next >= next_end) return std::nullopt;
+        }
       }
-      spans[number] = {before.step, after.step};
-      taken += after.step - before.step;
+      spans[number] = {first, last};
+      taken += last - first;
     }
     steps.push_back(taken);
   }
@@ -88,7 +96,7 @@ std::optional<std::vector<std::uint64_t>> Inspection::steps_of(const Task& task,
       return std::nullopt;
     spans[particle].first = step + 1;
   }
-  return sound ? std::optional(std::move(steps)) : std::nullopt;
+  return steps;
 }
 
 }  // namespace tidewright::physics::worker
