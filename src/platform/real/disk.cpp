@@ -23,6 +23,44 @@ constexpr std::size_t open_files_max = 32;
 constexpr auto lock_patience = 2s;  // a node that was killed a moment ago may not have let go yet
 constexpr int opening = O_NONBLOCK | O_CLOEXEC;  // another user may have put a pipe in a sticky folder
 
+constexpr std::size_t block_bytes = 4 * KiB, direct_bytes_min = 512 * KiB, direct_piece_bytes = MiB;
+
+// Appends whole blocks past the page cache, which takes a third of the processor time. Returns how many bytes
+// that was: none, on a file system that cannot.
+Result<std::size_t> append_directly(int file, ByteView bytes, const fs::path& path) {
+  struct alignas(block_bytes) Piece {
+    std::array<std::byte, direct_piece_bytes> bytes;
+  };
+  if (::fcntl(file, F_SETFL, O_APPEND | O_NONBLOCK | O_DIRECT) != 0) return 0;
+  const auto piece = std::make_unique_for_overwrite<Piece>();
+  std::size_t done = 0;
+  Result<> outcome;
+  while (bytes.size() - done >= block_bytes) {
+    const std::size_t size = std::min(bytes.size() - done, direct_piece_bytes) / block_bytes * block_bytes;
+    std::memcpy(piece->bytes.data(), &bytes[done], size);
+    const ssize_t written = ::write(file, piece->bytes.data(), size);
+    if (written < 0 && errno != EINVAL && errno != EINTR) outcome = system_failure("write", path);
+    done += std::max<ssize_t>(written, 0);
+    if (written != static_cast<ssize_t>(size)) break;
+  }
+  if (::fcntl(file, F_SETFL, O_APPEND | O_NONBLOCK) != 0) return system_failure("write", path);
+  TW_TRY(outcome);
+  return done;
+}
+
+// `size` is the file's, so far.
+Result<> append_all(int file, std::uint64_t size, ByteView bytes, const fs::path& path) {
+  if (bytes.size() >= direct_bytes_min) {
+    const std::size_t to_next_block = (block_bytes - size % block_bytes) % block_bytes;
+    if (!write_all(file, bytes.first(to_next_block))) return system_failure("write", path);
+    const Result<std::size_t> done = append_directly(file, bytes.subspan(to_next_block), path);
+    TW_TRY(done);
+    bytes = bytes.subspan(to_next_block + *done);
+  }
+  if (!write_all(file, bytes)) return system_failure("write", path);
+  return {};
+}
+
 // Carries out changes, on one thread.
 class Writer {
  public:
@@ -32,10 +70,9 @@ class Writer {
     OpenFile* file = open(name, O_CREAT);
     if (!file) return system_failure("open", folder_ / name);
     file->synced = false;
-    if (!write_all(file->fd.get(), bytes)) {
-      auto error = system_failure("write", folder_ / name);
+    if (Result<> written = append_all(file->fd.get(), file->size, bytes, folder_ / name); !written) {
       file->size = ::lseek(file->fd.get(), 0, SEEK_END);
-      return error;
+      return written;
     }
     file->size += bytes.size();
     // Start the disk now, so that a later sync has little left to wait for. Only whole stretches:

@@ -38,6 +38,22 @@ TEST_F(RealDisk, AppendsReadsListsAndRemoves) {
   EXPECT_FALSE(await<Bytes>(&Disk::read, "log", 0, 1));
 }
 
+TEST_F(RealDisk, LargeAppendsLieEndToEndWhereverTheyBeginAndEnd) {
+  std::string all;
+  for (const std::size_t size :
+       {MiB, std::size_t{16}, 3 * MiB + 5, 512 * KiB + 4075, 2 * MiB + 1, std::size_t{7}}) {
+    std::string piece;
+    while (piece.size() < size) piece += std::to_string(all.size() + piece.size());
+    piece.resize(size);
+    ASSERT_TRUE(append("log", piece));
+    all += piece;
+    ASSERT_TRUE(await<Bytes>(&Disk::read, "log", 0, GiB).value() == bytes(all));
+  }
+  ASSERT_TRUE(await(&Disk::sync, "log"));
+  disk->uncache("log", 0, all.size());
+  EXPECT_TRUE(await<Bytes>(&Disk::read, "log", 0, GiB).value() == bytes(all));
+}
+
 TEST_F(RealDisk, ALinkThatLeadsNowhereHidesNoFile) {
   ASSERT_TRUE(append("log", "tide"));
   std::filesystem::create_symlink("purged/cache", folder / "cache");
