@@ -137,7 +137,8 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
           note_returned(head.leg, i, now);
         return verdict;
       });
-    case ResultKind::sums: break;
+    case ResultKind::sums:
+    case ResultKind::several: break;
   }
   return {};
 }

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.hpp"
+#include "base/delta_packing.hpp"
+#include "base/item_size.hpp"
+
 namespace tidewright::ledger {
 namespace {
 
@@ -14,7 +18,55 @@ constexpr std::size_t bundle_overhead_bytes = 160;
 // is not stepped while it waits.
 constexpr platform::Duration patience = 32ms, patience_for_returned = 4ms;
 
-auto order_of(const Bundle& bundle) {
+// A bundle whose items lie elsewhere.
+struct Run {
+  BundleHead head;
+  ByteView items;
+};
+
+bool fits(const job::Job& job, const BundleHead& head) {
+  return head.member < job.field.members && head.leg < job.legs() && item_bytes(job, head.kind) > 0;
+}
+
+// Those that are enclosed count as far as they are well formed.
+std::vector<Run> runs_in(const job::Job& job, std::span<const Bundle> bundles) {
+  std::vector<Run> runs;
+  for (const Bundle& bundle : bundles) {
+    if (bundle.head.kind != ResultKind::several) {
+      runs.push_back({bundle.head, bundle.items.view()});
+      continue;
+    }
+    for (ByteView rest = bundle.items.view(); rest.size() >= sizeof(Enclosure);) {
+      prefetch_items(rest);
+      const auto enclosure = load<Enclosure>(rest.data());
+      rest = rest.subspan(sizeof enclosure);
+      if (enclosure.bytes > rest.size()) break;
+      if (fits(job, enclosure.head)) runs.push_back({enclosure.head, rest.first(enclosure.bytes)});
+      rest = rest.subspan(enclosure.bytes);
+    }
+  }
+  std::erase_if(runs, [](const Run& run) { return run.head.unpacked_bytes > unpacked_bytes_max(run.items); });
+  return runs;
+}
+
+// Returns where the items of packed runs now lie.
+std::unique_ptr<std::byte[]> unpack(std::span<Run> runs) {
+  std::size_t bytes = 0;
+  for (const Run& run : runs) bytes += run.head.unpacked_bytes;
+  auto room = std::make_unique_for_overwrite<std::byte[]>(bytes);
+  std::byte* next = room.get();
+  for (Run& run : runs) {
+    if (run.head.unpacked_bytes == 0) continue;
+    if (&run != &runs.back()) prefetch_items((&run + 1)->items);
+    const std::span items(next, std::size_t{run.head.unpacked_bytes});
+    run.items = unpack_deltas(run.items, items) ? items : ByteView();
+    run.head.unpacked_bytes = 0;
+    next += items.size();
+  }
+  return room;
+}
+
+auto order_of(const Run& bundle) {
   const BundleHead head = bundle.head;
   return std::tuple(ResultKind{head.kind}, std::uint32_t{head.member}, std::uint32_t{head.leg},
                     Step{head.step});
@@ -26,7 +78,7 @@ class Splitter {
   explicit Splitter(const job::Job& job) : job_(job), slots_(job.shards_per_member()) {}
 
   // Calls take(shard, bundle) for each shard that has items.
-  void split(std::span<const Bundle> alike, auto&& take) {
+  void split(std::span<const Run> alike, auto&& take) {
     const BundleHead head = alike.front().head;
     const std::size_t size = item_bytes(job_, head.kind);
     Slot* const slots = slots_.data();
@@ -40,8 +92,12 @@ class Splitter {
       slots[shard].next = part.get();
       parts.emplace_back(std::move(part), ByteView(slots[shard].next, bytes));
     }
-    for_each_item(alike, size, [slots, size](std::uint32_t shard, const std::byte* item) {
-      copy_small({item, size}, std::exchange(slots[shard].next, slots[shard].next + size));
+    with_item_size(size, [&](auto fixed) {
+      for_each_item(alike, fixed, [slots, fixed](std::uint32_t shard, const std::byte* item) {
+        std::byte* const place = std::exchange(slots[shard].next, slots[shard].next + fixed);
+        __builtin_prefetch(place + 2 * cache_line_bytes, 1);
+        copy_item(item, fixed, place);
+      });
     });
     for (std::size_t i = 0; i < shards_.size(); ++i) {
       slots_[shards_[i]] = {};
@@ -56,12 +112,14 @@ class Splitter {
     std::byte* next = nullptr;
   };
 
-  void for_each_item(std::span<const Bundle> bundles, std::size_t size, auto&& visit) const {
+  void for_each_item(std::span<const Run> bundles, auto size, auto visit) const {
     const std::uint64_t count = job_.seeding.count;
-    const std::uint32_t shard_size = job_.plan.shard_size;
-    for (const Bundle& bundle : bundles) {
-      for (ByteView rest = bundle.items.view(); rest.size() >= size; rest = rest.subspan(size))
-        if (const auto id = load<ParticleId>(rest.data()); id < count) visit(id / shard_size, rest.data());
+    const Divisor shard_size(job_.plan.shard_size);
+    for (const Run& bundle : bundles) {
+      if (&bundle != &bundles.back()) prefetch_items((&bundle + 1)->items);
+      const std::byte* item = bundle.items.data();
+      for (std::size_t left = bundle.items.size() / size; left > 0; --left, item += size)
+        if (const auto id = load<ParticleId>(item); id < count) visit(shard_size.quotient(id), item);
     }
   }
 
@@ -73,7 +131,7 @@ class Splitter {
 }  // namespace
 
 void Mail::add(Bundle bundle) {
-  bytes += bundle.items.size() + bundle_overhead_bytes;
+  bytes += std::max(bundle.items.size(), std::size_t{bundle.head.unpacked_bytes}) + bundle_overhead_bytes;
   bundles.push_back(std::move(bundle));
 }
 
@@ -86,7 +144,9 @@ void Mail::add(Mail more) {
 
 // Particles that have returned come last, so a home has heard of any copy that went on.
 void Sorting::run() {
-  std::vector<Bundle> bundles = std::move(mail.bundles);
+  const std::vector<Bundle> arrived = std::move(mail.bundles);
+  std::vector<Run> bundles = runs_in(*job, arrived);
+  const auto unpacked = unpack(bundles);
   std::ranges::stable_sort(bundles, {}, order_of);
   Splitter splitter(*job);
   std::map<std::uint32_t, Mail> sorted;
@@ -100,8 +160,7 @@ void Sorting::run() {
 
 void Inbox::add(Bundle bundle, platform::Instant now) {
   const BundleHead head = bundle.head;
-  if (head.member >= job_.field.members || head.leg >= job_.legs() || item_bytes(job_, head.kind) == 0)
-    return;
+  if (head.kind != ResultKind::several && !fits(job_, head)) return;
   unsorted_.due =
       std::min(unsorted_.due, now + (head.kind == ResultKind::returned ? patience_for_returned : patience));
   unsorted_.add(std::move(bundle));

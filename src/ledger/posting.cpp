@@ -6,8 +6,11 @@ void Posting::run() {
   for (Part& part : parts) {
     if (!part.home) part.home = std::exchange(part.make_home, nullptr)(now);
     Home& home = *part.home;
-    for (const Bundle& bundle : std::exchange(part.mail.bundles, {}))
-      if (outcome) outcome = home.take(bundle, ahead_max, now);
+    const std::vector<Bundle> bundles = std::exchange(part.mail.bundles, {});
+    for (std::size_t i = 0; i < bundles.size() && outcome; ++i) {
+      if (i + 1 < bundles.size()) prefetch_items(bundles[i + 1].items.view());
+      outcome = home.take(bundles[i], ahead_max, now);
+    }
     // No survey can have found what has only just been released.
     if (outcome && part.survey && home.released().empty()) lost += home.chase(*part.survey, now);
     Bytes its = std::move(home.released());

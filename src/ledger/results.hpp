@@ -16,12 +16,19 @@ enum class ResultKind : std::uint8_t {
   checkpoint,  // the position and the State at the end of the leg, from where the particle carries on
   returned,    // the same, but it goes no further unless its home releases it again
   sums,        // no items, but one SumMessage
+  several,     // no items, but bundles, each after its Enclosure. Of its head only `unpacked_bytes` counts
 };
 
 struct [[gnu::packed]] BundleHead {
   std::uint32_t member = 0, leg = 0;
   Step step = 0;
   ResultKind kind = ResultKind::record;
+  std::uint16_t unpacked_bytes = 0;  // unless 0, the items are as a DeltaPacker left them
+};
+
+struct [[gnu::packed]] Enclosure {
+  BundleHead head;
+  std::uint16_t bytes = 0;
 };
 
 struct Bundle {
@@ -31,6 +38,15 @@ struct Bundle {
   BundleHead head;
   SharedView items;
 };
+
+constexpr std::size_t cache_line_bytes = 64;
+
+// Most bundles end before the processor would have begun to read ahead by itself.
+// Unless a function that only prefetches is inlined first, g++ takes it to do nothing, and drops the call.
+[[gnu::always_inline]] inline void prefetch_items(ByteView items) {
+  for (std::size_t at = 0; at < std::min(items.size(), KiB); at += cache_line_bytes)
+    __builtin_prefetch(&items[at]);
+}
 
 inline std::size_t checkpoint_bytes(const job::Job& job) {
   return sizeof(field::Vec) + job.physics.state_bytes;
@@ -42,7 +58,8 @@ inline std::size_t item_bytes(const job::Job& job, ResultKind kind) {
     case ResultKind::record: return sizeof(ParticleId) + job.record_bytes();
     case ResultKind::odd_record: return sizeof(ParticleId) + sizeof(Step) + job.record_bytes();
     case ResultKind::ending: return sizeof(ParticleId) + sizeof(Step) + sizeof(job::Ending);
-    case ResultKind::sums: return 0;
+    case ResultKind::sums:
+    case ResultKind::several: return 0;
     case ResultKind::checkpoint:
     case ResultKind::returned: return sizeof(ParticleId) + checkpoint_bytes(job);
   }

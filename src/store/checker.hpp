@@ -1,10 +1,10 @@
-// Checks the chunks that other nodes send. Large ones are checked away from the event loop.
+// Unpacks and checks the chunks that other nodes send, the large ones away from the event loop.
 #pragma once
 
 #include <set>
 
 #include "platform/platform.hpp"
-#include "store/chunk.hpp"
+#include "store/messages.hpp"
 
 namespace tidewright::store {
 
@@ -14,8 +14,9 @@ class Checker {
   Checker(platform::Background& background, std::size_t bytes_max)
       : background_(background), bytes_max_(bytes_max) {}
 
-  // Calls `intact`, at once or later, if it is that chunk and every byte of it is right.
-  void check(ChunkKey key, std::uint64_t fingerprint, const SharedView& chunk, std::function<void()> intact);
+  // Calls `intact` with the chunk, at once or later, if it is the ticket's and every byte of it is right.
+  // What was sent is packed if it is shorter than the ticket says.
+  void check(const Ticket& ticket, const SharedView& sent, std::function<void(SharedView)> intact);
   bool has(ChunkKey key) const { return keys_.contains(key); }
 
  private:

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include "base/arithmetic.hpp"
+#include "base/delta_packing.hpp"
 #include "job/plan.hpp"
 
 namespace tidewright::store {
@@ -75,24 +76,6 @@ std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<c
   return sum;
 }
 
-// Returns its tag.
-std::uint8_t write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
-  std::uint8_t tag = 0;
-  if (before == nullptr || before->shape != row.shape || !same(before->steps, row.steps)) tag |= new_shape;
-  if (row.is_alive() && row.shape.records > 0 && record_bytes >= position_bytes &&
-      same(row.values.last(record_bytes).first(position_bytes), row.position)) {
-    tag |= position_recorded;
-  }
-  to.push_back(std::byte{tag});
-  if (tag & new_shape) {
-    append(to, bytes_of(row.shape));
-    append(to, row.steps);
-  }
-  append(to, row.values);
-  if (!(tag & position_recorded)) append(to, row.position);
-  return tag;
-}
-
 // False unless the slice is exactly `count` trajectories.
 bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, auto&& visit) {
   ByteView rest = slice.subspan(checksum_bytes);
@@ -132,20 +115,29 @@ bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, aut
   return rest.empty();
 }
 
+// Calls visit(row, first of its slice) with every row of a checked chunk. False if they are malformed.
+bool for_each_row(ByteView chunk, auto&& visit) {
+  const auto header = load<ChunkHeader>(chunk.data());
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  for (std::uint32_t i = 0; i < header.slices; ++i) {
+    const std::uint32_t first = i * header.format.trajectories;
+    const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
+    if (!read_rows(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), header.format, count,
+                   [&](const Row& row) { visit(row, first); }))
+      return false;
+  }
+  return true;
+}
+
 // Every row of a checked chunk, or nothing if they are malformed.
 std::optional<std::vector<Row>> all_rows(ByteView chunk) {
   const auto header = load<ChunkHeader>(chunk.data());
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   std::vector<Row> rows;
   if (header.format.holds_sums()) return rows;
-  for (std::uint32_t i = 0; i < header.slices; ++i) {
-    const std::uint32_t first = i * header.format.trajectories;
-    const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
-    if (!read_rows(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), header.format, count,
-                   [&](const Row& row) { rows.emplace_back(row).index += first; })) {
-      return std::nullopt;
-    }
-  }
+  if (!for_each_row(chunk,
+                    [&](const Row& row, std::uint32_t first) { rows.emplace_back(row).index += first; }))
+    return std::nullopt;
   const std::uint64_t alive = std::ranges::count_if(rows, &Row::is_alive);
   const std::size_t link_bytes = outcome_before(chunk) == 0 ? 0 : sizeof(Link);
   if (chunk.size() - offsets.back() != alive * header.format.state_bytes + link_bytes) return std::nullopt;
@@ -214,41 +206,56 @@ void ChunkBuilder::add(Trajectory trajectory, std::span<const Step> steps, ByteV
   add_row(steps, values);
 }
 
+inline void ChunkBuilder::put(ByteView bytes) {
+  if (slice_.size() - slice_bytes_ < bytes.size()) slice_.resize(2 * (slice_bytes_ + bytes.size()));
+  copy_small(bytes, slice_.data() + std::exchange(slice_bytes_, slice_bytes_ + bytes.size()));
+}
+
 void ChunkBuilder::add_row(std::span<const Step> steps, ByteView values) {
-  const SliceFormat& format = header_.format;
-  if (rows_ % format.trajectories == 0) chunk_.resize(chunk_.size() + checksum_bytes);
+  if (slice_bytes_ == 0) put(bytes_of(std::uint64_t{0}));  // for the checksum
   const bool has_row = takes_part(rows_);
   TW_CHECK(has_row || steps.empty());
-  const bool ends_slice = ++rows_ % format.trajectories == 0 || rows_ == header_.trajectories;
+  const bool ends_slice =
+      ++rows_ == offsets_.size() * header_.format.trajectories || rows_ == header_.trajectories;
   if (!has_row) ++skipped_;
   if (skipped_ > 0 && (has_row || ends_slice || skipped_ == skipped - 1))
-    chunk_.push_back(std::byte(skipped | std::exchange(skipped_, 0)));
-
-  if (has_row) {
-    const auto row_of = [](const job::ParticleHeader& head, std::span<const Step> its) {
-      return Row{.shape = {head.step, static_cast<std::uint32_t>(its.size()), head.ending},
-                 .steps = std::as_bytes(its)};
-    };
-    const auto head = load<job::ParticleHeader>(rest_.data());
-    Row row = row_of(head, steps);
-    row.values = values;
-    if (row.is_alive()) row.position = rest_.subspan(offsetof(job::ParticleHeader, position), position_bytes);
-    const Row before = before_ ? row_of(*before_, steps_before_) : Row{};
-    if (write_row(chunk_, row, before_ ? &before : nullptr, format.record_bytes) & new_shape) {
-      TW_CHECK(std::ranges::adjacent_find(steps, std::greater_equal()) == steps.end());
-      steps_before_.assign(steps.begin(), steps.end());
-    }
-    before_ = head;
-    rest_ = rest_.subspan(sizeof head + format.state_bytes);
-  }
+    put(bytes_of(std::byte(skipped | std::exchange(skipped_, 0))));
+  if (has_row) write_row(steps, values);
   if (ends_slice) end_slice();
 }
 
+void ChunkBuilder::write_row(std::span<const Step> steps, ByteView values) {
+  const std::size_t record_bytes = header_.format.record_bytes;
+  const job::ParticleView particle(rest_.data());
+  const ByteView position = rest_.subspan(offsetof(job::ParticleHeader, position), position_bytes);
+  const bool is_alive = particle.ending() == job::Ending::not_yet;
+  std::uint8_t tag = 0;
+  if (!before_ || before_->step() != particle.step() || before_->ending() != particle.ending() ||
+      !same(std::as_bytes(std::span(steps_before_)), std::as_bytes(steps)))
+    tag |= new_shape;
+  if (is_alive && !steps.empty() && record_bytes >= position_bytes &&
+      std::memcmp(values.last(record_bytes).data(), position.data(), position_bytes) == 0)
+    tag |= position_recorded;
+
+  put(bytes_of(tag));
+  if (tag & new_shape) {
+    TW_CHECK(std::ranges::adjacent_find(steps, std::greater_equal()) == steps.end());
+    steps_before_.assign(steps.begin(), steps.end());
+    put(bytes_of(Shape{particle.step(), static_cast<std::uint32_t>(steps.size()), particle.ending()}));
+    put(std::as_bytes(steps));
+  }
+  put(values);
+  if (is_alive && !(tag & position_recorded)) put(position);
+  before_ = particle;
+  rest_ = rest_.subspan(sizeof(job::ParticleHeader) + header_.format.state_bytes);
+}
+
 void ChunkBuilder::end_slice() {
-  const auto number = static_cast<std::uint32_t>(offsets_.size() - 1);
+  const ByteView slice(slice_.data(), std::exchange(slice_bytes_, 0));
   const std::uint64_t checksum =
-      slice_checksum(header_.key, number, ByteView(chunk_).subspan(offsets_.back()));
-  std::memcpy(chunk_.data() + offsets_.back(), &checksum, sizeof checksum);
+      slice_checksum(header_.key, static_cast<std::uint32_t>(offsets_.size() - 1), slice);
+  std::memcpy(slice_.data(), &checksum, sizeof checksum);
+  append(chunk_, slice);
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
   before_.reset();
 }
@@ -257,12 +264,26 @@ SharedBytes ChunkBuilder::seal(const Tally& tally, std::uint64_t before) && {
   while (rows_ < header_.trajectories) add_row();
   TW_CHECK(rest_.empty());
   const std::size_t particle_bytes = sizeof(job::ParticleHeader) + header_.format.state_bytes;
-  for (ByteView rest = particles_; !rest.empty(); rest = rest.subspan(particle_bytes))
-    if (load<job::ParticleHeader>(rest.data()).ending == job::Ending::not_yet)
-      append(chunk_, rest.first(particle_bytes).last(header_.format.state_bytes));
+  for (ByteView rest = particles_; !rest.empty(); rest = rest.subspan(particle_bytes)) {
+    if (job::ParticleView(rest.data()).ending() == job::Ending::not_yet)
+      put(rest.first(particle_bytes).last(header_.format.state_bytes));
+    if (slice_bytes_ >= slice_bytes_wanted || rest.size() == particle_bytes)
+      append(chunk_, {slice_.data(), std::exchange(slice_bytes_, 0)});
+  }
   TW_CHECK(chunk_.size() + sizeof(Link) <= job::chunk_bytes_max);
 
   return finished(header_, std::move(chunk_), offsets_, tally, before);
+}
+
+SharedView packed_for_link(const SharedView& chunk) {
+  const auto header = load<ChunkHeader>(chunk.view().data());
+  if (header.format.record_bytes == 0) return chunk;
+  auto room =
+      std::make_shared_for_overwrite<std::byte[]>(DeltaPacker::room_for(chunk.size(), header.trajectories));
+  DeltaPacker packer(chunk.view(), header.format.record_bytes, 0, room.get());
+  for_each_row(chunk.view(), [&](const Row& row, std::uint32_t) { packer.pack(row.values); });
+  const std::optional<ByteView> packed = packer.finish();
+  return packed ? SharedView(std::move(room), *packed) : chunk;
 }
 
 std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally) {

@@ -5,6 +5,7 @@
 
 #include <compare>
 
+#include "base/shared_view.hpp"
 #include "job/digest.hpp"
 #include "job/job.hpp"
 #include "job/track.hpp"
@@ -110,18 +111,25 @@ class ChunkBuilder {
 
  private:
   void add_row(std::span<const Step> steps = {}, ByteView values = {});
+  void write_row(std::span<const Step> steps, ByteView values);
+  void put(ByteView bytes);
   void end_slice();
   bool takes_part(std::uint32_t row) const;
 
   ChunkHeader header_;
   ByteView particles_, rest_;  // the latter have no row yet
   Bytes chunk_;
-  std::vector<std::uint32_t> offsets_;         // of the slices begun
-  std::uint32_t rows_ = 0;                     // written or skipped
-  std::uint8_t skipped_ = 0;                   // and not yet written
-  std::optional<job::ParticleHeader> before_;  // of the slice's last row
-  std::vector<Step> steps_before_;             // likewise
+  Bytes slice_;                              // room in which small pieces gather before they join the chunk
+  std::size_t slice_bytes_ = 0;              // of that
+  std::vector<std::uint32_t> offsets_;       // of the slices begun
+  std::uint32_t rows_ = 0;                   // written or skipped
+  std::uint8_t skipped_ = 0;                 // and not yet written
+  std::optional<job::ParticleView> before_;  // of the slice's last row
+  std::vector<Step> steps_before_;           // likewise
 };
+
+// A checked chunk with its records packed, for unpack_deltas, if that is smaller. Otherwise the chunk itself.
+SharedView packed_for_link(const SharedView& chunk);
 
 // A sum shard's chunk has no trajectories, and its slices hold these bytes. Null if it would be too large.
 SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally,

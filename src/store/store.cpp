@@ -59,11 +59,11 @@ struct Store::Parts final : platform::Network::Receiver {
   void on_broken(platform::Peer peer) override { courier.on_broken(peer); }
 
   void handle(platform::Peer from, const Put& put) {
-    const SharedView chunk = platform.network.keep(put.chunk);
-    checker.check(put.ticket.key, put.ticket.fingerprint, chunk, [this, from, ticket = put.ticket, chunk] {
-      shelf.put(ticket, chunk,
-                [this, from, ticket](Verdict verdict) { answer(from, ticket, std::move(verdict)); });
-    });
+    checker.check(
+        put.ticket, platform.network.keep(put.chunk), [this, from, ticket = put.ticket](SharedView chunk) {
+          shelf.put(ticket, std::move(chunk),
+                    [this, from, ticket](Verdict verdict) { answer(from, ticket, std::move(verdict)); });
+        });
   }
   void handle(platform::Peer from, const Ask& ask) {
     answer(from, ask.ticket,

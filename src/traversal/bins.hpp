@@ -16,7 +16,8 @@ class Bins {
     std::uint64_t key = 0;
     std::byte* place = nullptr;
     std::size_t used = 0, room = 0;
-    Bytes buffer;  // if it has its own
+    Bytes buffer;                      // if it has its own
+    std::uint16_t unpacked_bytes = 0;  // if its contents have been packed in place
 
     ByteView contents() const { return {place, used}; }
     // Whether `take` is allowed. It leaves the bin empty.

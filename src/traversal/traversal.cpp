@@ -107,11 +107,13 @@ void Traversal::relieve_ledger() {
 }
 
 std::unique_ptr<Work> Traversal::next_ledger_work(bool is_idle) {
-  auto sealing = ledger_.next_sealing();
-  auto sorting = sealing ? std::nullopt : ledger_.next_sorting(is_idle);
-  auto posting = sealing || sorting ? std::nullopt : ledger_.next_posting(is_idle);
-  if (!sealing && !sorting && !posting) return nullptr;
+  auto gathering = outbox_.next_gathering(is_idle, around_.platform.clock.now());
+  auto sealing = gathering ? std::nullopt : ledger_.next_sealing();
+  auto sorting = gathering || sealing ? std::nullopt : ledger_.next_sorting(is_idle);
+  auto posting = gathering || sealing || sorting ? std::nullopt : ledger_.next_posting(is_idle);
+  if (!gathering && !sealing && !sorting && !posting) return nullptr;
   auto work = std::make_unique<Work>(kit_, supply_->provider());
+  work->gathering = std::move(gathering);
   work->sealing = std::move(sealing);
   work->sorting = std::move(sorting);
   work->posting = std::move(posting);
@@ -119,6 +121,12 @@ std::unique_ptr<Work> Traversal::next_ledger_work(bool is_idle) {
 }
 
 void Traversal::finish_ledger_work(Work& work) {
+  if (work.gathering) {
+    for (const auto& [home, head, bundles] : work.gathering->letters)
+      dispatcher_.send_results(home, head, bundles);
+    for (const auto& [member, window] : work.gathering->sources) dispatcher_.note_sent(member, window);
+    return outbox_.note_sent(*work.gathering);
+  }
   if (work.sorting) return ledger_.take_sorted(std::move(*work.sorting));
   if (work.posting) {
     homes_changed_ |= !work.released.empty();
@@ -194,6 +202,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
   work->view = view_;
+  work->self = self_;
   work->cut = dispatcher_.cut_version();
   if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(*kit_));
   work->bench = std::move(idle_benches_.back());
@@ -262,15 +271,18 @@ void Traversal::finish(Work& work, platform::Duration took) {
     sum_outbox_.add(from.member, kit_->leg_of_window(from.window), std::move(counted));
   dispatcher_.take_departures(bench.departures, from, work.cut);
   for (Bins::Bin& bin : bench.results) {
-    const auto [home, kind, step] = Bundle::of(bin.key);
-    const ledger::BundleHead head{from.member, kit_->leg_of_window(from.window), step, kind};
-    if (home == self_)
+    if (bin.used == 0) continue;
+    const ledger::BundleHead head = work.head_of(bin);
+    if (const NodeId home = Bundle::of(bin.key).home; home == self_)
       ledger_.take({head, bin.release()});
     else
       dispatcher_.send_results(home, head, bin.contents());
   }
   if (bench.results.begin() == bench.results.end()) return;
   for (const Work::Visit& visit : work.visits) dispatcher_.note_sent(from.member, visit.queue.window);
+  if (work.addressed.empty()) return;
+  outbox_.add(std::move(work.addressed), around_.platform.clock.now());
+  for (const Work::Visit& visit : work.visits) outbox_.note_source({from.member, visit.queue.window});
 }
 
 // A task gives each of its particles one step at least, and steps are counted only when it ends.
@@ -300,6 +312,10 @@ job::Activity Traversal::activity() const {
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
   activity.unfit = fitness_.report(around_.platform.clock.now());
+  for (const auto& [member, window] : outbox_.sources()) {
+    const Step first = kit_->windows.begin(window);
+    activity.occupancy.add(member, {first, std::max(kit_->windows.end(window), first + 1) - 1});
+  }
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
   recounter_.lower(pending);

@@ -77,6 +77,7 @@ class Traversal {
   std::shared_ptr<const membership::View> view_;
   std::unique_ptr<supply::JobSupply> supply_;
   ledger::Ledger ledger_;
+  ledger::Outbox outbox_;
   std::vector<Released> released_;  // until they may leave
   Costs costs_;
   Scheduler scheduler_;

@@ -1,6 +1,8 @@
 #include "traversal/work.hpp"
 
 #include "base/at_work.hpp"
+#include "base/delta_packing.hpp"
+#include "base/item_size.hpp"
 
 namespace tidewright::traversal {
 
@@ -10,6 +12,7 @@ using ledger::ResultKind;
 Task::Effort Work::run() {
   const AtWork at_work(kit->id);
   Effort effort{.visits = visits.size()};
+  if (gathering) gathering->run();
   if (sorting) sorting->run();
   if (posting) {
     posting->run();
@@ -35,9 +38,57 @@ Task::Effort Work::run() {
   }
   const Result<> advanced = kit->job->grids.empty() ? advance(planned) : advance_and_count(planned);
   if (!advanced) error = advanced.error();
+  pack_results();
+  address_results();
   for (const Visit& visit : visits) effort.steps += visit.outcome.steps;
   effort.field_bytes_generated = bricks.bytes_generated();
   return effort;
+}
+
+// Those that will cross a link. Results of one task lie close together, so they differ little.
+void Work::pack_results() {
+  constexpr std::size_t bytes_min = 256, bytes_max = 32 * KiB, distance_min = 64;
+  for (Bins::Bin& bin : bench->results) {
+    const Bundle bundle = Bundle::of(bin.key);
+    if (bundle.home == self || bin.used < bytes_min || bin.used > bytes_max) continue;
+    bench->packed.resize(DeltaPacker::room_for(bytes_max, 1));
+    DeltaPacker packer(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), distance_min,
+                       bench->packed.data());
+    packer.pack(bin.contents());
+    const std::optional<ByteView> packed = packer.finish();
+    if (!packed) continue;
+    std::memcpy(bin.place, packed->data(), packed->size());
+    bin.unpacked_bytes = static_cast<std::uint16_t>(std::exchange(bin.used, packed->size()));
+  }
+}
+
+// A few letters cost the loop less than another task would. Particles that return must not wait.
+void Work::address_results() {
+  constexpr std::size_t few_letters = 8;
+  const auto is_gathered = [this](const Bins::Bin& bin) {
+    const Bundle bundle = Bundle::of(bin.key);
+    return bin.used <= ledger::gathered_bytes_max && bundle.home != self &&
+           bundle.kind != ResultKind::returned;
+  };
+  std::size_t count = 0, bytes = 0;
+  for (const Bins::Bin& bin : bench->results) {
+    if (!is_gathered(bin)) continue;
+    ++count;
+    bytes += sizeof(NodeId) + sizeof(ledger::Enclosure) + bin.used;
+  }
+  if (count <= few_letters) return;
+  addressed.reserve(bytes);
+  for (Bins::Bin& bin : bench->results) {
+    if (!is_gathered(bin)) continue;
+    ledger::add_addressed(addressed, Bundle::of(bin.key).home, head_of(bin), bin.contents());
+    bin.used = 0;
+  }
+}
+
+ledger::BundleHead Work::head_of(const Bins::Bin& results) const {
+  const QueueKey from = visits.front().queue;
+  const Bundle bundle = Bundle::of(results.key);
+  return {from.member, kit->leg_of_window(from.window), bundle.step, bundle.kind, results.unpacked_bytes};
 }
 
 // Returns how many it seeded.
@@ -121,7 +172,8 @@ void Work::add(std::span<const sums::Entry> entries) {
   counted.back().entries.insert(counted.back().entries.end(), entries.begin(), entries.end());
 }
 
-inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory, std::size_t rest_bytes) {
+[[gnu::always_inline]] inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory,
+                                                          std::size_t rest_bytes) {
   const auto id = static_cast<ledger::ParticleId>(trajectory - first_of_member_);
   std::byte* item = bench->results.extend(bundle.key(), sizeof id + rest_bytes);
   std::memcpy(item, &id, sizeof id);
@@ -129,22 +181,23 @@ inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory, std::si
 }
 
 void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
-  const std::size_t bytes = kit->job->record_bytes();
-  const Step every = kit->job->timeline.record_every;
   if (is_recounting()) return;
-  Step multiple = 0;  // most are at the same step
-  for (const physics::RecordKey& key : keys) {
-    if (key.step == multiple || key.step % every == 0) {
-      multiple = key.step;
-      copy_small(values.first(bytes),
-                 add_result({key.home, ResultKind::record, key.step}, key.trajectory, bytes));
-    } else {
-      std::byte* rest = add_result({key.home, ResultKind::odd_record}, key.trajectory, sizeof(Step) + bytes);
-      std::memcpy(rest, &key.step, sizeof(Step));
-      copy_small(values.first(bytes), rest + sizeof(Step));
+  with_item_size(kit->job->record_bytes(), [&](auto size) {
+    const Step every = kit->job->timeline.record_every;
+    const std::byte* record = values.data();
+    Step multiple = 0;  // most are at the same step
+    for (const physics::RecordKey& key : keys) {
+      if (key.step == multiple || key.step % every == 0) {
+        multiple = key.step;
+        copy_item(record, size, add_result({key.home, ResultKind::record, key.step}, key.trajectory, size));
+      } else {
+        std::byte* rest = add_result({key.home, ResultKind::odd_record}, key.trajectory, sizeof(Step) + size);
+        std::memcpy(rest, &key.step, sizeof(Step));
+        copy_item(record, size, rest + sizeof(Step));
+      }
+      record += size;
     }
-    values = values.subspan(bytes);
-  }
+  });
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {

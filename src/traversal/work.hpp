@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/ledger.hpp"
+#include "ledger/outbox.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
 #include "traversal/errand.hpp"
@@ -44,6 +45,7 @@ struct Workbench {
   std::unique_ptr<physics::Stepper> stepper;
   std::vector<Bytes> joined;  // for each visit
   Bins departures, results;
+  Bytes packed;
 };
 
 class Work final : public Task, private physics::Outlet {
@@ -60,7 +62,8 @@ class Work final : public Task, private physics::Outlet {
       : kit(std::move(job_kit)), bricks(std::move(provider)) {}
 
   Effort run() override;
-  bool handles_results() const { return sorting || posting || sealing; }
+  bool handles_results() const { return gathering || sorting || posting || sealing; }
+  ledger::BundleHead head_of(const Bins::Bin& results) const;
 
   // What to do. The visits are all of one member and leg, and all or none stay home.
   std::shared_ptr<const Kit> kit;
@@ -69,6 +72,7 @@ class Work final : public Task, private physics::Outlet {
   std::optional<ledger::Ledger::Seeding> seeding;
   bool seeds_recount = false;
   physics::SeedingTurn seeding_turn;
+  std::optional<ledger::Gathering> gathering;
   std::optional<ledger::Sorting> sorting;
   std::optional<ledger::Posting> posting;
   std::optional<ledger::Ledger::Sealing> sealing;
@@ -76,6 +80,7 @@ class Work final : public Task, private physics::Outlet {
   std::vector<Visit> visits;
   platform::Duration visit_time_max{};
   std::shared_ptr<const membership::View> view;
+  NodeId self = no_node;
   std::uint32_t cut = 0;  // the version when it began
 
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
@@ -83,10 +88,13 @@ class Work final : public Task, private physics::Outlet {
   std::uint64_t seeds_left = 0;
   std::vector<Released> released;  // by the posting
   std::uint64_t audit_steps = 0;   // among those of the visits
+  Bytes addressed;                 // for the outbox; their bins are left empty
   std::vector<Counted> counted;    // if the job has grids
 
  private:
   std::uint64_t seed();
+  void pack_results();
+  void address_results();
   Result<> advance(std::span<const physics::Visit> planned);
   Result<> advance_and_count(std::span<const physics::Visit> planned);
   ledger::Marks marks_of(ByteView particles) const;

@@ -1,0 +1,87 @@
+#include "base/delta_packing.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tidewright {
+namespace {
+
+// Each word differs from the item before by a number of 0 to 32 bits, of either sign.
+Bytes wandering_items(std::size_t count, std::size_t item_bytes, std::mt19937_64& random) {
+  std::vector<std::uint32_t> words(item_bytes / 4 + 1);
+  Bytes items;
+  for (std::size_t i = 0; i < count; ++i) {
+    for (std::uint32_t& word : words) {
+      const auto change = static_cast<std::uint32_t>(random() >> 32 >> random() % 48);
+      word += random() % 2 == 0 ? change : -change;
+    }
+    append(items, std::as_bytes(std::span(words)).first(item_bytes));
+  }
+  return items;
+}
+
+std::optional<Bytes> packed(ByteView items, std::size_t item_bytes) {
+  Bytes room(DeltaPacker::room_for(items.size(), 1));
+  DeltaPacker packer(items, item_bytes, 0, room.data());
+  packer.pack(items);
+  const auto bytes = packer.finish();
+  return bytes ? std::optional(Bytes(bytes->begin(), bytes->end())) : std::nullopt;
+}
+
+TEST(DeltaPacking, RunsOfAnyItemsAndWhatLiesBetweenThemComeBackExactly) {
+  std::mt19937_64 random(1);
+  for (std::size_t item_bytes = 1; item_bytes <= 300; ++item_bytes) {
+    Bytes whole;
+    std::vector<std::pair<std::size_t, std::size_t>> runs;
+    for (const std::size_t count : {0, 1, 2, 9, 700, 3}) {
+      append(whole, wandering_items(random() % 600, 1, random));
+      runs.emplace_back(whole.size(), count * item_bytes);
+      append(whole, wandering_items(count, item_bytes, random));
+    }
+    runs.emplace_back(whole.size(),
+                      whole.size() / item_bytes * item_bytes);  // of zeros, so that packing pays
+    whole.resize(whole.size() + runs.back().second);
+
+    Bytes room(DeltaPacker::room_for(whole.size(), runs.size())), back(whole.size());
+    DeltaPacker packer(whole, item_bytes, random() % 2 * 64, room.data());
+    for (const auto& [at, size] : runs) packer.pack(ByteView(whole).subspan(at, size));
+    ASSERT_TRUE(unpack_deltas(packer.finish().value(), back)) << item_bytes;
+    ASSERT_EQ(back, whole) << item_bytes;
+  }
+}
+
+TEST(DeltaPacking, NoiseIsLeftAsItIsAndStaysInItsRoom) {
+  std::mt19937_64 random(2);
+  Bytes noise(100'000);
+  for (std::byte& byte : noise) byte = static_cast<std::byte>(random());
+  for (const std::size_t run_bytes : {32, 160, 100'000}) {
+    const std::size_t room_bytes = DeltaPacker::room_for(noise.size(), noise.size() / run_bytes);
+    Bytes room(2 * room_bytes);
+    DeltaPacker packer(noise, 16, 0, room.data());
+    for (std::size_t at = 0; at < noise.size(); at += run_bytes)
+      packer.pack(ByteView(noise).subspan(at, run_bytes));
+    EXPECT_FALSE(packer.finish());
+    EXPECT_EQ(Bytes(room.begin() + room_bytes, room.end()), Bytes(room_bytes));
+  }
+}
+
+TEST(DeltaPacking, DamageNeverWritesOutsideTheWhole) {
+  std::mt19937_64 random(3);
+  const Bytes items = wandering_items(50, 20, random), sound = packed(items, 20).value();
+  Bytes back(items.size() + 64);
+  const std::span whole = std::span(back).subspan(32, items.size());
+  for (std::size_t size = 0; size < sound.size(); ++size)
+    EXPECT_FALSE(unpack_deltas(Bytes(sound.begin(), sound.begin() + size), whole)) << size;
+  EXPECT_FALSE(unpack_deltas(sound, whole.first(whole.size() - 1)));
+  for (int round = 0; round < 20'000; ++round) {
+    Bytes damaged = sound;
+    damaged[random() % (round % 2 == 0 ? 8 : damaged.size())] = static_cast<std::byte>(random());
+    unpack_deltas(damaged, whole);
+  }
+  EXPECT_EQ(Bytes(back.begin(), back.begin() + 32), Bytes(32));
+  EXPECT_EQ(Bytes(back.end() - 32, back.end()), Bytes(32));
+}
+
+}  // namespace
+}  // namespace tidewright

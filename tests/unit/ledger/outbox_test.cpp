@@ -1,0 +1,107 @@
+#include "ledger/outbox.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/delta_packing.hpp"
+#include "ledger/inbox.hpp"
+#include "unit/store/sample.hpp"
+
+namespace tidewright::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Gathered : testing::Test {
+  using Item = std::tuple<NodeId, std::uint32_t, Step, Bytes>;  // with its home and shard
+
+  void add(Bytes& addressed, NodeId home, Step step, std::size_t count) {
+    Bytes items;
+    for (; count > 0; --count) {
+      const auto id = static_cast<ParticleId>(random() % job.seeding.count);
+      append(items, bytes_of(id));
+      append(items, bytes_of(store::sample::position(id, step)));
+      sent.insert({home, id / job.plan.shard_size, step, Bytes(items.end() - size, items.end())});
+    }
+    Bytes room(DeltaPacker::room_for(items.size(), 1));
+    DeltaPacker packer(items, size, 0, room.data());
+    packer.pack(items);
+    const auto packed = packer.finish();
+    add_addressed(addressed, home, {.step = step, .unpacked_bytes = std::uint16_t(packed ? items.size() : 0)},
+                  packed.value_or(items));
+  }
+
+  std::multiset<Item> receive(const Gathering::Letter& letter) {
+    Inbox inbox(job);
+    inbox.add({letter.head, letter.bundles}, now);
+    Sorting sorting = inbox.next_sorting(true, now).value();
+    sorting.run();
+    std::multiset<Item> items;
+    for (const auto& [shard, mail] : sorting.by_shard)
+      for (const Bundle& bundle : mail.bundles)
+        for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size))
+          items.insert(
+              {letter.home, shard, Step{bundle.head.step}, Bytes(rest.begin(), rest.begin() + size)});
+    EXPECT_GE(inbox.bytes(), items.size() * size);
+    return items;
+  }
+
+  job::Job job = store::sample::make_job();
+  std::size_t size = item_bytes(job, ResultKind::record);
+  std::mt19937 random{1};
+  std::multiset<Item> sent;
+  Outbox outbox;
+  platform::Instant now{};
+};
+
+TEST_F(Gathered, EveryResultReachesItsHomeAndShardOnceInFewLetters) {
+  for (int task = 0; task < 40; ++task) {
+    Bytes addressed;
+    for (const NodeId home : {7, 0, 300})
+      add(addressed, home, task % 3 * 10, 1 + random() % (home == 0 ? 3 : 290));
+    outbox.add(std::move(addressed), now);
+  }
+  Gathering gathering = outbox.next_gathering(true, now).value();
+  gathering.run();
+  std::multiset<Item> received;
+  for (const Gathering::Letter& letter : gathering.letters) received.merge(receive(letter));
+  EXPECT_EQ(received, sent);
+  EXPECT_GT(gathering.letters.size(), 3U);
+  EXPECT_LE(gathering.letters.size(), 9U);
+}
+
+TEST_F(Gathered, ALetterThatIsCutShortOrNamesNoLegYieldsOnlyWholeBundles) {
+  Gathering gathering{.addressed = {{}}};
+  add_addressed(gathering.addressed[0], 1, {.leg = job.legs()}, Bytes(size));
+  add_addressed(gathering.addressed[0], 1, {.kind = ResultKind::several}, Bytes(size));
+  add(gathering.addressed[0], 1, 10, 20);
+  add(gathering.addressed[0], 1, 20, 20);
+  gathering.run();
+  Gathering::Letter letter = gathering.letters.at(0);
+  EXPECT_EQ(receive(letter), sent);
+  while (!letter.bundles.empty()) {
+    letter.bundles.pop_back();
+    const auto received = receive(letter);
+    EXPECT_TRUE(std::ranges::includes(sent, received) && (received.empty() || received.size() == 20));
+  }
+}
+
+TEST_F(Gathered, ResultsWaitOnlyAWhileAndSurveysFindThemUntilTheyAreSent) {
+  const auto add_some = [&](std::size_t bytes) {
+    outbox.add(Bytes(bytes), now);
+    outbox.note_source({0, 5});
+  };
+  add_some(100);
+  EXPECT_FALSE(outbox.next_gathering(false, now + 1ms));
+  const Gathering first = outbox.next_gathering(false, now + 100ms).value();
+  add_some(4 * MiB);
+  const Gathering second = outbox.next_gathering(false, now).value();
+  outbox.note_sent(second);
+  EXPECT_TRUE(outbox.sources().contains({0, 5}));
+  outbox.note_sent(first);
+  EXPECT_TRUE(outbox.sources().empty());
+}
+
+}  // namespace
+}  // namespace tidewright::ledger
