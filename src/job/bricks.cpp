@@ -73,12 +73,13 @@ field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
     for (int axis = 0; axis < 3; ++axis) count *= divide_up(cells_along(job, axis), tile[axis]);
     return count;
   };
-  // An owner reads whole pieces, unless those are too few to go round. Then it gets their rows from readers.
+  // An owner reads whole pieces, unless those are too few to go round, or are whole levels, which differ much
+  // in their particles. Then it gets their rows from readers.
   field::Index tile = usual_read_brick(job), of_pieces = tile;
   for (int axis = 0; axis < 3; ++axis)
     while (4 * of_pieces[axis] < (axis == 0 ? 4 : 3) * piece_of(job)[axis]) of_pieces[axis] += tile[axis];
   tile[0] = of_pieces[0];
-  if (count_of(of_pieces) >= nodes) tile = of_pieces;
+  if (count_of(of_pieces) >= nodes && piece_of(job)[1] < cells_along(job, 1)) tile = of_pieces;
   const auto is_small = [&] {
     return count_of(tile) > tiles_per_node_max * nodes ||
            (count_of(tile) > 2 * nodes && 8 * std::int64_t{tile[1]} * tile[2] <= tile_rows_by_levels_max / 2);

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::int64_t span_min = 2;  // a window's snapshots
-constexpr std::int64_t span_to_hurry = 3;
+constexpr std::int64_t span_to_hurry = 3, span_to_wait = 6;
 constexpr platform::Duration patience = 2s;         // with an asker that gets no further
 constexpr platform::Duration reply_time = 200ms;    // for it to say that it has
 constexpr platform::Duration watch_period = 500ms;  // the question or its answer may be lost
@@ -16,6 +16,11 @@ constexpr platform::Duration watch_period = 500ms;  // the question or its answe
 constexpr double work_ratio_max = 4;
 constexpr platform::Duration waiting_granted = 3s, waiting_gap_max = 300ms;
 constexpr double waiting_share_max = 0.8;
+
+bool has_whole_levels(const field::Description& field) {
+  const field::Layout& layout = field.files.layouts[field.files.stretch(0, 0, 0).layout];
+  return std::int64_t{layout.slab[1]} * layout.piece_slabs[1] >= field.axes[1].cells();
+}
 
 }  // namespace
 
@@ -41,8 +46,10 @@ bool Pacer::is_early(const Shelf& shelf, const Ask& ask) {
 
   // An asker that has asked for two snapshots beyond `outside` will want it again only for a brick that
   // particles enter. To wait for that too would leave no room to read ahead. But in the smallest cache, or if
-  // pieces hold many times, too much would be read twice.
-  const bool may_hurry = span >= span_to_hurry && shelf.field().files.slab_snapshots_max() == 1;
+  // pieces hold many times, too much would be read twice. Whole levels would be decoded again for one brick,
+  // so those are waited for wherever there is room.
+  const bool may_hurry = span >= span_to_hurry && shelf.field().files.slab_snapshots_max() == 1 &&
+                         (span < span_to_wait || !has_whole_levels(shelf.field()));
   const double passed =
       may_hurry ? times[outside + direction] * static_cast<double>(direction) : Cursors::never;
 

@@ -63,7 +63,8 @@ std::optional<field::Index> Readers::cell_in_tile(const field::Slabs& slabs) con
     const std::int32_t cells = std::max(field_.axes[axis].cells(), 1);
     const auto side = static_cast<std::int32_t>(
         std::min<std::int64_t>(std::int64_t{first.size[axis]} * layout.piece_slabs[axis], cells));
-    if (side > 2 * std::int64_t{grid_.tile[axis]}) return std::nullopt;
+    // If it spans the axis, the owners of the middle would do all the reading.
+    if (side > (side < cells ? 2 : 1) * std::int64_t{grid_.tile[axis]}) return std::nullopt;
     const std::int32_t begin =
         field_.axes[axis].reversed ? first.first[axis] + first.size[axis] - side : first.first[axis];
     cell[axis] = std::clamp(begin + (side - 1) / 2, 0, cells - 1);

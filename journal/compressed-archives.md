@@ -1,0 +1,45 @@
+# Compressed archives: the usual GRIB is unpacked in place, and levels go round
+
+**The problem.** Reading was nearly free in the main benchmark, and is not for users. [`bench/compressed`](../bench/compressed/README.md) has their formats, scalars, and too little memory.
+All figures here are single runs at an eighth of its size, on 4 nodes and 4 cores of a busy machine. Processor seconds vary by a tenth or more.
+
+## GRIB
+
+Helpers took half of all processor time on `grib-ccsds`, and only a fifth of that was decompression. For each field ecCodes parsed the header and made doubles, and the floats crossed a socket.
+Each helper first loaded its tables. Every node also had every header labelled, and a forecast's headers all differ, by their step and member.
+
+| Processor seconds | 0.8.0 | Before | After both changes |
+|---|---|---|---|
+| `grib-simple` | 38 | 26 | 23 |
+| `grib-ccsds` | 46 | 35 | 32 |
+| `grib-complex` | 43 | 36 | 27 |
+
+The first two columns had analyses in every layout, which are cheaper to label. `submit` went from 1.2-1.9 s to 0.4-0.7.
+
+- **Simple, complex and CCSDS packing are unpacked in the node,** the last by libaec. This bends [our rule on parsers](libraries-in-helpers.md): the code is 200 lines, and leaves whatever is unusual or flawed to ecCodes.
+  A test holds it to ecCodes's bits on 2,000 random messages.
+- **The step and the member are taken out of a header** before it is labelled, and answers are kept. So all of an ensemble's files ask one question.
+
+libaec takes about 7 ns a value, our complex unpacking 4, and libdeflate 5 to 6. Those are the floor now. We did not time ISA-L against libdeflate.
+
+## Whole levels
+
+With few parcels, `netcdf-levels` read its files 1.4 to 1.9 times, and 5.3 times with memory for seven snapshots, where 0.8.0 read them 1.06 times.
+
+We blamed the pacer, which lets readers drop a snapshot that stragglers may still want. Turning that off hid the first symptom, and not the second.
+**The cause was the tiles.** One that covered three quarters of a chunk's rows counted as a whole chunk. So a level was cut into 144 rows and 36, and two of four nodes did all the reading and most of the stepping.
+
+| Times read, with memory for so many snapshots | 32 | 15 | 7 |
+|---|---|---|---|
+| Before | 1.4 to 1.9 | | 5.3 |
+| Tiles of rows, and levels in turn | 1.03 | 1.11 | 1.03 |
+| And readers with room for six snapshots wait for stragglers | 1.03 | 1.03 | 1.03 |
+
+Tiles of whole levels would send less wind. But they are few, and some nodes got half as many again as their share, so they were dropped.
+
+## Leads
+
+- With one member on each node (`tuning.teams = 4`), the job took a fifth less processor time and sent under half, but read 1.04 to 1.6 times. Such a node has no room to read ahead, which one thread hides and eight may not.
+- A very sparse member decodes every level that it touches: 78 parcels a member took 8 processor seconds, and 1,500 times as many took 22.
+- Members whose values share a chunk, and that take turns, each decode it.
+- Fields with a bitmap, JPEG 2000 and PNG still go to a helper.
