@@ -64,6 +64,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [How little to ask of etcd](the-coordinator-and-etcd.md)
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)
 - [Second copies go half way round the ring, and slow is not the same as silent](second-copies.md)
+- [Zones, three copies and drains are one rule for counting](zones-and-drains.md)
+- [A restarted node serves from an index, and counts only what it has reread](serving-before-checking.md)
 - [A chunk counts after a restart only if a mark says that it was synced](sync-marks.md)
 - [Physics is a guest: workers, and no tricks](physics-is-a-guest.md)
 - [Bad physics was once caught inside the node](guarding-physics.md)

@@ -40,10 +40,35 @@ Shelf::Shelf(platform::Platform platform, std::size_t unsynced_bytes_max, std::f
   log_.open([this](const Log::Listing& listing) {
     listed_(listing);
     for (const auto& [name, file] : log_.files()) unscanned_.push_back(name);
-    std::ranges::sort(unscanned_, {},
-                      [this](const std::string& name) { return log_.files().at(name).number; });
-    recover();
+    indexes_.load(listing, std::bind_front(&Shelf::offer, this), [this] { begin_scans(); });
   });
+}
+
+void Shelf::offer(Findings::Chunks listed) {
+  for (auto& [key, entry] : listed) {
+    offered_.insert(entry.place.file);
+    if (inventory_.find(key) == nullptr) unsynced_.add(key, std::move(entry));
+  }
+  changed_();
+}
+
+void Shelf::withdraw_offers(const std::string& name) {
+  if (offered_.erase(name) == 0) return;
+  const JobId job = job_named_by(name).value();
+  const auto& entries = unsynced_.entries();
+  for (auto next = entries.lower_bound({job}); next != entries.end() && next->first.job == job;) {
+    const auto held = next++;
+    if (held->second.place.file == name) unsynced_.remove(held->first);
+  }
+}
+
+// Those without a whole index come first, since nothing else tells what is in them.
+void Shelf::begin_scans() {
+  std::erase_if(unscanned_, [this](const std::string& name) { return !log_.files().contains(name); });
+  std::ranges::sort(unscanned_, {}, [this](const std::string& name) {
+    return std::pair(!indexes_.covers(name), log_.files().at(name).number);
+  });
+  recover_next();
 }
 
 const std::pair<const ChunkKey, Entry>* Shelf::readable_from(ChunkKey key) const {
@@ -80,9 +105,13 @@ void Shelf::recover_next() {
   while (!unscanned_.empty()) {
     const std::string name = std::move(unscanned_.back());
     unscanned_.pop_back();
-    if (!log_.files().contains(name)) continue;
+    if (!log_.files().contains(name)) {
+      withdraw_offers(name);
+      continue;
+    }
     const platform::Instant began = platform_.clock.now();
     return scan_log(platform_.disk, name, log_.files().at(name).size, [this, name, began](Findings findings) {
+      withdraw_offers(name);
       if (log_.files().contains(name)) take(name, std::move(findings), platform_.clock.now() - began);
       recover_next();
     });
@@ -106,6 +135,8 @@ void Shelf::take(const std::string& name, Findings findings, platform::Duration 
     inventory_.add(key, std::move(entry));
   }
   for (auto& [key, entry] : findings.unmarked) {
+    if (const Entry* other = unsynced_.find(key); other != nullptr && offered_.contains(other->place.file))
+      unsynced_.remove(key);
     if (readable(key) != nullptr) continue;
     unsynced_.add(key, std::move(entry));
     unwritten_.push_back(key);
@@ -212,6 +243,7 @@ void Shelf::erase(JobId job) {
   refused_bytes_ = 0;
   inventory_.remove(job);
   unsynced_.remove(job);
+  indexes_.erase(job);
   log_.erase(job);
   changed_();
 }
@@ -276,6 +308,7 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
       doubt.due = platform::Instant::max();  // until it has been scanned
       unscanned_.insert(unscanned_.begin(), name);
     }
+    if (!recovering_) indexes_.update(*listed);
     if (!unscanned_.empty()) recover();
     done(std::move(lost));
   });

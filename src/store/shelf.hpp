@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "store/index_files.hpp"
 #include "store/later.hpp"
 #include "store/log.hpp"
 #include "store/messages.hpp"
@@ -20,7 +21,8 @@ class Shelf {
 
   const Log& log() const { return log_; }
   const Inventory& inventory() const { return inventory_; }
-  // Intact chunks that may never have been synced, and that the disk has not yet taken again.
+  // Chunks that can be read but do not count: those that may never have been synced, and that the disk has
+  // not yet taken again; and those that an index lists, until their file has been scanned.
   const Inventory& unsynced() const { return unsynced_; }
   std::set<ShardKey> take_changed();  // in either
   // The first chunk of either kind from this key on, or null.
@@ -68,6 +70,9 @@ class Shelf {
     std::uint32_t scans = 0;
   };
 
+  void offer(Findings::Chunks listed);
+  void withdraw_offers(const std::string& name);
+  void begin_scans();
   void recover();
   void recover_next();
   void take(const std::string& name, Findings findings, platform::Duration took);
@@ -85,12 +90,14 @@ class Shelf {
   Later later_;
   Log log_;
   Inventory inventory_, unsynced_;
+  IndexFiles indexes_{platform_.disk, log_, inventory_};
+  std::set<std::string> offered_;  // files whose chunks are in unsynced_ on the word of an index
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
   std::string last_bad_file_;
   std::size_t refused_bytes_ = 0;
 
-  bool checked_ = false, recovering_ = false;
+  bool checked_ = false, recovering_ = true;
   std::vector<std::string> unscanned_;
   std::map<std::string, Doubt> doubts_;
   std::vector<ChunkKey> unwritten_;  // of unsynced_: those still to be tried in this round

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration repeat_after = 1s;
 constexpr Duration other_target_after = 5s;  // the link to the first may be cut
+constexpr Duration steady_after = 45s;
 constexpr std::size_t targets_max = 8;
 constexpr std::size_t orders_max = 1024;  // for one node in one pulse: it would queue no more
 // Whatever jobs come first, they leave room for the more urgent orders of later ones.
@@ -17,6 +18,19 @@ constexpr Duration stuck_after = other_target_after * (targets_max + 1);
 
 std::size_t turn_since(Duration first_ordered_at, const Census& census) {
   return static_cast<std::size_t>((census.now - first_ordered_at) / (other_target_after + census.pace.slack));
+}
+
+// Whether it will have so many copies once its holders have checked their disks, which may take hours. A node
+// that keeps starting anew is not waited for.
+bool awaits_check(const Catalog::Stretch& stretch, const Census& census, std::uint32_t copies) {
+  std::vector<NodeId> holders = stretch.keepers;
+  for (const NodeId node : stretch.holders) {
+    const NodeFacts& facts = census.nodes[node];
+    if (census.view.stays(node) && !facts.status.disk.checked && facts.status.disk.fault.empty() &&
+        census.now - facts.joined_at > steady_after)
+      holders.push_back(node);
+  }
+  return store::count_copies(census.view, holders, census.spread()) >= copies;
 }
 
 // `next` gives the best node that it may use, or no_node. The choices go round the first few that it gives.
@@ -52,10 +66,12 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
     if (census.now - shard.since < (at_once ? census.pace.patience() : grace)) continue;
 
     shard.ordered_at = census.now;
-    if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
-    const std::size_t turn = turn_since(*shard.first_ordered_at, census);
+    const Duration first_ordered_at =
+        std::exchange(shard.first_ordered_at, std::nullopt).value_or(census.now);
+    const std::size_t turn = turn_since(first_ordered_at, census);
     for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.spread())) {
-      if (stretch.copies != 1) continue;
+      if (stretch.copies != 1 || awaits_check(stretch, census, 2)) continue;
+      shard.first_ordered_at = first_ordered_at;
       // Every holder tries a target before the next is taken, so that in time every pair has had a turn.
       const NodeId source = stretch.holders[turn % stretch.holders.size()];
       if (orders[source].copy.size() >= orders_max) continue;
@@ -90,6 +106,7 @@ void Copies::top_up(const Catalog& catalog, const Census& census, OrdersByNode& 
         catalog.is_done() && census.now - shard.since < repair_grace + census.pace.slack;
     for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.spread())) {
       if (!catalog.is_thin(stretch) || (may_be_a_pause && stretch.lasting == stretch.copies)) continue;
+      if (awaits_check(stretch, census, catalog.wanted())) continue;
       if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
       const std::size_t turn = turn_since(*shard.first_ordered_at, census);
       const NodeId source = stretch.holders[(store::turn_of(index) + turn) % stretch.holders.size()];
@@ -173,7 +190,8 @@ void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNo
     if (catalog.cover(index).first_double == legs_) continue;
     std::vector<NodeId> sources;
     for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.spread())) {
-      if (stretch.copies != 2 || catalog.is_thin(stretch)) continue;
+      if (stretch.copies != 2 || catalog.is_thin(stretch) || awaits_check(stretch, census, store::copies_max))
+        continue;
       const NodeId source = stretch.holders[index % stretch.holders.size()];
       if (asked[source] || orders[source].copy.size() >= spare_orders_max) continue;
       sources.push_back(source);

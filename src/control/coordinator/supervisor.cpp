@@ -19,6 +19,12 @@ constexpr Duration spares_after = 3s;  // of its end, when it is most likely to 
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
+bool is_any_checking(const Census& census) {
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && !census.nodes[node].status.ready) return true;
+  return false;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& clock, spdlog::logger& log)
@@ -296,6 +302,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   }
   reason_ = reason_to_pause(census, leave);
   is_beyond_repair_ = missing > 0 && !reason_.empty();
+  if (reason_.empty() && missing == 0 && is_any_checking(census)) reason_ = checking_disks;
   if (reason_.empty()) {
     reason_ =
         missing > 0 ? being_traced_again : "some results have only one living copy, and are being copied";
