@@ -143,7 +143,7 @@ is_gone() {
 }
 is_stuck() {
   "$TIDEWRIGHT" status --json "$id" 2>/dev/null |
-    grep -E '"reason": *"(etcd has lost the job|it was begun by Tidewright)' >/dev/null
+    grep -E '"reason": *"(etcd has lost the job|no living node has part of the job|it was begun by Tidewright)' >/dev/null
 }
 # Waits until the job has ended, or shows that it never can.
 cannot_end() {

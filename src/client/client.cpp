@@ -48,6 +48,27 @@ Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
   return answer_in<control::Accepted>(std::move(outcome)).map([](control::Accepted) {});
 }
 
+Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submission) {
+  const std::size_t per_piece = control::seeds_per_piece(submission.job.seeding.columns.size());
+  const std::uint64_t rows = submission.job.seeding.listed ? submission.job.seed_rows() : 0;
+  if (rows > control::seed_pieces_max * per_piece) {
+    return bad_input(fmt::format(
+        "particles: with a file or `from`, each particle has a row, and a job may have {} rows like "
+        "these, not {}; use fewer particles, or trace new releases in a job of their own",
+        control::seed_pieces_max * per_piece, rows));
+  }
+  for (std::uint64_t first = 0; first < rows; first += per_piece) {
+    const Result<> stored = acceptance_in(enquirer.ask(
+        ask::UploadSeeds{id, static_cast<std::uint32_t>(first / per_piece),
+                         job::pack_seeds(submission.rows_of({first, std::min(first + per_piece, rows)})),
+                         static_cast<std::uint32_t>(divide_up(rows, per_piece))}));
+    if (stored) continue;
+    if (first > 0) std::ignore = enquirer.ask(ask::DropSeeds{id});
+    return unavailable(stored.error().message);
+  }
+  return {};
+}
+
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
 void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
   if (control::has_ended(status.state) || (enquirer.is_crowded() && !status.reason.empty())) return;
@@ -88,22 +109,7 @@ Result<JobId> Client::submit(job::Submission submission) {
   }
 
   const JobId id = connection_->random();
-  const std::size_t values = submission.job.seeding.columns.size(),
-                    per_piece = control::seeds_per_piece(values);
-  const std::uint64_t rows = submission.job.seeding.listed ? submission.job.seed_rows() : 0;
-  if (const std::uint64_t most = control::all_seeds_bytes_max / control::seed_bytes(values); rows > most) {
-    return bad_input(
-        fmt::format("particles: with a file or `from`, each particle has a row, and a cluster takes {} rows "
-                    "like these, not "
-                    "{}; use fewer particles, or trace new releases in a job of their own",
-                    most, rows));
-  }
-  for (std::uint64_t first = 0; first < rows; first += per_piece) {
-    const auto piece = static_cast<std::uint32_t>(first / per_piece);
-    const std::uint64_t end = std::min(first + per_piece, rows);
-    TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, submission.rows_of({first, end}),
-                                                         static_cast<std::uint32_t>(rows - end)})));
-  }
+  TW_TRY(upload_seeds(*enquirer_, id, submission));
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable) {
     return unavailable(accepted.error().message + " (if the job was taken after all, its id is " +

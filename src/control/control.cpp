@@ -5,6 +5,7 @@
 #include "control/election.hpp"
 #include "control/relay.hpp"
 #include "control/route.hpp"
+#include "control/seed_intake.hpp"
 #include "control/worker.hpp"
 
 namespace tidewright::control {
@@ -25,6 +26,7 @@ class Control::Parts final : public platform::Network::Receiver {
         links_(platform.network),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
         worker_(platform.log, bulletin_, store, tracer),
+        intake_(platform.clock, store),
         tick_alarm_(platform.clock.alarm([this] { tick(); })),
         report_alarm_(platform.clock.alarm([this] { report(true); })) {
     self_.incarnation = platform.random() | 1;
@@ -183,8 +185,9 @@ class Control::Parts final : public platform::Network::Receiver {
     if (epoch <= lead_epoch_) return;
     follow(lead.address, epoch);
     if (lead.incarnation != self_.incarnation) return;
-    coordinator_ = std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view(),
-                                                 std::max(beat_.pace.strain, strain_.value()));
+    coordinator_ =
+        std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view(),
+                                      std::max(beat_.pace.strain, strain_.value()), renewal_.nodes_expected);
   }
 
   void follow(const std::string& address, Epoch epoch) {
@@ -306,6 +309,7 @@ class Control::Parts final : public platform::Network::Receiver {
     for (job::Crash& crash : report.crashes) crash.at -= platform::seconds(platform_.clock.now() - began_);
     if (!recognised_) report.self = self_;
     worker_.describe_store(report);
+    intake_.take_troubles(report.store_troubles);
     if (!introduced_) {
       links_.reply(pulse_sender_, std::move(report));
       return;
@@ -314,7 +318,7 @@ class Control::Parts final : public platform::Network::Receiver {
     report.control_messages = links_.messages();
     if (etcd_fault_) report.etcd_fault = etcd_fault_();
     if (etcd_room_) report.etcd_room = etcd_room_();
-    report.activities = tracer_.activities();
+    report.activities = worker_.activities();
     for (job::Activity& activity : report.activities) {
       if (activity.trouble) activity.trouble->message = abridged(std::move(activity.trouble->message));
     }
@@ -340,6 +344,16 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
+    if (const auto* piece = std::get_if<ask::UploadSeeds>(&request.question)) {
+      const auto reply = [this, from, number = request.number](Answer answer) {
+        links_.reply(from, Reply{number, true, bulletin_.version(), lead_address_, std::move(answer)});
+      };
+      if (const Result<> room =
+              coordinator_ && piece->piece == 0 ? coordinator_->check_room(*piece) : Result<>();
+          !room)
+        return reply(room.error());
+      return introduced_ ? intake_.take(*piece, reply) : reply(Error{Error::Kind::unavailable, ""});
+    }
     const auto* definition = std::get_if<ask::Definition>(&request.question);
     if (definition != nullptr && !worker_.remembers(definition->job) &&
         store_.deeds().contains(definition->job) && store_.deeds().at(definition->job).defined) {
@@ -393,6 +407,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Relay relay_;
   Bulletin bulletin_;
   Worker worker_;
+  SeedIntake intake_;
   std::optional<Election> election_;  // once the disk's id is known
   std::unique_ptr<Coordinator> coordinator_;
 

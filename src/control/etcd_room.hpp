@@ -24,9 +24,7 @@ constexpr std::uint64_t room_for_entries(std::uint64_t free_bytes, std::uint64_t
   if (free_bytes <= unused_log_bytes) return free_bytes;
   const std::uint64_t filled = (free_bytes - unused_log_bytes) / (2 * log_file_bytes) * log_file_bytes;
   const std::uint64_t beside_one_more = free_bytes - std::min(free_bytes, filled + log_file_bytes);
-  // Or a cluster whose log is at the end of a file could take no job at all. It is too little for seeds.
-  const std::uint64_t for_tiny_jobs = std::min<std::uint64_t>(free_bytes / 18, 4 * MiB);
-  return std::max({unused_log_bytes + filled, beside_one_more, for_tiny_jobs});
+  return std::max(unused_log_bytes + filled, beside_one_more);
 }
 
 }  // namespace tidewright::control

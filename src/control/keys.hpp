@@ -29,9 +29,9 @@ struct JobRecord {
   // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
   JobStatus status;
   bool uploading = true;
-  std::uint32_t seed_pieces = 0;
-  std::uint64_t place = 0;  // in the order of submission
-  job::Job outline;         // the engine, and what cuts the job into shards and legs
+  std::uint32_t seed_pieces = 0;  // up to 0.9.0, seeds lay under keys::data()
+  std::uint64_t place = 0;        // in the order of submission
+  job::Job outline;               // the engine, and what cuts the job into shards and legs
   // Its state is `deleted`, but only for an upload that seemed unfinished. No node erases anything for that.
   bool dropped = false;
   std::uint64_t definition_bytes = 0;  // 0.4.0 did not count them
@@ -80,8 +80,6 @@ inline std::string definition(JobId id, std::uint32_t piece) { return definition
 // 0.5.0 had one key, "outcomes", with no checksum. It is passed over, and these are written from a deed.
 inline std::string outcomes(JobId id) { return data(id) + "ends/"; }
 inline std::string outcomes(JobId id, std::uint32_t piece) { return outcomes(id) + job_id_text(piece); }
-inline std::string seeds(JobId id) { return data(id) + "seeds/"; }
-inline std::string seeds(JobId id, std::uint32_t piece) { return seeds(id) + job_id_text(piece); }
 
 }  // namespace keys
 }  // namespace tidewright::control

@@ -63,8 +63,9 @@ struct Orders {
   std::vector<ledger::TraceOrder> trace;
   std::vector<std::pair<JobId, std::uint32_t>> abandon;  // shards
   std::vector<store::CopyOrder> copy;
+  std::vector<JobId> unseed;  // uploads that no job came of
 
-  void serialize(auto& archive) { archive(trace, abandon, copy); }
+  void serialize(auto& archive) { archive(trace, abandon, copy, unseed); }
 };
 
 // The part of a pulse that is for one node.

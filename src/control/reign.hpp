@@ -27,6 +27,8 @@ struct Renewal {
   std::function<void(Reign)> start_anew;
   // As that was last given. A coordinator that cannot reach the registry does not know, and goes on calling.
   Reign lapsed;
+  // After a move: an empty registry is filled only once so many have come, or have had time to.
+  std::uint32_t nodes_expected = 0;
 };
 
 }  // namespace tidewright::control

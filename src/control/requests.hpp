@@ -7,20 +7,12 @@
 
 #include <variant>
 
+#include "control/seed_pieces.hpp"
 #include "control/status.hpp"
 
 namespace tidewright::control {
 
 constexpr std::size_t definition_bytes_max = 6 * MiB;
-constexpr std::size_t plain_seeds_per_piece = 16384;
-// Of all jobs together. A full etcd would take no write, not even the one that deletes a job.
-constexpr std::uint64_t all_seeds_bytes_max = 4 * GiB;
-constexpr std::uint64_t seed_bytes(std::size_t values) { return 32 + 8 * values; }  // in etcd
-// A seed with this many starting values takes the room of this many plain ones, at most.
-constexpr std::size_t seed_weight(std::size_t values) { return 1 + divide_up(values, std::size_t{4}); }
-constexpr std::size_t seeds_per_piece(std::size_t values) {
-  return plain_seeds_per_piece / seed_weight(values);
-}
 
 namespace ask {
 
@@ -28,16 +20,24 @@ namespace ask {
 struct Shape {
   void serialize(auto&) {}
 };
-// Before Submit, for a job with a seed file: its rows, in pieces, in order. Answer: Accepted.
+// Before Submit, for a job with a seed file: its rows, in pieces, in order. Answer: Accepted, once two disks
+// have it.
 struct UploadSeeds {
   JobId job = 0;
   std::uint32_t piece = 0;
-  std::vector<job::Seed> seeds;    // seeds_per_piece() of them, except in the last piece
-  std::uint32_t rows_to_come = 0;  // in later pieces
+  Bytes rows;                // seeds_per_piece() of them, packed; or fewer in the last piece
+  std::uint32_t pieces = 1;  // in all
 
-  void serialize(auto& archive) { archive(job, piece, seeds, rows_to_come); }
+  void serialize(auto& archive) { archive(job, piece, rows, pieces); }
 };
-// Answer: Accepted, once the job is durable. Its plan must be complete.
+// Instead of Submit, if the client gives up. Answer: Accepted.
+struct DropSeeds {
+  JobId job = 0;
+
+  void serialize(auto& archive) { archive(job); }
+};
+// Answer: Accepted, once the registry has the job, and two disks its deed and seeds. Its plan must be
+// complete.
 struct Submit {
   JobId job = 0;
   job::Job definition;
@@ -122,7 +122,7 @@ struct Drained {
 
 using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
                               ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
-                              ask::Outcomes, ask::SetService, ask::Drained>;
+                              ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds>;
 
 struct Accepted {
   void serialize(auto&) {}

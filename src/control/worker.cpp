@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/at_work.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::control {
 
@@ -21,23 +22,38 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   const std::size_t nodes = bulletin_.view()->members.size();
   for (const auto& [job, shard] : directive.orders.abandon) {
     if (started_.contains(job)) tracer_.abandon(job, shard);
+    if (seed_fetchers_.contains(job)) seed_fetchers_.at(job).abandon(shard);
   }
   for (const ledger::TraceOrder& order : directive.orders.trace) {
     const auto job = started_.find(order.job);
     if (job != started_.end() && order.shard < job->second->shards() && order.first_leg < order.end_leg &&
         order.end_leg <= job->second->legs()) {
-      const AtWork at_work(order.job);
-      if (order.outcome) store_.expect({order.job, order.shard, order.end_leg - 1}, *order.outcome);
-      tracer_.trace(order);
+      seed_fetchers_.contains(order.job) && order.shard < job->second->particle_shards()
+          ? seed_fetchers_.at(order.job).take(order)
+          : trace(order);
     }
   }
   for (const store::CopyOrder& order : directive.orders.copy) {
     if (order.to < nodes) store_.copy(order);
   }
+  for (const JobId job : directive.orders.unseed) store_.drop_seeds(job);
   for (const Traced& traced : pulse.beat.traced) {
     const AtWork at_work(traced.status.id);
     if (started_.contains(traced.status.id)) tracer_.hear(traced.status.id, traced.pulse);
   }
+}
+
+void Worker::trace(ledger::TraceOrder order) {
+  const AtWork at_work(order.job);
+  if (order.outcome) store_.expect({order.job, order.shard, order.end_leg - 1}, *order.outcome);
+  tracer_.trace(std::move(order));
+}
+
+std::vector<job::Activity> Worker::activities() {
+  std::vector<job::Activity> all = tracer_.activities();
+  for (job::Activity& activity : all)
+    if (seed_fetchers_.contains(activity.job)) seed_fetchers_.at(activity.job).add_to(activity);
+  return all;
 }
 
 void Worker::remember(JobId id, ByteView definition) {
@@ -64,6 +80,7 @@ void Worker::start_and_stop(const Beat& beat) {
   std::erase_if(started_, [&](const auto& job) {
     if (wanted.contains(job.first)) return false;
     log_.info("job {}: stopping", job_id_text(job.first));
+    seed_fetchers_.erase(job.first);
     tracer_.stop(job.first);
     store_.stop(job.first);
     return true;
@@ -73,12 +90,15 @@ void Worker::start_and_stop(const Beat& beat) {
     log_.info("job {}: starting", job_id_text(known.id));
     const AtWork at_work(known.id);
     tracer_.start(known.id, known.job);
+    if (known.job->seeding.listed)
+      seed_fetchers_.try_emplace(known.id, store_, known.job, std::bind_front(&Worker::trace, this));
   }
 }
 
 // Only on a tombstone: a job that is merely unknown might mean that the registry has been lost.
 void Worker::erase_deleted() {
   for (const JobId job : store_.jobs()) {
+    if (bulletin_.is_deleted(store::seeds_id(job))) store_.erase(job);
     if (!bulletin_.is_deleted(job) || started_.contains(job)) continue;
     log_.info("job {}: erasing, since it was deleted", job_id_text(job));
     store_.erase(job);
@@ -127,7 +147,9 @@ bool Worker::on_store_change() {
   };
   const auto filed = static_cast<std::size_t>(std::ranges::count_if(started_, is_finished));
   const bool more_filed = std::exchange(endings_filed_, filed) < filed;
-  return std::exchange(last_leg_came_, false) || more_filed;
+  const bool new_deed =
+      std::exchange(deeds_filed_, store_.deeds().size()) < store_.deeds().size() && store_.is_checked();
+  return std::exchange(last_leg_came_, false) || more_filed || new_deed;
 }
 
 void Worker::describe_store(Report& report) {

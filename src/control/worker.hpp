@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/messages.hpp"
+#include "control/seed_fetcher.hpp"
 #include "control/tracer.hpp"
 #include "platform/platform.hpp"
 
@@ -18,10 +19,11 @@ class Worker {
   // For a pulse whose news is in the bulletin, once the store and the tracer have its view.
   void obey(const Pulse& pulse, const Directive& directive);
   void acknowledge_inventory(std::uint64_t change) { feed_.acknowledge(change); }
-  // Returns whether the coordinator should hear at once, because a shard's last leg or a job's end has
-  // arrived.
+  // Returns whether the coordinator should hear at once, because a shard's last leg, a new deed or a job's
+  // end has arrived.
   bool on_store_change();
   void describe_store(Report& report);
+  std::vector<job::Activity> activities();
 
   bool remembers(JobId job) const { return std::ranges::count(remembered_, job, &Remembered::id) > 0; }
   // What this node can tell a client by itself.
@@ -30,6 +32,7 @@ class Worker {
  private:
   void remember(JobId id, ByteView definition);
   void start_and_stop(const Beat& beat);
+  void trace(ledger::TraceOrder order);
   void erase_deleted();
   void count_noted();
   void feed_chunks();
@@ -42,7 +45,8 @@ class Worker {
   Tracer& tracer_;
 
   std::map<JobId, job::SharedJob> started_;
-  std::vector<JobId> repairs_;  // of those
+  std::vector<JobId> repairs_;                  // of those
+  std::map<JobId, SeedFetcher> seed_fetchers_;  // for those that have stored seeds
   // Kept after a job ends, so that its results can be read while etcd is down.
   struct Remembered {
     JobId id;
@@ -54,9 +58,10 @@ class Worker {
   InventoryFeed feed_;
   std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
   std::map<JobId, store::Holding> deeds_fed_;
-  bool has_fed_all_ = false;                                             // the store may be older than this
-  bool last_leg_came_ = false;                                           // of a started job
-  std::size_t endings_filed_ = 0;                                        // likewise
+  bool has_fed_all_ = false;       // the store may be older than this
+  bool last_leg_came_ = false;     // of a started job
+  std::size_t endings_filed_ = 0;  // likewise
+  std::size_t deeds_filed_ = 0;
   std::uint64_t erased_as_of_ = 0, buried_as_of_ = 0, noted_as_of_ = 0;  // versions of the bulletin
   // Deleted jobs that the coordinator does not know of, as of a version and of a number of burials.
   std::vector<JobId> untold_;

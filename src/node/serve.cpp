@@ -56,6 +56,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   std::mt19937_64 random(seed);
 
   bool anew = false;
+  settings.renewal.nodes_expected = cluster.nodes;
   settings.renewal.lapsed = lapsed;
   settings.renewal.start_anew = [&](control::Reign reign) {
     lapsed = reign;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "store/seeds.hpp"
+
 namespace tidewright::store {
 namespace {
 
@@ -11,6 +13,14 @@ constexpr std::size_t questions_each_holder_max = 3;
 
 auto not_found(ChunkKey key) {
   return unavailable(fmt::format("no holder could serve leg {} of shard {}", key.leg, key.shard));
+}
+
+Result<Checkpoint> read_seeds(ByteView chunk) {
+  const std::optional<ChunkHeader> header = check_chunk(chunk);
+  if (!header || header->slices != 1) return unavailable("the chunk is damaged");
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  const ByteView rows = sums_in(chunk.first(offsets[1]).subspan(offsets[0]));
+  return Checkpoint{header->tally, Bytes(rows.begin(), rows.end())};
 }
 
 }  // namespace
@@ -38,8 +48,8 @@ void CheckpointFinder::on_fetched(const Fetched& fetched) {
   if (found == searches_.end()) return;
   const std::optional<ChunkHeader> header = read_header(fetched.chunk);
   if (header && header->key == fetched.key) {
-    if (const Result<Checkpoint> checkpoint = read_checkpoint(fetched.chunk))
-      return finish(fetched.key, checkpoint);
+    const auto read = holds_seeds(header->tally) ? read_seeds : read_checkpoint;
+    if (const Result<Checkpoint> checkpoint = read(fetched.chunk)) return finish(fetched.key, checkpoint);
   }
   // The shelf is one of those that must deny it.
   Search& search = found->second;

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/stored.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::store {
 namespace {
@@ -38,13 +39,16 @@ std::optional<std::uint32_t> format_named_by(const std::string& name) {
   return std::nullopt;
 }
 
-std::string log_name(JobId job, std::uint64_t number) {
-  return fmt::format("{:016x}-{:08x}.chunks", job, number);
+// Seeds are named for their job, and so that a person can tell them from what can be traced again.
+std::string log_name(JobId id, std::uint64_t number, bool of_seeds) {
+  return fmt::format("{:016x}-{:08x}{}", of_seeds ? seeds_id(id) : id, number,
+                     of_seeds ? seeds_suffix : ".chunks");
 }
 
 std::optional<JobId> job_named_by(const std::string& name) {
-  const JobId job = hex_at(name, 0);
-  return name == log_name(job, hex_at(name, 17)) ? std::optional(job) : std::nullopt;
+  const bool of_seeds = name.ends_with(seeds_suffix);
+  const JobId id = of_seeds ? seeds_id(hex_at(name, 0)) : hex_at(name, 0);
+  return name == log_name(id, hex_at(name, 17), of_seeds) ? std::optional(id) : std::nullopt;
 }
 
 Log::Log(platform::Platform platform, std::function<void()> changed)
@@ -168,7 +172,7 @@ void Log::append_group() {
   start_step([this] { finish_group(); });
   std::map<std::string, std::uint64_t> ends;
   for (Write& write : group_) {
-    const std::string name = file_for(write.job);
+    const std::string name = file_for(write);
     std::uint64_t& end = ends.try_emplace(name, files_.at(name).size).first->second;
     write.place = {name, end};
     end += write.chunk.size();
@@ -221,10 +225,12 @@ void Log::finish_group() {
   next();
 }
 
-std::string Log::file_for(JobId job) {
+std::string Log::file_for(const Write& write) {
+  const JobId job = write.job;
   const auto [current, fresh] = current_.try_emplace(job);
   if (fresh) {
-    current->second = log_name(job, next_number_);
+    current->second =
+        log_name(job, next_number_, holds_seeds(load<ChunkHeader>(write.chunk.view().data()).tally));
     files_[current->second] = {.job = job, .number = next_number_++, .barren = true};
     changed_();
   }

@@ -15,7 +15,7 @@ namespace tidewright::store {
 // The format of a data folder, if this is the name of the file that tells it.
 std::optional<std::uint32_t> format_named_by(const std::string& name);
 
-std::string log_name(JobId job, std::uint64_t number);
+std::string log_name(JobId id, std::uint64_t number, bool of_seeds);
 // The job whose chunks a file holds, if it is such a file.
 std::optional<JobId> job_named_by(const std::string& name);
 
@@ -79,7 +79,7 @@ class Log {
   void next();
   void append_group();
   void finish_group();
-  std::string file_for(JobId job);
+  std::string file_for(const Write& write);
   void start_step(std::function<void()> then);
   platform::Disk::Done<> part_of_step(const std::string& name);
 

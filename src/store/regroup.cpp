@@ -4,6 +4,7 @@
 
 #include "store/log.hpp"
 #include "store/paper_files.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::store {
 namespace {
@@ -73,15 +74,27 @@ Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, Clus
   return {};
 }
 
+std::string stem_of(const std::string& name) { return name.substr(0, name.find('.') + 1); }
+
+// A file of chunks, and what belongs to it.
+std::vector<std::string> namesakes(const Listed& listed, const std::string& name) {
+  const std::string stem = stem_of(name);
+  return {listed.names.lower_bound(stem), listed.names.lower_bound(stem + '\x7f')};
+}
+
 Result<> empty_into(const Listed& from, Listed& to) {
   for (const std::string& name : from.names) {
     const std::optional<JobId> job = job_named_by(name);
     if (!job) continue;
     // Nodes number their files by the clock, so low numbers are free.
     std::string as = name;
-    for (std::uint64_t number = 0; to.names.contains(as); ++number) as = log_name(*job, number);
-    TW_TRY(from.folder->give(name, *to.folder, as));
-    to.names.insert(as);
+    for (std::uint64_t number = 0; !namesakes(to, as).empty(); ++number)
+      as = log_name(*job, number, name.ends_with(seeds_suffix));
+    for (const std::string& each : namesakes(from, name)) {
+      const std::string renamed = stem_of(as) + each.substr(stem_of(name).size());
+      TW_TRY(from.folder->give(each, *to.folder, renamed));
+      to.names.insert(renamed);
+    }
   }
   to.bytes += from.bytes;
   for (const std::string& name : from.names) {

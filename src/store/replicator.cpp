@@ -1,5 +1,7 @@
 #include "store/replicator.hpp"
 
+#include "store/seeds.hpp"
+
 namespace tidewright::store {
 namespace {
 
@@ -79,6 +81,11 @@ bool Replicator::advance(Pending& pending) {
   planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
   const Spread spread = spread_for(pending);
   const std::uint32_t turn = pending.ticket.bytes < bulk_bytes ? 0 : turn_of(pending.ticket.key.shard);
+  // All of a job's seeds come through one node.
+  const ChunkKey key = pending.ticket.key;
+  const NodeId anchor = holds_seeds(load<ChunkHeader>(pending.chunk->data()).tally)
+                            ? static_cast<NodeId>((key.job + key.shard) % view_->members.size())
+                            : self_;
   while (!stored_twice(*view_, planned, spread)) {
     std::size_t passed_over = 0;
     const auto usable = [&](NodeId candidate) {
@@ -88,7 +95,7 @@ bool Replicator::advance(Pending& pending) {
       ++passed_over;
       return false;
     };
-    const NodeId node = ring_.next_holder(*view_, self_, planned, usable, turn, spread);
+    const NodeId node = ring_.next_holder(*view_, anchor, planned, usable, turn, spread);
     if (node == no_node) return false;
     planned.push_back(node);
     pending.trying.push_back(node);

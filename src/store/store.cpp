@@ -7,6 +7,7 @@
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
+#include "store/seeds.hpp"
 #include "store/server.hpp"
 #include "store/watched_disk.hpp"
 
@@ -22,7 +23,8 @@ std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored
 
 struct Store::Parts final : platform::Network::Receiver {
   Parts(platform::Platform given, ClusterId cluster, std::size_t unstored_bytes)
-      : disk(given.disk, given.clock, [this] { on_hang_or_answer(); }),
+      : own_seeds(seeds_tally(cluster)),
+        disk(given.disk, given.clock, [this] { on_hang_or_answer(); }),
         platform{given.clock,      given.network, disk,         given.registry,
                  given.background, given.objects, given.random, given.log},
         announcement(platform.clock.alarm([this] { announce(); })),
@@ -135,6 +137,7 @@ struct Store::Parts final : platform::Network::Receiver {
     if (listener) listener();
   }
 
+  const Tally own_seeds;
   WatchedDisk disk;
   bool all_have_changed = false;
   platform::Platform platform;
@@ -214,6 +217,17 @@ void Store::erase(JobId job) {
 }
 
 void Store::copy(const CopyOrder& order) { parts_->repairer.copy(order); }
+
+void Store::keep_seeds(JobId job, std::uint32_t piece, const Bytes& rows, std::function<void()> done) {
+  parts_->keep(seal_sums({seeds_id(job), piece, 0}, {&rows, 1}, parts_->own_seeds), std::move(done));
+}
+
+void Store::drop_seeds(JobId job) {
+  const auto* held = parts_->shelf.readable_from({seeds_id(job)});
+  if (held != nullptr && held->first.job == seeds_id(job) && is_checked() && !deeds().contains(job) &&
+      held->second.tally.digest == parts_->own_seeds.digest)
+    erase(seeds_id(job));
+}
 
 void Store::file(JobId job, Deed deed) { parts_->papers.file(job, std::move(deed)); }
 

@@ -73,6 +73,12 @@ class Store final : public Keeper {
   // queue full, is forgotten. It has worked when the other node's holdings say so.
   void copy(const CopyOrder& order);
 
+  // As keep(), on disks that the piece's number chooses. fetch_checkpoint() gives the rows back, as its
+  // particles. See store/seeds.hpp.
+  void keep_seeds(JobId job, std::uint32_t piece, const Bytes& rows, std::function<void()> done);
+  // Erases them, unless the job's deed is here, or they are another cluster's.
+  void drop_seeds(JobId job);
+
   // Best effort: it has worked when deeds() says so.
   void file(JobId job, Deed deed);
   // Gives whatever is intact. It may never call back.

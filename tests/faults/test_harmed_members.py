@@ -192,10 +192,13 @@ def test_a_member_keeps_its_seat_and_its_data_until_it_has_room(root, begin, tmp
     assert not (rig.data(2) / "etcd/data.old").exists()
 
 
-def check_that_only_a_small_job_is_taken(call, folder):
-    (folder / "seeds.csv").write_text("x,y\n" + "0.5,0.5\n" * 3_000_000)
-    large = call("submit", write_job(folder, particles={"count": None, "file": "seeds.csv"}))
-    assert large.returncode == 1 and "too large for the disk of etcd" in large.stderr, large.stderr
+def check_that_etcd_takes_no_seeds(call, folder, databases):
+    """The store takes them or refuses them, and either way etcd is left as it was."""
+    large = call("submit", job_with_seeds(folder, 3_000_000))
+    assert large.returncode == 0 or (large.returncode == 1 and "disk" in large.stderr), large.stderr
+    sizes = [database.stat().st_size for database in folder.glob(f"{databases}/member/snap/db")]
+    assert len(sizes) == 3 and max(sizes) < 4 << 20
+    assert large.returncode == 1 or call("delete", large.stdout.strip()).returncode == 0
     small = call("submit", write_job(folder, particles={"count": 50}))
     assert small.returncode == 0, small.stderr
     assert call("wait", small.stdout.strip()).returncode == 0
@@ -204,7 +207,8 @@ def check_that_only_a_small_job_is_taken(call, folder):
 def test_seeds_cannot_fill_the_disks_of_members(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
     accepts_a_job(rig)
-    check_that_only_a_small_job_is_taken(rig.call, tmp_path)
+    check_that_etcd_takes_no_seeds(rig.call, tmp_path, "nodes/*/data/etcd/data")
+    assert not rig.stopped_by_themselves()
 
 
 def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
@@ -212,7 +216,10 @@ def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
     disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")
     try:
         cluster.up(2, 1).trace(write_job(tmp_path, particles={"count": 50}))
-        check_that_only_a_small_job_is_taken(lambda *arguments: cluster(*arguments, expect=None), tmp_path)
+        check_that_etcd_takes_no_seeds(
+            lambda *words: cluster(*words, expect=None), tmp_path, "disk/cluster/etcd/*/data"
+        )
+        Etcd(cluster.file).await_votes()
     finally:
         cluster.down()
         disk.unmount()
@@ -225,16 +232,18 @@ def job_with_seeds(folder, rows):
     return write_job(folder, particles={"count": None, "file": "seeds.csv"}, time=one_step)
 
 
-def test_small_seed_files_stop_before_a_log_file_that_has_no_room(root, begin, tmp_path):
+def test_small_seed_files_need_no_room_in_the_log(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 5, with_disks=True)).rig
     accepts_a_job(rig)
     for node in rig.etcd_nodes:
-        leave_free(rig.data(node), 120)  # of which the database takes half before the log's file ends
+        leave_free(rig.data(node), 120)
     job = job_with_seeds(tmp_path, 60_000)
+    taken = []
     while (answer := rig.call("submit", job)).returncode == 0:
-        pass
+        taken.append(answer.stdout.strip())
     assert [len(list(rig.data(node).glob("etcd/data/member/wal/*.wal"))) for node in rig.etcd_nodes] == [1, 1, 1]
-    assert "too large for the disk of etcd" in answer.stderr
+    assert len(taken) > 40 and "disks" in answer.stderr  # more than a file of the log holds
+    assert all(rig.call("delete", job_id).returncode == 0 for job_id in taken[:10])
     assert rig.call("submit", write_job(tmp_path, particles={"count": 50})).returncode == 0
 
 

@@ -2,17 +2,30 @@
 
 import contextlib
 import itertools
+import random
 import shutil
 import signal
+import tomllib
 
 import jobs
+import tomli_w
 from product import PATIENCE_S, tidewright, until
 from rig import copy_folder, frozen
 
 
-def under_way(trial, kind=jobs.synthetic):
+def from_a_seed_file(folder, name, threads, **options):
+    """Particles are released until near the end, so each allocation needs the seeds again."""
+    job, dice = jobs.synthetic(folder, name, threads, **options), random.Random(name)
+    times = [0 if row % 2 == 0 else dice.uniform(0, 5) for row in range(job.trajectories)]
+    rows = [f"{dice.random()},{dice.random()},{dice.random()},{time}\n" for time in times]
+    (folder / f"{name}.csv").write_text("x,y,z,time\n" + "".join(rows))
+    job.file.write_text(tomli_w.dumps(tomllib.loads(job.file.read_text()) | {"particles": {"file": f"{name}.csv"}}))
+    return job
+
+
+def under_way(trial):
     """With no `wait`, since none outlasts a move."""
-    job = trial.submit(trial.write(kind, leg_s=0.25))
+    job = trial.submit(trial.write(from_a_seed_file, leg_s=0.25))
     trial.advance(job)
     trial.read_a_prefix(job)
     return job

@@ -210,7 +210,8 @@ def test_results_on_the_machines_own_disks_need_the_same_machines(slurm, tmp_pat
     shutil.rmtree(state)
 
 
-def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path):
+@pytest.mark.parametrize("lost", ["data/0/*", "data/*/*.seeds"])
+def test_a_job_is_traced_anew_only_if_every_copy_of_its_seeds_is_lost(slurm, tmp_path, lost):
     state, job = tmp_path / "state", GatedJob(tmp_path)
     (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0\n" * 500)
     text = tomllib.loads(job.file.read_text()) | {"particles": {"file": "seeds.csv"}}
@@ -221,7 +222,8 @@ def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path
     until(lambda: Cluster(state).status(first)["stored_until"] > 0 and list(state.glob("data/1/*.job")), "it is kept")
     slurm("scancel", allocation)
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
-    shutil.rmtree(state / "data/0")
+    for file in filter(Path.is_file, state.glob(lost)):
+        file.unlink()
     job.let_through()
-    assert trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() != first
+    assert (trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() == first) == (lost == "data/0/*")
     shutil.rmtree(state)

@@ -7,18 +7,21 @@ constexpr std::size_t traced_jobs_max = 8;
 // Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
 constexpr std::size_t hindered_jobs_max = 8;
 constexpr Duration set_aside_for = 15s;
-constexpr std::size_t seeds_per_pulse_max = 65536;
 
 constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
 constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
 constexpr Duration forming_max = 3s, informed_within = 10s;
+// After a move, and from the last join: for nodes that have not come, and for those that are checking their
+// disks.
+constexpr Duration arrival_awaited_for = 1min, check_awaited_for = 10min;
 constexpr Duration spares_after = 3s;  // of the last repair
 
 }  // namespace
 
 Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self,
-                         Epoch epoch, membership::View inherited, Duration inherited_strain)
+                         Epoch epoch, membership::View inherited, Duration inherited_strain,
+                         std::uint32_t nodes_expected)
     : platform_(platform),
       watch_(watch),
       links_(links),
@@ -26,6 +29,7 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       epoch_(epoch),
       inherited_(std::move(inherited)),
       inherited_strain_(inherited_strain),
+      nodes_expected_(nodes_expected),
       tenure_(platform, watch, epoch, self_.incarnation),
       roster_(tenure_, watch, self_, [this](Roster::Joined joined) { on_join(std::move(joined)); }),
       book_(
@@ -41,8 +45,9 @@ void Coordinator::on_join(Roster::Joined joined) {
     nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
-    deeds_.emplace(platform_.log, links_, book_, *nodes_);
-    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, supervisors_, outlook_);
+    deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_);
+    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, seeds_, supervisors_,
+                  outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
   }
@@ -61,6 +66,7 @@ void Coordinator::on_record(const JobRecord& record) {
   if (const auto known = supervisors_.find(id); known != supervisors_.end()) {
     known->second.set_record(record);
   } else if (record.status.state != JobState::deleted) {
+    if (outlook_.forming) nodes_expected_ = 0;  // an earlier coordinator has filled the registry
     const double age_s = platform_.clock.calendar_seconds() - record.status.submitted_at;
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
     supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
@@ -84,6 +90,7 @@ void Coordinator::on_bundle(Bundle bundle) {
   if (accusations && nodes_->judge()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
   take_stock();
+  if (std::exchange(deeds_changed_, false)) desk_->poll();
 }
 
 void Coordinator::on_report(const Report& report, NodeId relay) {
@@ -108,7 +115,9 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
 void Coordinator::on_holdings(NodeId node, InventoryDelta::Key key,
                               const std::vector<store::Holding>& holdings) {
   const auto [id, shard] = key;
+  deeds_changed_ |= shard == deed_shard;
   if (shard == deed_shard) return deeds_->report(node, id, filed_in(holdings));
+  if (seeds_.report(node, key, holdings, watch_.now())) return;
   if (const auto supervisor = supervisors_.find(id); supervisor != supervisors_.end())
     return supervisor->second.catalog().replace(node, shard, holdings);
   auto& held = unclaimed_[id];
@@ -143,6 +152,7 @@ void Coordinator::on_new_incarnation(NodeId node) {
   for (auto& [id, held] : unclaimed_)
     held.erase(held.lower_bound({node, 0}), held.lower_bound({node + 1, 0}));
   deeds_->forget(node);
+  seeds_.forget(node);
 }
 
 void Coordinator::on_standing_change(NodeId node) {
@@ -183,7 +193,7 @@ void Coordinator::pulse() {
   nodes_->judge();
   nodes_->follow(roster_);
   look_around();
-  deeds_->restore(outlook_.gathering);
+  deeds_->restore(outlook_.gathering, nodes_expected_ > 0);
   take_stock();
   OrdersByNode orders = reconcile();
 
@@ -208,6 +218,13 @@ void Coordinator::pulse() {
   desk_->poll();
 }
 
+// A job that is restored sooner is traced again where a latecomer has its results, or may have been deleted.
+bool Coordinator::have_all_arrived() const {
+  const Duration quiet_for = watch_.now() - nodes_->last_join_at();
+  if (!nodes_->all_ready()) return quiet_for > check_awaited_for;
+  return nodes_->alive() >= nodes_expected_ || quiet_for > arrival_awaited_for;
+}
+
 void Coordinator::look_around() {
   const Census census = nodes_->census();
   const Duration tenure = census.now - began_at_;
@@ -219,8 +236,9 @@ void Coordinator::look_around() {
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.pace.nodes);
   }
   outlook_.forming = !informed_ && tenure < forming_max;
-  outlook_.gathering =
-      !informed_ || nodes_->any_checking() || census.now - nodes_->last_join_at() < stragglers_within;
+  if (nodes_expected_ > 0 && have_all_arrived()) nodes_expected_ = 0;
+  outlook_.gathering = nodes_expected_ > 0 || !informed_ || nodes_->any_checking() ||
+                       census.now - nodes_->last_join_at() < stragglers_within;
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
   std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();
   if (trouble != outlook_.trouble) platform_.log.warn(trouble.empty() ? "jobs can run again" : trouble);
@@ -250,8 +268,12 @@ void Coordinator::provide_for(Supervisor& job) {
   if (job.needs_outcomes()) {
     if (const SharedBytes outcomes = book_.outcomes(id)) job.catalog().confirm(*outcomes);
   }
+  if (job.wants_tracing() && seeds_.has_lacked(id, watch_.now())) {
+    return job.set_loss(
+        "no living node has part of the job's seed file, so what is not stored cannot be traced: start the "
+        "nodes that are away, or submit it again");
+  }
   const char* lost = !job.wants_tracing()                                         ? nullptr
-                     : book_.has_lost(keys::seeds(id))                            ? "seed file"
                      : book_.has_lost(keys::definition(id))                       ? "definition"
                      : job.needs_outcomes() && book_.has_lost(keys::outcomes(id)) ? "checksums"
                                                                                   : nullptr;
@@ -310,16 +332,23 @@ OrdersByNode Coordinator::reconcile() {
   OrdersByNode orders;
   std::set<JobId> traced = choose_traced(true, census);
   traced.merge(choose_traced(false, census));
-  std::size_t seeds_sent = 0;
+  if (!outlook_.gathering) {
+    seeds_.sweep([this](JobId id) { return book_.has(id) || deeds_->is_returning(id); }, census, orders);
+  }
   busy_ = false;
   for (const auto& [place, id] : by_place) {
     Supervisor& supervisor = supervisors_.at(id);
     provide_for(supervisor);
     leave.may_trace = traced.contains(id);
     leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
-    const JobId job = id;
+    if (informed_ && !leave.checking && supervisor.state() != JobState::deleted)
+      seeds_.spread(id, census, orders);
     supervisor.reconcile(
-        census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
+        census, leave,
+        [&](std::uint32_t shard) {
+          return seeds_.holders(supervisor.id(), supervisor.outline(), shard, census);
+        },
+        orders);
     busy_ |= !has_ended(supervisor.state());
     // A job that cannot move may stay so for good, and must not hold back the spares of others.
     if (supervisor.state() == JobState::repairing &&
@@ -332,17 +361,6 @@ OrdersByNode Coordinator::reconcile() {
     if (supervisor.state() == JobState::deleted && supervisor.catalog().is_empty()) supervisors_.erase(id);
   }
   return orders;
-}
-
-std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint32_t shard,
-                                                            std::size_t& sent) {
-  const job::Job& outline = supervisors_.at(id).outline();
-  const job::TrajectoryRange range = outline.trajectories_of(shard);
-  const std::size_t values = outline.seeding.columns.size(), weight = range.size() * seed_weight(values);
-  if (sent > 0 && sent + weight > seeds_per_pulse_max) return std::nullopt;
-  auto seeds = book_.seeds(id, range.first % outline.seed_rows(), range.size(), values);
-  if (seeds) sent += weight;
-  return seeds;
 }
 
 void Coordinator::announce(const JobStatus& status) {

@@ -9,11 +9,14 @@ namespace tidewright::control {
 class Coordinator final : private Nodes::Listener {
  public:
   Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self, Epoch epoch,
-              membership::View inherited, Duration inherited_strain);
+              membership::View inherited, Duration inherited_strain, std::uint32_t nodes_expected);
 
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
   void on_deed(FetchedDeed fetched);
+  Result<> check_room(const ask::UploadSeeds& first) const {
+    return informed_ ? SeedFiles::check_room(first.pieces, nodes_->census()) : Result<>();
+  }
   bool registry_went_back() const { return tenure_.went_back(); }
   // Its owner should then destroy it. Until then it can do no harm.
   bool deposed() const { return tenure_.deposed(); }
@@ -35,7 +38,7 @@ class Coordinator final : private Nodes::Listener {
   std::set<JobId> choose_traced(bool open, const Census& census);
   void provide_for(Supervisor& job);
   OrdersByNode reconcile();
-  std::optional<std::vector<job::Seed>> seeds_of(JobId id, std::uint32_t shard, std::size_t& sent);
+  bool have_all_arrived() const;
   void announce(const JobStatus& status);
   bool is_slow() const;
 
@@ -46,10 +49,12 @@ class Coordinator final : private Nodes::Listener {
   const Epoch epoch_;
   membership::View inherited_;
   const Duration inherited_strain_;
+  std::uint32_t nodes_expected_;  // 0 once they are no longer waited for
 
   Tenure tenure_;
   Roster roster_;
   JobBook book_;
+  SeedFiles seeds_;
   std::optional<Nodes> nodes_;  // these three, once the roster is known
   std::optional<Deeds> deeds_;
   std::optional<Desk> desk_;
@@ -63,7 +68,7 @@ class Coordinator final : private Nodes::Listener {
   Duration began_at_{}, busy_at_{}, repaired_at_{};
   std::uint64_t unrepaired_ = 0;  // shards of done jobs that lacked a copy, at the last pulse
   platform::Instant pulsed_at_;
-  bool hurrying_ = false;
+  bool hurrying_ = false, deeds_changed_ = false;
   std::unique_ptr<platform::Alarm> pulse_alarm_;
 };
 

@@ -99,11 +99,12 @@ bool Deeds::is_on_a_living_node(JobId id) const {
          });
 }
 
-// Those that have chunks or an earlier deed. If they are too few or too slow, others stand in.
+// Those that have chunks, seeds or an earlier deed. If they are too few or too slow, others stand in.
 std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stamp) {
   const Census census = nodes_.census();
   std::set<NodeId> involved;
   for (const NodeId node : job.catalog().holders()) involved.insert(node);
+  for (const NodeId node : seeds_.living_holders(job.id(), census.view)) involved.insert(node);
   for (const auto& [node, filed] : kept.filed) involved.insert(node);
   std::erase_if(involved, [&](NodeId node) { return !census.view.stays(node); });
   std::vector<NodeId> nodes(involved.begin(), involved.end());
@@ -188,7 +189,8 @@ void Deeds::spread(const Supervisor& job) {
   const JobRecord* record = recorded(job.id());
   if (record == nullptr || record->status.state == JobState::deleted || returning_.contains(job.id())) return;
   const Stamp stamp = stamp_of(record->status);
-  const std::tuple state{stamp, nodes_.view().version, job.catalog().holder_changes()};
+  const std::tuple state{stamp, nodes_.view().version,
+                         job.catalog().holder_changes() + seeds_.holder_changes(job.id())};
   const Kept& kept = jobs_[job.id()];
   if (jobs_sent_ >= jobs_per_pulse_max || bytes_sent_ >= bytes_per_pulse_max) return;
   if (kept.settled == state || (stamp.rank == Rank::open && job.is_covered())) return;
@@ -204,7 +206,7 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
   return is_twice(job.id(), stamp);
 }
 
-void Deeds::restore(bool gathering) {
+void Deeds::restore(bool gathering, bool arriving) {
   const Duration now = nodes_.census().now;
   jobs_sent_ = bytes_sent_ = 0;
   if (std::exchange(judged_view_, nodes_.view().version) != nodes_.view().version) {
@@ -228,7 +230,7 @@ void Deeds::restore(bool gathering) {
   std::size_t burials = 0;
   for (const auto& [id, since] : returning_) {
     if (best(id).rank != Rank::deleted) {
-      if (!gathering || recorded(id) != nullptr || now - since > gathering_max) fetch(id);
+      if (!gathering || recorded(id) != nullptr || (!arriving && now - since > gathering_max)) fetch(id);
     } else if (burials++ < burials_per_pulse_max) {
       book_.end({.id = id, .state = JobState::deleted}, [](Result<>) {});
     }

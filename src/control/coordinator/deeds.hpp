@@ -3,21 +3,23 @@
 #pragma once
 
 #include "control/coordinator/nodes.hpp"
+#include "control/coordinator/seed_files.hpp"
 #include "control/coordinator/supervisor.hpp"
 
 namespace tidewright::control {
 
 class Deeds {
  public:
-  Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes)
-      : log_(log), links_(links), book_(book), nodes_(nodes) {}
+  Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes, const SeedFiles& seeds)
+      : log_(log), links_(links), book_(book), nodes_(nodes), seeds_(seeds) {}
 
   void report(NodeId node, JobId id, const store::Filed& filed);
   void forget(NodeId node);
   void on_fetched(FetchedDeed fetched);
 
   // Once a pulse. While nodes are still `gathering`, one may yet bring word that a lost job was deleted.
-  void restore(bool gathering);
+  // While they are `arriving` after a move, that is waited for however long it takes.
+  void restore(bool gathering, bool arriving);
   // Once a pulse for each job, after restore().
   void spread(const Supervisor& job);
   // For a job that is about to be recorded as done. Returns whether two disks have that in its deed.
@@ -69,6 +71,7 @@ class Deeds {
   Links& links_;
   JobBook& book_;
   Nodes& nodes_;
+  const SeedFiles& seeds_;
 
   std::map<JobId, Kept> jobs_;
   std::set<JobId> unjudged_;  // reported since the last pulse

@@ -82,6 +82,8 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
     if (job.state() != JobState::running && job.catalog().has_single_copies())
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));
+    if (seeds_.relies_on_leavers(id, job.outline(), census))
+      other = fmt::format("the seeds of job {} are being copied", job_id_text(id));
     if (job.needs_outcomes() || !deeds_.outlasts_drain(id))
       other = fmt::format("the record of job {} is being copied", job_id_text(id));
   }

@@ -7,8 +7,9 @@ namespace tidewright::control {
 
 class Departures {
  public:
-  Departures(Roster& roster, const Nodes& nodes, const Deeds& deeds, const Supervisors& supervisors)
-      : roster_(roster), nodes_(nodes), deeds_(deeds), supervisors_(supervisors) {}
+  Departures(Roster& roster, const Nodes& nodes, const Deeds& deeds, const SeedFiles& seeds,
+             const Supervisors& supervisors)
+      : roster_(roster), nodes_(nodes), deeds_(deeds), seeds_(seeds), supervisors_(supervisors) {}
 
   // Has the change written, unless it is refused.
   Result<> begin(const ask::SetService& change);
@@ -25,6 +26,7 @@ class Departures {
   Roster& roster_;
   const Nodes& nodes_;
   const Deeds& deeds_;
+  const SeedFiles& seeds_;
   const Supervisors& supervisors_;
 };
 

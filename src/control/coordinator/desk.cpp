@@ -27,24 +27,29 @@ Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why
 }  // namespace
 
 Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book,
-           Nodes& nodes, const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook)
+           Nodes& nodes, const Deeds& deeds, SeedFiles& seeds, const Supervisors& supervisors,
+           const Outlook& outlook)
     : platform_(platform),
       links_(links),
       tenure_(tenure),
       book_(book),
       nodes_(nodes),
       deeds_(deeds),
+      seeds_(seeds),
       supervisors_(supervisors),
       outlook_(outlook),
-      departures_(roster, nodes, deeds, supervisors) {}
+      departures_(roster, nodes, deeds, seeds, supervisors) {}
 
 void Desk::on_request(platform::Peer from, Request request) {
   const Ticket ticket{from, request.number, platform_.clock.now(), nodes_.census().now};
   Question& question = request.question;
   const auto* cancellation = std::get_if<ask::Cancel>(&question);
   const auto* deletion = std::get_if<ask::Delete>(&question);
-  if (std::holds_alternative<ask::UploadSeeds>(question) || std::holds_alternative<ask::Submit>(question)) {
-    change(ticket, question);
+  if (const auto* submission = std::get_if<ask::Submit>(&question)) {
+    submit(ticket, *submission);
+  } else if (const auto* upload = std::get_if<ask::DropSeeds>(&question)) {
+    seeds_.abandon(upload->job);
+    reply(ticket, Accepted{});
   } else if (cancellation != nullptr && supervisors_.contains(cancellation->job) &&
              !deeds_.is_returning(cancellation->job)) {
     cancel(ticket, cancellation->job);
@@ -60,15 +65,15 @@ void Desk::on_request(platform::Peer from, Request request) {
   }
 }
 
-void Desk::change(const Ticket& ticket, const Question& question) {
-  const bool repeated = book_.find(*job_in(question)) != nullptr;
+void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
+  const JobId id = submission.job;
+  const bool repeated = book_.find(id) != nullptr;
   if (!repeated && !outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
-  if (const auto* piece = std::get_if<ask::UploadSeeds>(&question)) {
-    book_.upload(*piece, nodes_.census(), acknowledgement(ticket));
-  } else {
-    const auto& submission = std::get<ask::Submit>(question);
-    book_.submit(submission.job, submission.definition, nodes_.census(), acknowledgement(ticket));
-  }
+  if (!repeated && !seeds_.claim(id, submission.definition, nodes_.census()))
+    return reply(ticket, not_now("some of the job's seeds are on no living node: submit it again"));
+  book_.submit(id, submission.definition, nodes_.census(), [this, ticket, id](Result<> written) {
+    written ? wait(ticket, ask::Submit{id}) : reply(ticket, written.error());
+  });
 }
 
 void Desk::cancel(const Ticket& ticket, JobId id) {
@@ -98,10 +103,6 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
     written ? wait(ticket, awaited) : reply(ticket, written.error());
   });
-}
-
-JobBook::Done Desk::acknowledgement(const Ticket& ticket) {
-  return [this, ticket](Result<> written) { reply(ticket, written ? Answer(Accepted{}) : written.error()); };
 }
 
 bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
@@ -175,6 +176,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (deleted) return no_such_job(id);
 
   const Supervisor& supervisor = supervisors_.at(id);
+  if (std::holds_alternative<ask::Submit>(question)) return judge_submission(supervisor, waited);
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
     return supervisor.status(nodes_.census());
@@ -202,6 +204,15 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     return std::nullopt;
   }
   return not_now("the job has only just arrived");
+}
+
+// A move leaves the registry behind, so a job is taken only once the disks have all of it.
+std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) const {
+  if (deeds_.is_safe(job.id()) &&
+      (!job.is_open() || seeds_.has_copies(job.id(), job.outline(), 2, nodes_.census())))
+    return Accepted{};
+  if (waited < fresh_for) return std::nullopt;
+  return not_now(outlook_.trouble.empty() ? "the job is not yet on two nodes' disks" : outlook_.trouble);
 }
 
 // Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
@@ -235,7 +246,7 @@ std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Dra
 }
 
 bool Desk::is_erased(JobId id) const {
-  if (deeds_.is_on_a_living_node(id)) return false;
+  if (deeds_.is_on_a_living_node(id) || !seeds_.living_holders(id, nodes_.view()).empty()) return false;
   const Census census = nodes_.census();
   const auto supervisor = supervisors_.find(id);
   if (supervisor == supervisors_.end()) return true;

@@ -17,7 +17,7 @@ class Desk {
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
-       const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook);
+       const Deeds& deeds, SeedFiles& seeds, const Supervisors& supervisors, const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
   // Looks again at the requests that are waiting.
@@ -30,14 +30,14 @@ class Desk {
     platform::Instant came_at;
     Duration came_in{};  // the same by the watch, as rounds are
   };
-  void change(const Ticket& ticket, const Question& question);
+  void submit(const Ticket& ticket, const ask::Submit& submission);
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);
-  JobBook::Done acknowledgement(const Ticket& ticket);
 
   // Returns false if the request must wait.
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
+  std::optional<Answer> judge_submission(const Supervisor& job, Duration waited) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
   bool is_erased(JobId id) const;
@@ -53,6 +53,7 @@ class Desk {
   JobBook& book_;
   Nodes& nodes_;
   const Deeds& deeds_;
+  SeedFiles& seeds_;
   const Supervisors& supervisors_;
   const Outlook& outlook_;
   Departures departures_;

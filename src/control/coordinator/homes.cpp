@@ -273,9 +273,9 @@ std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Ca
     if (!order.outcome) return std::nullopt;
   }
   if (outline_.seeding.listed && index < outline_.particle_shards()) {
-    auto rows = seeds(index);
-    if (!rows) return std::nullopt;
-    order.seeds = std::move(*rows);
+    auto holders = seeds(index);
+    if (!holders) return std::nullopt;
+    order.seed_holders = std::move(*holders);
   }
   for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.spread())) {
     if (stretch.end_leg == order.first_leg) order.holders = std::move(stretch.holders);

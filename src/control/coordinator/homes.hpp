@@ -9,7 +9,7 @@ namespace tidewright::control {
 
 using OrdersByNode = std::map<NodeId, Orders>;
 // A shard's rows of the seed file, or nothing if they cannot be had just now.
-using SeedSource = std::function<std::optional<std::vector<job::Seed>>(std::uint32_t shard)>;
+using SeedSource = std::function<std::optional<ledger::SeedHolders>(std::uint32_t shard)>;
 
 class Homes {
  public:

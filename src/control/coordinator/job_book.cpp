@@ -14,20 +14,13 @@ constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
 constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;
-constexpr std::uint64_t all_bytes_max = 7 * GiB;  // of definitions and seeds: well within etcd's quota
-constexpr std::uint64_t tiny_upload_bytes = 64 * KiB, small_upload_bytes = 4 * MiB;
-constexpr std::uint64_t left_by_seeds_bytes = 8 * MiB;  // for tiny jobs and etcd's own entries
+constexpr std::uint64_t all_bytes_max = 7 * GiB;   // with earlier versions' seeds: well within etcd's quota
+constexpr std::uint64_t margin_bytes = 512 * KiB;  // for jobs' ends, deletions and etcd's own entries
 constexpr Duration reported_within = 3s;
 constexpr Duration upload_given_up_after = 10min;
 constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
 
-bool is_well_formed(const std::vector<job::Seed>& piece) {
-  const std::size_t values = piece.empty() ? 0 : piece.front().values.size();
-  return piece.size() <= seeds_per_piece(values) &&
-         std::ranges::all_of(piece, [&](const job::Seed& seed) { return seed.values.size() == values; });
-}
-
-Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
+Result<> check(const job::Job& job) {
   if (job.engine != TIDEWRIGHT_VERSION) {
     return failure(
         fmt::format("the job was built by Tidewright {}, but the cluster runs {}: submit it with that",
@@ -40,10 +33,6 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
   if (divide_up(job.seeding.count, job.plan.shard_size) + job.plan.sum_parts >
       job::shards_max / job.field.members) {
     return failure("the job has too many shards");
-  }
-  if (job.seeding.listed &&
-      seed_pieces != divide_up(job.seed_rows(), seeds_per_piece(job.seeding.columns.size()))) {
-    return failure("the job's seeds did not all arrive: submit it again");
   }
   return {};
 }
@@ -189,71 +178,39 @@ Result<> JobBook::check_room(JobId id, const JobRecord& record) const {
     definitions += each.record.definition_bytes;
     seeds += seed_bytes_of(each.record);
   }
-  if (seeds > all_seeds_bytes_max) {
-    return failure(
-        fmt::format("the rows of all jobs' seed files may take {} GiB together: delete a job, or "
-                    "place the particles in the physics' seed()",
-                    all_seeds_bytes_max / GiB));
-  }
   if (definitions > all_definitions_bytes_max || definitions + seeds > all_bytes_max) {
-    return failure(fmt::format(
-        "all jobs, with their physics, may take {} GiB together, and {} with their seed files: delete some",
-        all_definitions_bytes_max / GiB, all_bytes_max / GiB));
+    return failure(fmt::format("all jobs, with their physics, may take {} GiB together: delete some",
+                               all_definitions_bytes_max / GiB));
   }
   return {};
 }
 
 // A member whose disk is full dies, and without most of them no job can be deleted to make room.
-Result<> JobBook::claim_disks(const Census& census, std::uint64_t total, std::uint64_t left,
-                              std::uint64_t next, std::uint64_t margin) {
-  const bool is_small = total <= small_upload_bytes;
-  std::uint64_t needed = left + margin;
-  // So that it need not stop halfway, once the member's reserve has grown.
-  if (!is_small && left == total) needed += total;
-  const auto short_of = [&](std::uint64_t bytes) -> std::optional<NodeId> {
+Result<> JobBook::claim_disks(const Census& census, std::uint64_t bytes) {
+  std::uint64_t needed = bytes + margin_bytes;
+  const auto short_of = [&](std::uint64_t wanted) -> std::optional<NodeId> {
     std::uint32_t lacking = 0;
     for (NodeId node = 0; node < census.nodes.size(); ++node) {
       const EtcdRoom& room = census.nodes[node].etcd_room;
-      if (!census.view.alive(node) || room.disks == 0 || room.bytes >= bytes) continue;
-      if (!is_small || ++lacking > room.disks / 2) return node;
+      if (!census.view.alive(node) || room.disks == 0 || room.bytes >= wanted) continue;
+      if (++lacking > room.disks / 2) return node;
     }
     return std::nullopt;
   };
   if (const std::optional<NodeId> node = short_of(needed)) {
     const std::uint64_t lacking = needed - census.nodes[*node].etcd_room.bytes;
-    return failure(fmt::format(
-        "the job is too large for the disk of etcd at node {} ({}): free up to {} MiB for each member there "
-        "(`up` keeps three in its folder, and `run` in TMPDIR), delete any old jobs, or place the particles "
-        "in the physics' seed()",
-        *node, census.view.members[*node].address, divide_up(2 * lacking + log_file_bytes, MiB)));
+    return failure(
+        fmt::format("there is no room for a job on the disk of etcd at node {} ({}): free up to {} MiB for "
+                    "each member there "
+                    "(`up` keeps three in its folder, and `run` in TMPDIR), or delete any old jobs",
+                    *node, census.view.members[*node].address, divide_up(2 * lacking + log_file_bytes, MiB)));
   }
   while (!lately_written_.empty() && census.now - lately_written_.front().first > reported_within)
     lately_written_.pop_front();
-  for (const auto& [at, bytes] : lately_written_) needed += 2 * bytes;
+  for (const auto& [at, written] : lately_written_) needed += 2 * written;
   if (short_of(needed)) return unavailable("other uploads are taking the room on etcd's disks");
-  lately_written_.emplace_back(census.now, next);
+  lately_written_.emplace_back(census.now, bytes);
   return {};
-}
-
-void JobBook::upload(const ask::UploadSeeds& piece, const Census& census, Done done) {
-  const auto entry = entries_.find(piece.job);
-  JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
-  if (!record.uploading || piece.piece < record.seed_pieces) return done({});
-  if (piece.piece > record.seed_pieces || !is_well_formed(piece.seeds)) {
-    return done(failure("the job's seeds did not all arrive: submit it again"));
-  }
-  const std::size_t values = piece.seeds.empty() ? 0 : piece.seeds.front().values.size();
-  const std::uint64_t bytes = piece.seeds.size() * seed_bytes(values),
-                      to_come = piece.rows_to_come * seed_bytes(values);
-  record.seed_bytes += bytes;
-  if (Result<> room = check_room(piece.job, record); !room) return done(room);
-  if (entries_.contains(piece.job) && is_busy(piece.job)) return done(busy());
-  const std::uint64_t total = record.seed_bytes + to_come,
-                      margin = total > tiny_upload_bytes ? left_by_seeds_bytes : 0;
-  if (Result<> room = claim_disks(census, total, bytes + to_come, bytes, margin); !room) return done(room);
-  record.status.id = piece.job;
-  ++record.seed_pieces;
-  write(record, {.put = {{keys::seeds(piece.job, piece.piece), wire::encode(piece.seeds)}}}, std::move(done));
 }
 
 void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done done) {
@@ -263,7 +220,7 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
     return done(failure("the job was dropped or deleted while it was being submitted: submit it again"));
   }
   if (!record.uploading) return done({});
-  if (Result<> fit = check(job, record.seed_pieces); !fit) return done(fit);
+  if (Result<> fit = check(job); !fit) return done(fit);
   const auto unfinished =
       std::ranges::count_if(entries_, [](auto& each) { return each.second.record.is_open(); });
   if (static_cast<std::size_t>(unfinished) >= unfinished_jobs_max) {
@@ -276,8 +233,7 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
   record.definition_bytes = definition->size();
   if (Result<> room = check_room(id, record); !room) return done(room);
   if (entries_.contains(id) && is_busy(id)) return done(busy());
-  const std::uint64_t bytes = definition->size();
-  if (Result<> room = claim_disks(census, bytes, bytes, bytes, 0); !room) return done(room);
+  if (Result<> room = claim_disks(census, definition->size()); !room) return done(room);
 
   record.status = {.id = id,
                    .name = job.name.substr(0, character_at(job.name, 200)),
@@ -361,9 +317,7 @@ SharedBytes JobBook::outcomes(JobId id) { return fetch(id, keys::outcomes(id)); 
 std::set<JobId> JobBook::lacking() const {
   std::set<JobId> jobs;
   for (const auto& [prefix, miss] : misses_) {
-    if (!prefix.starts_with(keys::seeds(miss.job)) &&
-        (miss.lost_at || miss.asked_at - miss.since > lacking_after))
-      jobs.insert(miss.job);
+    if (miss.lost_at || miss.asked_at - miss.since > lacking_after) jobs.insert(miss.job);
   }
   return jobs;
 }
@@ -379,29 +333,6 @@ bool JobBook::has_lost(const std::string& prefix) const {
        ++miss)
     if (miss->second.lost_at) return true;
   return false;
-}
-
-std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t first, std::uint64_t count,
-                                                     std::size_t values) {
-  const std::size_t per_piece = seeds_per_piece(values);
-  std::vector<SharedBytes> pieces;
-  for (std::uint64_t piece = first / per_piece; piece * per_piece < first + count; ++piece) {
-    pieces.push_back(fetch(id, keys::seeds(id, static_cast<std::uint32_t>(piece))));
-  }
-  if (std::ranges::count(pieces, SharedBytes{}) > 0) return std::nullopt;
-
-  // A piece is its length and then rows of one width, so a shard's rows can be read without the rest.
-  const std::size_t row_bytes = wire::encode(job::Seed{.values = std::vector<double>(values)}).size();
-  std::vector<job::Seed> rows(count);
-  for (std::uint64_t row = first; row < first + count; ++row) {
-    const ByteView piece = *pieces[row / per_piece - first / per_piece];
-    const std::size_t offset = sizeof(std::uint32_t) + row % per_piece * row_bytes;
-    if (offset + row_bytes > piece.size()) return std::nullopt;
-    rows[row - first] = {load<field::Vec>(&piece[offset]), load<Step>(&piece[offset + sizeof(field::Vec)])};
-    for (std::size_t left = values; left > 0; --left)
-      rows[row - first].values.push_back(load<double>(&piece[offset + row_bytes - left * sizeof(double)]));
-  }
-  return rows;
 }
 
 // The values of all keys with the prefix, joined.

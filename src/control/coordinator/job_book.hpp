@@ -1,4 +1,4 @@
-// The jobs in the registry. A definition and a seed file are written in pieces, each together with the
+// The jobs in the registry. A definition is written in pieces, each together with the
 // job's record; the job exists for clients once its record is no longer `uploading`.
 #pragma once
 
@@ -27,12 +27,12 @@ class JobBook {
   // Its writes to one job keep being lost, though that job's record alone gets through.
   bool cannot_write() const;
   const JobRecord* find(JobId id) const;  // null while it is uploading, or if its record is damaged
+  bool has(JobId id) const { return entries_.contains(id) && !was_dropped(id); }  // in any form
   bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
 
   // Each of these is `unavailable` while another write to the same job is under way.
-  void upload(const ask::UploadSeeds& piece, const Census& census, Done done);
   void submit(JobId id, const job::Job& job, const Census& census, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
@@ -42,8 +42,6 @@ class JobBook {
   // These return nothing at first, and fetch it.
   SharedBytes definition(JobId id);
   SharedBytes outcomes(JobId id);
-  std::optional<std::vector<job::Seed>> seeds(JobId id, std::uint64_t first, std::uint64_t count,
-                                              std::size_t values);
 
   // Jobs whose definition or outcomes are being asked for in vain; and a way to give those from elsewhere.
   std::set<JobId> lacking() const;
@@ -68,9 +66,8 @@ class JobBook {
   using Transaction = platform::Registry::Transaction;
 
   Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
-  // Whether the members' disks can take the last `left` of `total` bytes. If so, `next` count as written.
-  Result<> claim_disks(const Census& census, std::uint64_t total, std::uint64_t left, std::uint64_t next,
-                       std::uint64_t margin);
+  // Whether the members' disks can take so many bytes. If so, those count as written.
+  Result<> claim_disks(const Census& census, std::uint64_t bytes);
   void load_records();
   void take(const platform::Registry::Entry& stored);
   void read_again(JobId id);

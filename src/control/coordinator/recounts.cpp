@@ -179,9 +179,9 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
                              .recount = serial,
                              .stays_home = state.attempts > attempts_before_staying};
     if (outline_.seeding.listed) {
-      auto rows = seeds(shard);
-      if (!rows) return;
-      order.seeds = std::move(*rows);
+      auto holders = seeds(shard);
+      if (!holders) return;
+      order.seed_holders = std::move(*holders);
     }
     for (Catalog::Stretch& stretch : catalog.stretches(shard, census.view, census.spread()))
       if (stretch.first_leg < leg && leg <= stretch.end_leg) order.holders = std::move(stretch.holders);

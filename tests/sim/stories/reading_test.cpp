@@ -161,7 +161,7 @@ TEST(Asking, ALargeRequestGetsThroughASlowLink) {
       const auto* request = std::get_if<control::Request>(&message);
       return request != nullptr && std::holds_alternative<control::ask::UploadSeeds>(request->question);
     });
-    const std::vector<job::Seed> seeds(control::plain_seeds_per_piece);
+    const Bytes seeds(control::seed_piece_bytes);
     client::Enquirer enquirer(client.connection());
     EXPECT_TRUE(enquirer.ask(control::ask::UploadSeeds{id + 1, 0, seeds}));
     EXPECT_EQ(*copies, 1);

@@ -1,5 +1,9 @@
 #include "sim/trial/durability.hpp"
 
+#include "control/seed_pieces.hpp"
+#include "store/log.hpp"
+#include "store/seeds.hpp"
+
 namespace tidewright::sim {
 
 void Durability::track(JobId id, const job::Job& outline) {
@@ -30,7 +34,11 @@ void Durability::on_death(std::size_t index) {
 void Durability::take_stock() {
   Shelves shelves;
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
-    shelves.push_back(chunks_on(index));
+    shelves.emplace_back();
+    each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView chunk) {
+      shelves.back().insert(header.key);
+      if (store::holds_seeds(header.tally)) seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
+    });
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
   }
   for (auto& [id, job] : jobs_) {
@@ -74,10 +82,43 @@ Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves, std::ui
   return least;
 }
 
-// It knows a chunk when it sees one, and nothing else of how the store lays out its files.
+std::size_t Durability::seed_copies(JobId id, const job::Job& outline) const {
+  std::vector<std::size_t> copies(
+      divide_up(outline.seed_rows(), control::seeds_per_piece(outline.seeding.columns.size())));
+  for (std::size_t index = 0; index < cluster_.size(); ++index) {
+    for (const store::ChunkKey& key : chunks_on(index))
+      if (key.job == store::seeds_id(id)) ++copies.at(key.shard);
+  }
+  return std::ranges::min(copies);
+}
+
+bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted) {
+  if (!any_damage_ && nodes.size() == cluster_.size()) return false;
+  take_stock();
+  auto lost = seeds_;
+  std::erase_if(lost, [&](const auto& each) {
+    return std::ranges::count(deleted, store::seeds_id(each.first.job)) > 0;
+  });
+  for (const std::size_t index : nodes)
+    for (const store::ChunkKey& key : chunks_on(index, Kept::once_synced)) lost.erase(key);
+  Drive& drive = cluster_.machine(nodes.front()).drive;
+  for (const auto& [key, chunk] : lost) {
+    const std::string name = store::log_name(key.job, key.shard, true);
+    TW_CHECK(drive.append(name, chunk) && drive.sync(name));
+  }
+  return !lost.empty();
+}
+
 std::set<store::ChunkKey> Durability::chunks_on(std::size_t index, Kept kept) const {
+  std::set<store::ChunkKey> keys;
+  each_chunk(index, kept, [&](const store::ChunkHeader& header, ByteView) { keys.insert(header.key); });
+  return keys;
+}
+
+// It knows a chunk when it sees one, and nothing else of how the store lays out its files.
+void Durability::each_chunk(std::size_t index, Kept kept,
+                            const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const {
   const ByteView signature = bytes_of(store::ChunkHeader::signature);
-  std::set<store::ChunkKey> chunks;
   for (const auto& [name, file] : cluster_.machine(index).drive.files()) {
     const Bytes bytes = kept == Kept::durably ? file.durable() : file.once_synced();
     for (ByteView rest = bytes;
@@ -85,11 +126,10 @@ std::set<store::ChunkKey> Durability::chunks_on(std::size_t index, Kept kept) co
       const std::optional<store::ChunkHeader> header = store::read_header(rest);
       const bool intact =
           header && header->bytes <= rest.size() && store::check_chunk(rest.first(header->bytes));
-      if (intact) chunks.insert(header->key);
+      if (intact) visit(*header, rest.first(header->bytes));
       rest = rest.subspan(intact ? header->bytes : 1);
     }
   }
-  return chunks;
 }
 
 }  // namespace tidewright::sim

@@ -35,6 +35,11 @@ class Durability {
   // Of the first `legs`, at this instant and with no excuses.
   Cover cover(JobId id, std::uint32_t legs = ~0U) const;
   std::size_t copies_wanted(JobId id) const { return jobs_.at(id).copies; }
+  // The fewest drives on which a piece of the job's seeds is durable.
+  std::size_t seed_copies(JobId id, const job::Job& outline) const;
+  // Seeds are input, which nothing can compute again. So a piece that none of these nodes has any more is put
+  // back on the first, as from a back-up. Returns whether there was any.
+  bool put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted);
   bool any_damage() const { return any_damage_; }
   enum class Kept { durably, once_synced };
   std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
@@ -47,10 +52,13 @@ class Durability {
   using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node
 
   void take_stock();
+  void each_chunk(std::size_t index, Kept kept,
+                  const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const;
   Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
 
   const Cluster& cluster_;
   std::map<JobId, Job> jobs_;
+  std::map<store::ChunkKey, Bytes> seeds_;  // all that were ever seen
   bool any_damage_ = false;
   Shelves unnoticed_;  // destroyed under the running process
 };

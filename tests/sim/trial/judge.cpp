@@ -129,7 +129,11 @@ void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
 }
 
 void Judge::on_acknowledged(JobId id) {
-  if (!jobs_.contains(id)) breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
+  if (!jobs_.contains(id))
+    return breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
+  const job::Job& outline = jobs_.at(id).outline;
+  if (outline.seeding.listed && !durability_.any_damage() && durability_.seed_copies(id, outline) < 2)
+    breach(Promise::never_forgotten, id, "acknowledged before two drives had its seeds");
 }
 
 void Judge::on_regret_accepted(JobId id) {

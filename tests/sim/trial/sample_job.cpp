@@ -349,6 +349,12 @@ SampleJob draw_bulky_job(Dice dice, const std::string& name, Bulk bulk) {
 
 SampleJob sample_job(std::string_view text) { return trace_alone(must(job::parse_job(text))); }
 
+SampleJob listed_sample_job(Dice dice, std::string_view text) {
+  job::Submission submission = must(job::parse_job(text));
+  list_seeds(dice, submission);
+  return trace_alone(std::move(submission));
+}
+
 SampleJob heavy_sample_job(std::string_view text) {
   job::Submission submission = must(job::parse_job(text));
   submission.job.physics = heavy_wanderer();

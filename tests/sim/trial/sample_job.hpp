@@ -28,6 +28,8 @@ struct Bulk {
 SampleJob draw_bulky_job(Dice dice, const std::string& name, Bulk bulk);
 // From the text of a job file with a built-in physics.
 SampleJob sample_job(std::string_view text);
+// The same, as if its particles came from a seed file.
+SampleJob listed_sample_job(Dice dice, std::string_view text);
 // The same, with a compiled physics in its place whose State is 24 KiB.
 SampleJob heavy_sample_job(std::string_view text);
 

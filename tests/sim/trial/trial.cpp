@@ -7,6 +7,7 @@
 #include "sim/trial/drainer.hpp"
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -63,6 +64,7 @@ class Trial {
           std::max<Duration>(storm_max, 30 * scenario_.cue_awaited) + scenario_.long_fault,
           Promise::ends_once_healed, "the storm to pass");
     world_.remark("HEALED");
+    put_lost_seeds_back();
     const Duration healed_at = world_.now();
     await([this] { return all_ended(); }, recovery_max + scenario_.extra_time, Promise::ends_once_healed,
           "every job to end and be read");
@@ -147,6 +149,14 @@ class Trial {
           recovery_max, promise, what);
   }
 
+  void put_lost_seeds_back() {
+    std::vector<std::size_t> left;
+    for (std::size_t node = 0; node < cluster_.size(); ++node)
+      if (!saboteur_.is_lost(node)) left.push_back(node);
+    if (stormy_ && durability_.put_seeds_back(left, jobs_in(JobState::deleted)))
+      findings_.mark("every copy of some seeds was lost");
+  }
+
   bool all_ended() const { return std::ranges::all_of(users_, &User::finished) && !onlooker_.any_job_open(); }
 
   std::vector<JobId> jobs_in(JobState state) const {
@@ -215,7 +225,8 @@ class Trial {
     for (const JobId id : jobs_in(JobState::deleted)) {
       for (std::size_t node = 0; node < cluster_.size(); ++node) {
         if (saboteur_.is_lost(node) || is_stranded(node)) continue;
-        if (std::ranges::count(durability_.chunks_on(node), id, &store::ChunkKey::job) > 0) return false;
+        for (const store::ChunkKey& key : durability_.chunks_on(node))
+          if (key.job == id || key.job == store::seeds_id(id)) return false;
       }
     }
     return true;

@@ -1,6 +1,4 @@
 // Reconciliation, from submission to deletion, on virtual time.
-#include <gtest/gtest-spi.h>
-
 #include "base/stored.hpp"
 #include "control/keys.hpp"
 #include "control/messages.hpp"
@@ -124,15 +122,6 @@ TEST(Jobs, OrdersThatWereLostAreGivenAgainThoughTheyFilledTheirNodes) {
   EXPECT_TRUE(lost);
 }
 
-TEST(Jobs, AClientThatSleptThroughItsUploadIsNotToldThatItsJobWasTaken) {
-  Cluster cluster(2);
-  job::Job job = Cluster::make_job(1, 1);
-  job.seeding.listed = true;
-  ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, 0, std::vector<job::Seed>(4)})));
-  cluster.world.run_for(11min);
-  EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
-}
-
 // As if an earlier coordinator had written it.
 void plant(Cluster& cluster, const JobRecord& record) {
   const NodeId coordinator = cluster.view().coordinator;
@@ -143,31 +132,11 @@ void plant(Cluster& cluster, const JobRecord& record) {
 }
 
 // A full etcd takes no write, not even the one that would delete a job.
-TEST(Jobs, SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
-  constexpr std::uint64_t rows = 1 << 26;  // as docs/limits.md has it
-  const job::Seed row{.values = std::vector<double>(4)};
-  const std::uint64_t row_bytes = wire::encode(row).size();
-  Cluster cluster(2);
-  const auto upload = [&](JobId id, std::uint32_t piece, std::size_t count) {
-    return accepted(cluster.ask(ask::UploadSeeds{id, piece, std::vector(count, row)}));
-  };
-  job::Job job = Cluster::make_job(1, 1);
-  job.seeding.listed = true;
-  job.seeding.columns = {"a", "b", "c", "d"};
-  ASSERT_TRUE(upload(1, 0, 4) && accepted(cluster.ask(ask::Submit{1, job})));
-  plant(cluster, {.status = {.id = 2}, .seed_pieces = 8190, .seed_bytes = (rows - 100) * row_bytes});
-  ASSERT_TRUE(upload(2, 8190, 96));
-  EXPECT_FALSE(upload(2, 8191, 1));
-  ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
-  EXPECT_TRUE(upload(2, 8191, 4));
-  EXPECT_FALSE(upload(3, 0, 1));
-}
-
 TEST(Jobs, SeedsOfEarlierVersionsAndDefinitionsShareTheRegistry) {
   Cluster cluster(2);
-  plant(cluster, {.status = {.id = 1}, .seed_pieces = 4096, .definition_bytes = 5 * GiB});
-  const Answer answer = cluster.ask(ask::UploadSeeds{2, 0, {job::Seed{}}});
-  EXPECT_NE(std::get<Error>(answer).message.find("with their seed files"), std::string::npos);
+  plant(cluster, {.status = {.id = 1}, .seed_pieces = 8192, .definition_bytes = 3 * GiB});
+  const Answer answer = cluster.ask(ask::Submit{2, Cluster::make_job(1, 1)});
+  EXPECT_NE(std::get<Error>(answer).message.find("delete some"), std::string::npos);
 }
 
 // The first three nodes run etcd, and have so many MiB for it.
@@ -176,32 +145,16 @@ void leave_room(Cluster& cluster, std::array<std::uint64_t, 3> mebibytes) {
   cluster.world.run_for(5s);
 }
 
-ask::UploadSeeds piece_of(JobId id, std::uint32_t piece, std::uint32_t rows) {
-  constexpr std::uint32_t each = plain_seeds_per_piece;
-  return {id, piece, std::vector<job::Seed>(each), rows - (piece + 1) * each};
+ask::Submit job_of(JobId id, std::size_t bytes) {
+  job::Job job = Cluster::make_job(1, 1);
+  job.physics.library.resize(bytes);
+  return {id, job};
 }
 
-TEST(Jobs, SeedsThatAMembersDiskCannotTakeAreRefusedBeforeAnyIsWritten) {
-  Cluster cluster(4);
-  leave_room(cluster, {9000, 144, 9000});
-  const Answer answer = cluster.ask(piece_of(1, 0, 5'000'000));
-  ASSERT_FALSE(accepted(answer));
-  EXPECT_NE(std::get<Error>(answer).message.find(cluster.nodes[1].machine->address), std::string::npos);
-  EXPECT_TRUE(cluster.world.registry.peek(keys::data(1)).empty());
-
-  leave_room(cluster, {9000, 9000, 9000});
-  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 0, 5'000'000))));
-  leave_room(cluster, {9000, 144, 9000});  // results have taken it meanwhile
-  EXPECT_FALSE(accepted(cluster.ask(piece_of(1, 1, 5'000'000))));
-  cluster.nodes[1].machine->kill();
-  cluster.world.run_for(20s);
-  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 1, 5'000'000))));
-}
-
-TEST(Jobs, ASmallJobIsRefusedOnlyIfMostMembersHaveNoRoom) {
+TEST(Jobs, AJobIsRefusedOnlyIfMostMembersHaveNoRoom) {
   Cluster cluster(4);
   leave_room(cluster, {144, 144, 0});
-  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 0, 100'000))));
+  EXPECT_TRUE(accepted(cluster.ask(job_of(1, 3 * MiB))));
   leave_room(cluster, {1, 1, 0});
   cluster.submit(2, 1, 1);
   cluster.nodes[0].etcd_room = cluster.nodes[1].etcd_room = {};  // they have not said
@@ -214,9 +167,9 @@ TEST(Jobs, ASmallJobIsRefusedOnlyIfMostMembersHaveNoRoom) {
 
 TEST(Jobs, UploadsWaitForReportsThatShowWhatWasWritten) {
   Cluster cluster(3);
-  leave_room(cluster, {9, 9, 9});  // for one piece
-  ASSERT_TRUE(accepted(cluster.ask(piece_of(1, 0, plain_seeds_per_piece))));
-  const auto next = piece_of(2, 0, plain_seeds_per_piece);
+  leave_room(cluster, {2, 2, 2});  // for one
+  ASSERT_TRUE(accepted(cluster.ask(job_of(1, MiB))));
+  const auto next = job_of(2, MiB);
   const Answer answer = cluster.ask(cluster.view().coordinator, next).value().answer;
   ASSERT_FALSE(accepted(answer));
   EXPECT_EQ(std::get<Error>(answer).kind, Error::Kind::unavailable);
@@ -239,29 +192,11 @@ void end_the_logs(Cluster& cluster) {
   cluster.world.run_for(5s);
 }
 
-TEST(Jobs, OnlyTinyJobsAreTakenAtTheEndOfTheLog) {
-  Cluster cluster(3);
-  end_the_logs(cluster);
-  EXPECT_FALSE(accepted(cluster.ask(piece_of(1, 0, plain_seeds_per_piece))));
-  EXPECT_TRUE(accepted(cluster.ask(ask::UploadSeeds{2, 0, std::vector<job::Seed>(2048)})));
-  cluster.submit(3, 1, 1);
-}
-
-// Expected to fail, strictly: core-51. Whether the real member then dies is a race.
 TEST(Jobs, NothingIsTakenThatMayFillAMembersDisk) {
   Cluster cluster(3);
   end_the_logs(cluster);
-  const bool tiny_job = accepted(cluster.ask(ask::Submit{1, Cluster::make_job(1, 1)}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tiny_job) << "core-51", "core-51");
-  leave_room(cluster, {144, 144, 0});
-  const bool small_seeds = accepted(cluster.ask(piece_of(2, 0, 100'000)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(small_seeds) << "core-51", "core-51");
-}
-
-TEST(Jobs, ASmallSeedFileTakesLittleRoom) {
-  Cluster cluster(2);
-  for (JobId id = 1; id <= 4200; ++id)
-    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{id, 0, {job::Seed{}}})));
+  EXPECT_FALSE(accepted(cluster.ask(job_of(1, 0))));
+  EXPECT_TRUE(cluster.world.registry.peek(keys::data(1)).empty());
 }
 
 TEST(Jobs, DefinitionsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
@@ -453,14 +388,13 @@ TEST(Jobs, ALargeDefinitionAndSeedFileSurviveAFlakyRegistryAndANewCoordinator) {
   cluster.world.conditions.registry.error_chance = 0.2;
   job::Job job = Cluster::make_job(1, 1);
   job.physics.library.resize(3 * MiB);
-  job.seeding = {.count = 2 * plain_seeds_per_piece + 100, .listed = true};
+  job.seeding = {.count = 2 * seeds_per_piece(0) + 100, .listed = true};
   job.plan.shard_size = 10000;
   for (std::uint32_t piece = 0; piece < 3; ++piece) {
     EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
-    std::vector<job::Seed> rows(piece < 2 ? plain_seeds_per_piece : 100);
-    for (std::size_t row = 0; row < rows.size(); ++row)
-      rows[row].release = piece * plain_seeds_per_piece + row;
-    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, rows})));
+    std::vector<job::Seed> rows(piece < 2 ? seeds_per_piece(0) : 100);
+    for (std::size_t row = 0; row < rows.size(); ++row) rows[row].release = piece * seeds_per_piece(0) + row;
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, job::pack_seeds(rows)})));
   }
   ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
   cluster.nodes[cluster.view().coordinator].machine->kill();

@@ -1,0 +1,187 @@
+#include "control/coordinator/seed_files.hpp"
+
+#include <fmt/format.h>
+
+#include "store/seeds.hpp"
+
+namespace tidewright::control {
+namespace {
+
+// Between these, a file has as many copies as come to `pieces_each_node`, which is about 16 MiB.
+constexpr std::size_t copies_min = 4, copies_max = 16, pieces_each_node = 32;
+constexpr std::size_t pieces_each_round = 16384, orders_each_round = 2048, orders_each_node = 64;
+constexpr Duration round_time = 1s;
+constexpr std::uint32_t rounds_each_target = 3;  // the link to it may be cut
+constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s;
+
+}  // namespace
+
+Result<> SeedFiles::check_room(std::uint32_t pieces, const Census& census) {
+  std::uint64_t free_bytes = 0;
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    if (!census.view.stays(node)) continue;
+    if (!census.nodes[node].status.ready) return {};
+    free_bytes += census.nodes[node].status.disk.free_bytes;
+  }
+  const std::uint64_t bytes = 2 * seed_piece_bytes * (std::max(pieces, 1U) - 1);
+  if (bytes <= free_bytes) return {};
+  return failure(fmt::format(
+      "two copies of the job's seeds take {} MiB, and the nodes' disks have {} MiB free: free some, "
+      "add nodes, or place the particles in the physics' seed()",
+      bytes / MiB, free_bytes / MiB));
+}
+
+bool SeedFiles::report(NodeId node, store::ShardKey key, std::span<const store::Holding> holdings,
+                       Duration now) {
+  const JobId id = store::seeds_id(key.first);
+  if (holdings.empty() ? !files_.contains(id) : !store::holds_seeds(holdings[0].tally)) return false;
+  File& file = files_[id];
+  Piece& piece = file.pieces[key.second];
+  const std::size_t had = std::erase_if(piece, [&](const Copy& copy) { return copy.node == node; });
+  file.held[node] -= had;
+  if (!holdings.empty()) {
+    piece.push_back({node, holdings[0].synced});
+    if (++file.held[node] == 1) ++file.holder_changes;
+    if (had == 0) std::tie(file.grown_at, file.rounds) = std::pair(now, 0);
+  }
+  if (piece.empty()) file.pieces.erase(key.second);
+  if (file.held[node] == 0) file.held.erase(node);
+  if (file.held.empty()) files_.erase(id);
+  return true;
+}
+
+void SeedFiles::forget(NodeId node) {
+  for (auto& [id, file] : files_) {
+    if (file.held.erase(node) == 0) continue;
+    for (auto& [number, piece] : file.pieces)
+      std::erase_if(piece, [&](const Copy& copy) { return copy.node == node; });
+    std::erase_if(file.pieces, [](const auto& each) { return each.second.empty(); });
+  }
+  std::erase_if(files_, [](const auto& each) { return each.second.held.empty(); });
+}
+
+std::vector<NodeId> SeedFiles::living(const Piece& piece, const membership::View& view) {
+  std::vector<NodeId> nodes;
+  for (const Copy& copy : piece)
+    if (view.alive(copy.node)) nodes.push_back(copy.node);
+  return nodes;
+}
+
+std::vector<NodeId> SeedFiles::counted(const Piece& piece, const membership::View& view) {
+  std::vector<NodeId> nodes;
+  for (const Copy& copy : piece)
+    if (copy.synced && view.stays(copy.node)) nodes.push_back(copy.node);
+  return nodes;
+}
+
+bool SeedFiles::has_all(JobId id, const job::Job& outline,
+                        const std::function<bool(const Piece&)>& will_do) const {
+  if (!outline.seeding.listed) return true;
+  if (!files_.contains(id)) return false;
+  std::uint32_t in_a_row = 0;
+  for (const auto& [number, piece] : files_.at(id).pieces) {
+    if (number != in_a_row || !will_do(piece)) break;
+    ++in_a_row;
+  }
+  return in_a_row >= divide_up(outline.seed_rows(), seeds_per_piece(outline.seeding.columns.size()));
+}
+
+bool SeedFiles::has_copies(JobId id, const job::Job& outline, std::uint32_t copies,
+                           const Census& census) const {
+  return has_all(id, outline, [&](const Piece& piece) {
+    return store::count_copies(census.view, counted(piece, census.view), census.spread()) >= copies;
+  });
+}
+
+bool SeedFiles::claim(JobId id, const job::Job& outline, const Census& census) {
+  if (const auto file = files_.find(id); file != files_.end()) {
+    if (file->second.is_abandoned) return false;
+    file->second.grown_at = census.now;
+  }
+  return has_all(id, outline, [&](const Piece& piece) { return !living(piece, census.view).empty(); });
+}
+
+std::vector<NodeId> SeedFiles::living_holders(JobId id, const membership::View& view) const {
+  std::vector<NodeId> nodes;
+  if (!files_.contains(id)) return nodes;
+  for (const auto& [node, pieces] : files_.at(id).held)
+    if (view.alive(node)) nodes.push_back(node);
+  return nodes;
+}
+
+bool SeedFiles::relies_on_leavers(JobId id, const job::Job& outline, const Census& census) const {
+  const membership::View& view = census.view;
+  const auto leaves = [&](const Copy& copy) { return view.alive(copy.node) && !view.stays(copy.node); };
+  return files_.contains(id) && std::ranges::any_of(files_.at(id).pieces, [&](const auto& each) {
+           return std::ranges::any_of(each.second, leaves) &&
+                  store::count_copies(view, counted(each.second, view), census.spread()) < outline.copies;
+         });
+}
+
+std::optional<ledger::SeedHolders> SeedFiles::holders(JobId id, const job::Job& outline, std::uint32_t shard,
+                                                      const Census& census) {
+  const SeedSpan span = SeedSpan::of(outline, shard);
+  ledger::SeedHolders all;
+  for (std::uint32_t number = span.first_piece(); number < span.end_piece(); ++number) {
+    const bool is_held = files_.contains(id) && files_.at(id).pieces.contains(number);
+    if (is_held && !all.emplace_back(living(files_.at(id).pieces.at(number), census.view)).empty()) continue;
+    lacked_at_[id] = census.now;
+    return std::nullopt;
+  }
+  return all;
+}
+
+bool SeedFiles::has_lacked(JobId id, Duration now) const {
+  return lacked_at_.contains(id) && now - lacked_at_.at(id) < lack_forgotten_after;
+}
+
+void SeedFiles::spread(JobId id, const Census& census, OrdersByNode& orders) {
+  if (!files_.contains(id) || census.now < files_.at(id).due) return;
+  File& file = files_.at(id);
+  file.due = census.now + round_time + census.pace.slack;
+  const membership::View& view = census.view;
+  const std::size_t nodes = census.ring.size();
+  const std::size_t wanted =
+      std::min(nodes, std::clamp(pieces_each_node * nodes / file.pieces.size(), copies_min, copies_max));
+
+  std::size_t looked = 0, tried = 0;
+  std::map<NodeId, std::size_t> given;
+  auto each = file.pieces.lower_bound(file.next);
+  for (; each != file.pieces.end() && looked++ < pieces_each_round && tried < orders_each_round; ++each) {
+    const std::vector<NodeId> sources = living(each->second, view);
+    std::vector<NodeId> planned = counted(each->second, view);
+    if (sources.empty() || planned.size() >= wanted) continue;
+    // Copies that no job can ask for never take a disk past half full.
+    const auto has_room = [&](NodeId node) {
+      const store::DiskHealth& disk = census.nodes[node].status.disk;
+      return disk.fault.empty() && (planned.size() < store::copies_max || disk.free_bytes > disk.held_bytes);
+    };
+    const NodeId source = sources[(each->first + file.rounds) % sources.size()];
+    const auto anchor =
+        static_cast<NodeId>((sources[0] + file.rounds / rounds_each_target) % view.members.size());
+    for (; planned.size() < wanted && given[source]++ < orders_each_node; ++tried) {
+      const NodeId target = census.ring.next_holder(view, anchor, planned, has_room);
+      if (target == no_node) break;
+      planned.push_back(target);
+      orders[source].copy.push_back({store::seeds_id(id), each->first, 0, 1, target});
+    }
+  }
+  file.next = each == file.pieces.end() ? 0 : each->first;
+  file.rounds += tried > 0 ? 1 : 0;
+}
+
+void SeedFiles::abandon(JobId id) {
+  if (files_.contains(id)) files_.at(id).is_abandoned = true;
+}
+
+void SeedFiles::sweep(const std::function<bool(JobId)>& is_known, const Census& census,
+                      OrdersByNode& orders) {
+  std::erase_if(lacked_at_, [&](const auto& each) { return !has_lacked(each.first, census.now); });
+  for (auto& [id, file] : files_) {
+    if ((!file.is_abandoned && census.now - file.grown_at < upload_given_up_after) || is_known(id)) continue;
+    file.is_abandoned = true;
+    for (const NodeId node : living_holders(id, census.view)) orders[node].unseed.push_back(id);
+  }
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,67 @@
+// Who holds each piece of each job's seeds. Seeds cannot be computed again, so they get more copies than
+// results do.
+#pragma once
+
+#include "control/coordinator/homes.hpp"
+
+namespace tidewright::control {
+
+class SeedFiles {
+ public:
+  // Whether the disks could take two copies of an upload.
+  static Result<> check_room(std::uint32_t pieces, const Census& census);
+
+  // Returns false if these are no seeds.
+  bool report(NodeId node, store::ShardKey key, std::span<const store::Holding> holdings, Duration now);
+  void forget(NodeId node);
+
+  // Whether the living nodes that stay have so many copies of every piece.
+  bool has_copies(JobId id, const job::Job& outline, std::uint32_t copies, const Census& census) const;
+  // For a job that is about to be taken. False unless a living node has each piece, and will go on having it.
+  bool claim(JobId id, const job::Job& outline, const Census& census);
+  std::vector<NodeId> living_holders(JobId id, const membership::View& view) const;
+  std::uint64_t holder_changes(JobId id) const {
+    return files_.contains(id) ? files_.at(id).holder_changes : 0;
+  }
+  // Whether a node that drains has a piece that lacks copies on those that stay.
+  bool relies_on_leavers(JobId id, const job::Job& outline, const Census& census) const;
+
+  // The living holders of each piece that the shard needs. Nothing, if one has none.
+  std::optional<ledger::SeedHolders> holders(JobId id, const job::Job& outline, std::uint32_t shard,
+                                             const Census& census);
+  // Whether that has lately been so.
+  bool has_lacked(JobId id, Duration now) const;
+
+  // Once a pulse, for each job that is not deleted.
+  void spread(JobId id, const Census& census, OrdersByNode& orders);
+  // Its client has given up.
+  void abandon(JobId id);
+  // Once a pulse: has uploads removed that no job came of.
+  void sweep(const std::function<bool(JobId)>& is_known, const Census& census, OrdersByNode& orders);
+
+ private:
+  struct Copy {
+    NodeId node = no_node;
+    bool synced = false;
+  };
+  using Piece = std::vector<Copy>;
+  struct File {
+    std::map<std::uint32_t, Piece> pieces;
+    std::map<NodeId, std::uint32_t> held;  // how many of them
+    std::uint64_t holder_changes = 0;
+    Duration grown_at{};
+    bool is_abandoned = false;
+    Duration due{};            // for the next orders
+    std::uint32_t rounds = 0;  // of orders, since a copy was last made
+    std::uint32_t next = 0;    // the piece with which the next round begins
+  };
+
+  static std::vector<NodeId> living(const Piece& piece, const membership::View& view);
+  static std::vector<NodeId> counted(const Piece& piece, const membership::View& view);
+  bool has_all(JobId id, const job::Job& outline, const std::function<bool(const Piece&)>& will_do) const;
+
+  std::map<JobId, File> files_;
+  std::map<JobId, Duration> lacked_at_;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,43 @@
+#include "control/seed_intake.hpp"
+
+#include "store/seeds.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr std::size_t uploads_max = 16;
+constexpr std::chrono::seconds trouble_borne{10};
+
+}  // namespace
+
+void SeedIntake::take(const ask::UploadSeeds& piece, Done done) {
+  if (piece.rows.empty() || piece.rows.size() > 2 * seed_piece_bytes)
+    return done(Error{Error::Kind::failure, "a piece of the job's seeds is empty, or too large"});
+  const auto known = uploads_.find(piece.job);
+  if (known != uploads_.end() && known->second.piece == piece.piece) {
+    known->second.done = std::move(done);
+    return;
+  }
+  if (known != uploads_.end() || uploads_.size() >= uploads_max)
+    return done(Error{Error::Kind::unavailable, "other seeds are being stored"});
+  uploads_[piece.job] = {piece.piece, clock_.now(), std::move(done)};
+  store_.keep_seeds(piece.job, piece.piece, piece.rows, [this, job = piece.job] { finish(job, Accepted{}); });
+}
+
+void SeedIntake::take_troubles(std::map<JobId, Error>& troubles) {
+  std::map<JobId, std::string> hopeless;
+  for (const auto& [job, upload] : uploads_) {
+    const auto trouble = troubles.extract(store::seeds_id(job));
+    if (trouble && clock_.now() - upload.since > trouble_borne) hopeless[job] = trouble.mapped().message;
+  }
+  for (const auto& [job, why] : hopeless) {
+    store_.stop(store::seeds_id(job));
+    finish(job, Error{Error::Kind::failure, "the job's seeds are kept as results are, and " + why});
+  }
+}
+
+void SeedIntake::finish(JobId job, Answer answer) {
+  if (const auto upload = uploads_.extract(job)) upload.mapped().done(std::move(answer));
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,106 @@
+// Seeds lie in the store, and the registry has none of them.
+#include "store/seeds.hpp"
+
+#include "control/keys.hpp"
+#include "unit/control/cluster.hpp"
+
+namespace tidewright::control {
+namespace {
+
+bool accepted(const Answer& answer) { return std::holds_alternative<Accepted>(answer); }
+
+job::Job upload(Cluster& cluster, JobId id, std::uint32_t legs) {
+  job::Job job = Cluster::make_job(6, legs);
+  job.seeding.listed = true;
+  EXPECT_TRUE(accepted(cluster.ask(ask::UploadSeeds{id, 0, job::pack_seeds(std::vector<job::Seed>(24))})));
+  return job;
+}
+
+int copies(const Cluster& cluster, JobId id) { return cluster.least_copies(store::seeds_id(id), 1, 1); }
+
+TEST(Seeds, OutliveAllButTwoNodesAndGoWithTheirJob) {
+  Cluster cluster(7);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
+  EXPECT_EQ(cluster.world.registry.peek(keys::data(1)).size(), 1U);
+  ASSERT_TRUE(cluster.await([&] { return copies(cluster, 1) == 7; }, 2s));
+  for (std::size_t node = 0; node < 5; ++node) cluster.nodes[node].machine->kill();
+  ASSERT_TRUE(cluster.await(1, JobState::done, 2min));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
+  EXPECT_EQ(copies(cluster, 1), 0);
+}
+
+TEST(Seeds, ThatNoLivingNodeHasPauseTheJobUntilOneReturns) {
+  Cluster cluster(2);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
+  const sim::Drive::Files files = cluster.nodes[0].machine->drive.files();
+  const auto restart_with = [&](std::size_t node, const sim::Drive::Files& those) {
+    cluster.nodes[node].machine->kill();
+    cluster.nodes[node].machine->drive.replace_with(those);
+    cluster.start(node);
+  };
+  for (const std::size_t node : {0, 1}) restart_with(node, {});
+  ASSERT_TRUE(
+      cluster.await([&] { return cluster.status(1).reason.find("seed file") != std::string::npos; }, 1min));
+  cluster.world.run_for(1min);
+  EXPECT_EQ(cluster.status(1).state, JobState::paused);
+  restart_with(0, files);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 1min));
+}
+
+TEST(Seeds, OfAClientThatSleptAreRemovedAndItsJobIsNotTaken) {
+  Cluster cluster(2);
+  const job::Job job = upload(cluster, 1, 1);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{2, upload(cluster, 2, 1)})));
+  cluster.world.run_for(11min);
+  EXPECT_EQ(copies(cluster, 1), 0);
+  EXPECT_EQ(copies(cluster, 2), 2);
+  EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
+}
+
+TEST(Seeds, AreDroppedAtOnceOnlyIfNoJobCameOfThem) {
+  Cluster cluster(2);
+  upload(cluster, 1, 1);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{2, upload(cluster, 2, 1)})));
+  for (const JobId id : {1, 2}) ASSERT_TRUE(accepted(cluster.ask(ask::DropSeeds{id})));
+  cluster.world.run_for(5s);
+  EXPECT_EQ(copies(cluster, 1), 0);
+  EXPECT_EQ(copies(cluster, 2), 2);
+}
+
+TEST(Seeds, OfAnotherClusterAreLeftAlone) {
+  Cluster cluster(2);
+  upload(cluster, 1, 1);
+  for (const std::size_t node : {0, 1}) {
+    cluster.nodes[node].machine->kill();
+    cluster.nodes[node].cluster_id = 2;
+    cluster.start(node);
+  }
+  cluster.world.run_for(11min);
+  EXPECT_EQ(copies(cluster, 1), 2);
+}
+
+TEST(Seeds, OfALargeFileLieEvenlyWithFourCopies) {
+  constexpr std::uint32_t pieces = 64;
+  Cluster cluster(8);
+  for (std::uint32_t piece = 0; piece < pieces; ++piece)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(KiB), pieces})));
+  job::Job job = Cluster::make_job(1, 1);
+  job.seeding.listed = true;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
+  for (const auto& node : cluster.nodes)
+    EXPECT_EQ(std::ranges::count(node.store->holdings(), store::seeds_id(1), &store::Holding::job), 32);
+}
+
+TEST(Seeds, ThatTheDisksCannotTakeAreRefusedBeforeAnyIsWritten) {
+  Cluster cluster(2);
+  for (const auto& node : cluster.nodes) node.machine->drive.capacity_bytes = 40 * MiB;
+  cluster.world.run_for(5s);
+  const Answer answer = cluster.ask(ask::UploadSeeds{1, 0, Bytes(KiB), 101});
+  EXPECT_NE(std::get<Error>(answer).message.find("take 100 MiB"), std::string::npos);
+  EXPECT_EQ(copies(cluster, 1), 0);
+}
+
+}  // namespace
+}  // namespace tidewright::control
