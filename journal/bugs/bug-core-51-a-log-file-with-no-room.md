@@ -1,7 +1,7 @@
 # core-51: a member of etcd can die when its log needs a file that its disk has no room for
 
 - Class: hang or crash
-- State: open
+- State: closed. Seeds have left etcd, and no job is taken unless most members have room for it in their logs, or for another file. Other programs can still fill a disk: see [the manual](../../docs/cluster.md#room)
 - Test: `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail)
 - Found by: an independent tester of the fix of core-48
 

@@ -1,7 +1,7 @@
 # durable-58: five members do not come back if the greatest log is linked only to a learner
 
 - Class: hang or crash
-- State: open
+- State: a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop). [`move`](../../docs/moving.md) ends it
 - Test: `tests/faults/test_harmed_members.py::test_five_in_a_row_come_back_though_the_second_is_a_learner` (expected to fail)
 - Found by: an independent tester of the fixes to etcd's members
 

@@ -1,7 +1,7 @@
 # durable-66: `--trust-etcd-disk` does not help if a machine was lost while another member rejoined
 
 - Class: hang or crash
-- State: open
+- State: a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop). [`move`](../../docs/moving.md) ends it
 - Test: `tests/system/test_etcd_members.py::test_trusted_disks_bring_etcd_back_though_one_member_was_rejoining` (expected to fail)
 - Found by: an independent tester of the operator's tools
 
