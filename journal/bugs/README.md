@@ -292,7 +292,7 @@ Worst class first. Each entry names its test in full.
 | [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
-| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail) | open |
+| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail) | closed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -313,10 +313,10 @@ Worst class first. Each entry names its test in full.
 | [durable-47](bug-durable-47-two-blank-members-wait-for-each-other.md) | two of five members that start blank together hang each other | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | open |
+| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | an allowed pause |
 | [durable-62](bug-durable-62-a-replaced-machine-returns.md) | a replaced machine that comes back takes its replacement's seat in etcd | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-65](bug-durable-65-slurm-waits-in-vain.md) | Slurm's script waits for a job that can never go on, or starts no node | hang or crash | `system/test_slurm.py` | fixed |
-| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | open |
+| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | an allowed pause |
 | [durable-67](bug-durable-67-a-leader-that-loses-large-packets.md) | one machine that loses large packets stops the cluster, if it has etcd's leader | hang or crash | `faults/test_partitions.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
@@ -373,7 +373,7 @@ Worst class first. Each entry names its test in full.
 | [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
 | [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
-| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | open |
+| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | an allowed pause |
 | [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
 | [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
