@@ -15,6 +15,7 @@ constexpr Duration forming_max = 3s, informed_within = 10s;
 // After a move, and from the last join: for nodes that have not come, and for those that are checking their
 // disks.
 constexpr Duration arrival_awaited_for = 1min, check_awaited_for = 10min;
+constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
 
 }  // namespace
@@ -67,6 +68,7 @@ void Coordinator::on_record(const JobRecord& record) {
     known->second.set_record(record);
   } else if (record.status.state != JobState::deleted) {
     if (outlook_.forming) nodes_expected_ = 0;  // an earlier coordinator has filled the registry
+    if (informed_ && record.is_open()) unfiled_[id] = watch_.now();
     const double age_s = platform_.clock.calendar_seconds() - record.status.submitted_at;
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
     supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
@@ -90,7 +92,9 @@ void Coordinator::on_bundle(Bundle bundle) {
   if (accusations && nodes_->judge()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
   take_stock();
-  if (std::exchange(deeds_changed_, false)) desk_->poll();
+  if (!std::exchange(deeds_changed_, false)) return;
+  desk_->poll();
+  if (!unfiled_.empty()) pulse_soon();
 }
 
 void Coordinator::on_report(const Report& report, NodeId relay) {
@@ -319,7 +323,7 @@ OrdersByNode Coordinator::reconcile() {
                           .trouble = outlook_.trouble};
   // In a crowd it may be long in hearing of a successor, and would take the nodes that follow that one for
   // lost.
-  leave.may_move_homes = census.pace.strain == 0s || tenure_.unanswered_for() < census.pace.strain / 2;
+  const bool may_move_homes = census.pace.strain == 0s || tenure_.unanswered_for() < census.pace.strain / 2;
   std::multimap<std::uint64_t, JobId> by_place;  // restored jobs may share one
   std::uint64_t unrepaired = 0;
   for (const auto& [id, supervisor] : supervisors_) {
@@ -340,6 +344,9 @@ OrdersByNode Coordinator::reconcile() {
     Supervisor& supervisor = supervisors_.at(id);
     provide_for(supervisor);
     leave.may_trace = traced.contains(id);
+    if (unfiled_.contains(id) && (deeds_->is_safe(id) || census.now - unfiled_.at(id) > filing_awaited_for))
+      unfiled_.erase(id);
+    leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
     leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
     if (informed_ && !leave.checking && supervisor.state() != JobState::deleted)
       seeds_.spread(id, census, orders);

@@ -60,6 +60,8 @@ class Coordinator final : private Nodes::Listener {
   std::optional<Desk> desk_;
   Supervisors supervisors_;
   std::set<JobId> started_;  // by some node, now or earlier, and not since seen to be stopped on all
+  // New jobs, and since when. They get no homes until `submit` is answered, since they might crash the nodes.
+  std::map<JobId, Duration> unfiled_;
   // What nodes hold of jobs that the registry lacks, by node and shard. Those jobs may yet be restored.
   std::map<JobId, std::map<std::pair<NodeId, std::uint32_t>, std::vector<store::Holding>>> unclaimed_;
 
