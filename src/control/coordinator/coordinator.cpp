@@ -12,9 +12,8 @@ constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
 constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
 constexpr Duration forming_max = 3s, informed_within = 10s;
-// After a move, and from the last join: for nodes that have not come, and for those that are checking their
-// disks.
-constexpr Duration arrival_awaited_for = 1min, check_awaited_for = 10min;
+// After a move, from the last join. A node that is still checking its disk has read its indexes by then.
+constexpr Duration arrival_awaited_for = 1min;
 constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
 
@@ -224,9 +223,8 @@ void Coordinator::pulse() {
 
 // A job that is restored sooner is traced again where a latecomer has its results, or may have been deleted.
 bool Coordinator::have_all_arrived() const {
-  const Duration quiet_for = watch_.now() - nodes_->last_join_at();
-  if (!nodes_->all_ready()) return quiet_for > check_awaited_for;
-  return nodes_->alive() >= nodes_expected_ || quiet_for > arrival_awaited_for;
+  return (nodes_->all_ready() && nodes_->alive() >= nodes_expected_) ||
+         watch_.now() - nodes_->last_join_at() > arrival_awaited_for;
 }
 
 void Coordinator::look_around() {
