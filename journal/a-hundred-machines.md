@@ -1,0 +1,8 @@
+# What a hundred machines wait for
+
+**The problem.** On 102 machines of 8 cores, `member` took 26 s and its even day 13.2 s, while threads stepped for 36% and 18% of the time.
+The same load on 13 machines took 19.3 and 6.4 s. One machine does not show this, since it lends idle nodes' cores to busy ones.
+
+## The questions, one for each cluster
+
+1. **What do idle threads wait for, second by second, and on which nodes?**
