@@ -64,6 +64,13 @@ Box Bricks::box(BrickIndex brick) const {
   return box;
 }
 
+Box Bricks::box(BrickIndex first, std::uint32_t count) const {
+  Box all = box(first);
+  const Box last = box(first + count - 1);
+  all.size[0] = last.first[0] + last.size[0] - all.first[0];
+  return all;
+}
+
 std::size_t Bricks::start_of(std::size_t variable, const Box& box) const {
   std::size_t levels = 0;
   for (std::size_t v = 0; v < variable; ++v)

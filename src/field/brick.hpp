@@ -72,6 +72,8 @@ class Bricks {
     return shares_[0][cell[0]] + shares_[1][cell[1]] + shares_[2][cell[2]];
   }
   Box box(BrickIndex brick) const;  // with its halo, which ends at a wall
+  // Of that many bricks, which follow each other along x.
+  Box box(BrickIndex first, std::uint32_t count) const;
   // Where a scalar begins among a brick's values. For one past the last variable, where they end.
   std::size_t start_of(std::size_t variable, const Box& box) const;
   // Room for the values of any brick, and for a wide load of the last of them.

@@ -249,10 +249,10 @@ void Slab::cut(const Box& part, Destination target) const {
     }
 }
 
-std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
+std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t count) {
   const Description& field = bricks.field();
   const auto [cut, brick] = bricks.find(key.brick);
-  const Box box = cut.box(brick);
+  const Box box = cut.box(brick, count);
   std::vector<Part> parts;
   for (std::uint32_t variable = 0; variable < field.variables.size(); ++variable) {
     if (!cut.holds(variable)) continue;
@@ -304,12 +304,10 @@ Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& p
   return target;
 }
 
-void paste(const Box& part, const std::byte* from, Destination target) {
-  std::size_t bytes = part.size[0] * sizeof(float);
-  std::int32_t count = part.size[1];
-  if (bytes == target.y_stride_bytes) bytes *= std::exchange(count, 1);  // they follow each other there too
+void paste(const Box& part, const std::byte* from, std::size_t row_stride_bytes, Destination target) {
   for (std::int32_t z = 0; z < part.size[2]; ++z)
-    for (std::int32_t y = 0; y < count; ++y, from += bytes) std::memcpy(target.at(y, z), from, bytes);
+    for (std::int32_t y = 0; y < part.size[1]; ++y, from += row_stride_bytes)
+      std::memcpy(target.at(y, z), from, part.size[0] * sizeof(float));
 }
 
 void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values) {

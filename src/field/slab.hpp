@@ -84,12 +84,13 @@ struct Part {
 
 constexpr std::size_t part_bytes_max = 256 * KiB;
 
-std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
+// With a `count`, of as many bricks along x, as if they were one.
+std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t count = 1);
 // A part's place among the brick's values. The wind's components are still apart within each level, so that
 // filling it is a plain copy, and interleaving stays in the processor's cache.
 Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values);
-// `from` is what Slab::cut wrote for that box.
-void paste(const Box& part, const std::byte* from, Destination target);
+// `from` is what Slab::cut wrote for that box, or lies within what it wrote for one of longer rows.
+void paste(const Box& part, const std::byte* from, std::size_t row_stride_bytes, Destination target);
 // For one scalar, if the files hold its logarithm.
 void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
 // Once all parts are in place, brings each point's wind together, as Bricks says, fills empty copies, undoes

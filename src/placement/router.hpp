@@ -7,7 +7,7 @@
 #pragma once
 
 #include <random>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/exchange.hpp"
 #include "placement/blocks.hpp"
@@ -87,7 +87,7 @@ class Router {
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   job::Cut cut_;
-  std::unordered_map<std::uint64_t, Stream> streams_;  // by member and brick
+  boost::unordered_flat_map<std::uint64_t, Stream> streams_;  // by member and brick
   double strays_ = 0;
   std::vector<Share> owners_;
   std::vector<Part> parts_;

@@ -27,10 +27,6 @@ constexpr platform::Duration losses_within = 5s, held_for = 3s, between_holds = 
 
 constexpr NodeId here = no_node;
 
-field::Destination destination_of(const Pin& pin, field::BrickKey key, const field::Part& part) {
-  return field::destination_of(pin.shelf->bricks, key.brick, part, pin.slot->values.get());
-}
-
 }  // namespace
 
 Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
@@ -107,26 +103,39 @@ void Fetcher::on_watch(Peer from, const Watch& watch) {
 
 void Fetcher::fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, std::uint8_t urgency) {
   Job& job = jobs_.at(pin->shelf->id);
-  const std::vector<field::Part> parts = field::parts_of(job.shelf->bricks, key);
-  const auto fetch = std::make_shared<Fetch>(Fetch{key, std::move(pin), urgency, parts.size()});
-  job.fetches[key] = fetch;
-  for (const field::Part& part : parts) queue({fetch, part});
-  if (!ticker_->is_set()) ticker_->set(tick);
+  job.wanted.push_back({key, std::move(pin), urgency});
+  wake();
+}
+
+void Fetcher::begin_fetches(Job& job) {
+  std::vector<Wanted> wanted = std::exchange(job.wanted, {});
+  std::ranges::sort(wanted, {}, &Wanted::key);
+  for (auto next = wanted.begin(); next != wanted.end();) {
+    const auto fetch = std::make_shared<Fetch>(Fetch{{next->key, next->pin}, next->urgency});
+    for (++next; next != wanted.end(); ++next)
+      if (next->urgency != fetch->urgency || !fetch->run.extend(next->key, next->pin)) break;
+    const std::vector<field::Part> parts = fetch->run.parts();
+    fetch->parts_missing = parts.size();
+    job.fetches[fetch->run.first()] = fetch;
+    for (const field::Part& part : parts) queue({fetch, part});
+    if (!ticker_->is_set()) ticker_->set(tick);
+  }
 }
 
 void Fetcher::await(JobId id, field::BrickKey key, std::shared_ptr<Waiter> waiter) {
   Job& job = jobs_.at(id);
   if (job.trouble && job.trouble->kind != Error::Kind::unavailable)
     return waiter->wake(tl::unexpected(*job.trouble));
-  job.fetches.at(key)->waiters.push_back(std::move(waiter));
+  begin_fetches(job);
+  std::prev(job.fetches.upper_bound(key))->second->waiters.push_back(std::move(waiter));
   if (!gathered_.empty()) gatherer_->set({});
 }
 
 std::optional<Error> Fetcher::trouble(JobId job) const { return jobs_.at(job).trouble; }
 
 Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
-  const auto found = jobs_.find(fetch.pin->shelf->id);
-  return found != jobs_.end() && found->second.shelf == fetch.pin->shelf ? &found->second : nullptr;
+  const auto found = jobs_.find(fetch.run.shelf()->id);
+  return found != jobs_.end() && found->second.shelf == fetch.run.shelf() ? &found->second : nullptr;
 }
 
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
@@ -144,7 +153,8 @@ void Fetcher::queue(Need need) {
   const Job& job = *job_of(fetch);
   if (job.held_at && platform_.clock.now() - *job.held_at < held_for)
     return resting_.push_back(std::move(need));
-  const Batch batch{fetch.urgency, job.shelf->id, fetch.key.member, fetch.key.snapshot, reader_of(job, need)};
+  const field::BrickKey key = fetch.run.first();
+  const Batch batch{fetch.urgency, job.shelf->id, key.member, key.snapshot, reader_of(job, need)};
   const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
   if (!can_wait)
@@ -158,6 +168,7 @@ void Fetcher::wake() {
 }
 
 void Fetcher::work() {
+  for (auto& [id, job] : jobs_) begin_fetches(job);
   awake_ = false;
   send_all(std::exchange(unsent_, {}));
   if (!cuts_.empty() && copier_.has_room()) begin_cutting();
@@ -243,7 +254,7 @@ void Fetcher::take_delivery(const Delivery& delivery, ByteView floats) {
   for (const auto& [ticket, bytes] : delivery.bytes) {
     if (bytes > floats.size()) return;
     if (const std::optional<Need> need = take(ticket, bytes)) {
-      need->fetch->pin->shelf->bytes_loaded += bytes;
+      need->fetch->run.shelf()->bytes_loaded += bytes;
       cuts_.push_back({need->fetch, need->part, kept.keep(floats.first(bytes))});
       wake();
     }
@@ -266,12 +277,11 @@ void Fetcher::begin_cutting() {
   if (!cuts_.empty()) wake();
   const auto cut_all = [cuts] {
     for (Cut& cut : *cuts) {
-      const field::Destination to = destination_of(*cut.fetch->pin, cut.fetch->key, cut.part);
       const auto source = std::exchange(cut.source, {});
       if (const auto* slab = std::get_if<field::SharedSlab>(&source))
-        (*slab)->cut(cut.part.box, to);
+        cut.fetch->run.fill(cut.part, **slab);
       else
-        field::paste(cut.part.box, std::get<SharedView>(source).view().data(), to);
+        cut.fetch->run.fill(cut.part, std::get<SharedView>(source).view());
     }
   };
   copier_.run(bytes, cut_all, [this, cuts] {
@@ -286,9 +296,10 @@ void Fetcher::count_part(Fetch& fetch) {
   if (job == nullptr) return;
   job->has_got_part |= fetch.error.has_value();
   if (fetch.parts_missing > 0) return;
-  fetch.pin->slot->fetched = true;
+  fetch.run.mark_fetched();
+  ++job->shelf->fetches_ended;
   for (const auto& waiter : fetch.waiters) waiter->wake({});
-  job->fetches.erase(fetch.key);
+  job->fetches.erase(fetch.run.first());
   if (job->trouble && fetch.error) review(*job);
 }
 

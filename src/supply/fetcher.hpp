@@ -1,8 +1,9 @@
-// The asker's half of the supply: splits a brick into parts, asks each part's reader, and goes on until it
+// The asker's half of the supply: splits a run of bricks into parts, asks each part's reader, and goes on until it
 // has them all. If a reader fails a request, its parts go to their second reader, and then are read here.
 // That is held against nobody: the next request goes to the first reader again.
 #pragma once
 
+#include "supply/brick_run.hpp"
 #include "supply/readers.hpp"
 #include "supply/slab_server.hpp"
 
@@ -28,9 +29,13 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   std::optional<Error> trouble(JobId job) const;
 
  private:
-  struct Fetch {
+  struct Wanted {
     field::BrickKey key;
     std::shared_ptr<const Pin> pin;
+    std::uint8_t urgency;
+  };
+  struct Fetch {
+    BrickRun run;
     std::uint8_t urgency;
     std::size_t parts_missing = 0;
     std::vector<std::shared_ptr<Waiter>> waiters;
@@ -53,7 +58,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   struct Job {
     std::shared_ptr<Shelf> shelf;
     Readers readers{*shelf->job};
-    std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;
+    std::vector<Wanted> wanted;  // in this turn
+    std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;  // by their first bricks
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
     std::map<std::uint32_t, std::set<platform::Peer>> asked;     // likewise
@@ -90,6 +96,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   Job* job_of(const Fetch& fetch);
   NodeId reader_of(const Job& job, const Need& need) const;
   void on_watch(platform::Peer from, const Watch& watch);
+  void begin_fetches(Job& job);
   void queue(Need need);
   void wake();
   void work();

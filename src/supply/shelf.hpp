@@ -33,7 +33,7 @@ class Shelf {
 
   const field::Description& field() const { return job->field; }
   bool backward() const { return job->timeline.dt < 0; }
-  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  std::size_t brick_bytes() const { return brick_floats * sizeof(float); }
   dataset::Identity identity_of(field::SlabKey slab) const {
     return dataset::identity_of(field(), slab, sessions[field::Slabs(field(), slab).stretch().file]);
   }
@@ -45,6 +45,7 @@ class Shelf {
   const JobId id;
   const job::SharedJob job;
   const field::Bricks bricks{job->field, job->plan.bricks};
+  const std::size_t brick_floats = bricks.floats_max();
   const platform::Clock& clock;
   platform::Objects& objects;
 
@@ -58,6 +59,8 @@ class Shelf {
   std::optional<dataset::GridTables> grid_tables;  // held here, since every task holds the shelf
   // On the event loop only: fetches a brick, and then wakes the waiter. Empty once the job has stopped.
   std::function<void(field::BrickKey, std::shared_ptr<Slot>, std::shared_ptr<Waiter>)> fetch;
+
+  std::uint64_t fetches_ended = 0;  // on the event loop only
 
   std::atomic<std::size_t> bricks_held = 0;
   std::atomic<std::uint64_t> bytes_loaded = 0, source_bytes_read = 0;

@@ -144,6 +144,7 @@ class Supply::Parts::Handle final : public JobSupply {
     return std::max(static_cast<std::size_t>(bytes) / parts_.shelves.size() / brick_bytes_, bricks_min);
   }
   std::size_t bricks_held() const override { return shelf_->bricks_held; }
+  std::uint64_t fetches_ended() const override { return shelf_->fetches_ended; }
 
   void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) override {
     parts_.cache->set_oldest(shelf_->id, member, snapshot);

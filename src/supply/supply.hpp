@@ -87,6 +87,7 @@ class JobSupply {
   // The jobs share the memory evenly, so this changes as they come and go. It is at least `bricks_min`.
   virtual std::size_t bricks_max() const = 0;
   virtual std::size_t bricks_held() const = 0;
+  virtual std::uint64_t fetches_ended() const = 0;  // it rises whenever a lease becomes ready
   // A hint for eviction: the first snapshot, in the order traced, that this node still needs of a member.
   // Nothing, if it needs none.
   virtual void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) = 0;

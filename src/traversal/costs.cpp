@@ -115,7 +115,7 @@ void Costs::Totals::add(const Totals& more, double memory_ns) {
 void Costs::age() {
   for (auto& [key, brick] : bricks_) brick.lately_ns *= brick.lately_ns < spent_ns_min ? 0 : kept_each_beat;
   if (bricks_.size() > bricks_remembered)
-    std::erase_if(bricks_, [](const auto& entry) { return entry.second.lately_ns == 0; });
+    boost::unordered::erase_if(bricks_, [](const auto& entry) { return entry.second.lately_ns == 0; });
   for (auto& [member, all] : members_) {
     all.lately_steps *= kept_each_beat;
     all.hops *= kept_each_beat;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "job/cut.hpp"
 
@@ -64,7 +64,7 @@ class Costs {
     return std::uint64_t{member} << 32 | brick;
   }
 
-  std::unordered_map<std::uint64_t, Brick> bricks_;
+  boost::unordered_flat_map<std::uint64_t, Brick> bricks_;
   std::map<std::uint32_t, Member> members_;
   double stepped_s_ = 0, processor_s_ = 0;
 };

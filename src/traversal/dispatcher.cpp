@@ -1,5 +1,7 @@
 #include "traversal/dispatcher.hpp"
 
+#include <set>
+
 #include "traversal/messages.hpp"
 
 namespace tidewright::traversal {

@@ -82,6 +82,7 @@ class Queues {
   }
 
   Map::iterator find(QueueKey key) { return queues_.find(key); }
+  Map::iterator lower_bound(QueueKey key) { return queues_.lower_bound(key); }
   std::size_t size() const { return queues_.size(); }
   bool empty() const { return queues_.empty(); }
   std::size_t bytes() const { return bytes_; }

@@ -43,10 +43,6 @@ std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   return oldest;
 }
 
-Scheduler::LiveBrick Scheduler::live_brick(field::BrickKey key) const {
-  return {key.member, kit_.job->timeline.dt < 0 ? -std::int64_t{key.snapshot} : key.snapshot, key.brick};
-}
-
 std::array<field::BrickKey, 2> Scheduler::bricks_of(QueueKey key) const {
   const auto [first, second] = kit_.windows.snapshots(key.window);
   return {{{key.member, first, key.brick}, {key.member, second, key.brick}}};
@@ -65,8 +61,7 @@ void Scheduler::advance_frontier() {
       frontier.emplace(member, window);
       continue;
     }
-    constexpr auto first = std::numeric_limits<std::int64_t>::min();
-    live_.erase(live_.lower_bound({member, first, 0}), live_.lower_bound({member + 1, first, 0}));
+    live_.forget(member);
     supply_.set_oldest(member, std::nullopt);
   }
   for (auto& [member, window] : frontier) {
@@ -75,8 +70,7 @@ void Scheduler::advance_frontier() {
     if (const auto before = frontier_.find(member); before != frontier_.end() && before->second == window)
       continue;
     const std::uint32_t snapshot = kit_.windows.snapshots(window)[0];
-    live_.erase(live_.lower_bound({member, std::numeric_limits<std::int64_t>::min(), 0}),
-                live_.lower_bound(live_brick({member, snapshot, 0})));
+    live_.forget_before(member, snapshot);
     supply_.set_oldest(member, snapshot);
   }
   frontier_ = std::move(frontier);
@@ -110,11 +104,11 @@ bool Scheduler::admit(QueueKey key, bool even_without_room) {
       exchange_.routes().uses_gateways())
     return false;
   const auto bricks = bricks_of(key);
-  const auto is_live = [&](field::BrickKey brick) { return live_.contains(live_brick(brick)); };
+  const auto is_live = [&](field::BrickKey brick) { return live_.contains(brick); };
   if (!even_without_room && key.window > frontier_.at(key.member) && !has_room() &&
       !std::ranges::all_of(bricks, is_live))
     return false;
-  for (const field::BrickKey brick : bricks) live_.insert(live_brick(brick));
+  for (const field::BrickKey brick : bricks) live_.insert(brick);
   return true;
 }
 
@@ -131,26 +125,29 @@ bool Scheduler::hold(QueueKey key, Queue& queue) {
 
 // False if there is no room.
 bool Scheduler::fetch_early(field::BrickKey brick, std::uint32_t windows_ahead) {
-  if (live_.contains(live_brick(brick))) return true;
+  if (live_.contains(brick)) return true;
   if (!has_room() || 4 * fetching_.size() >= supply_.bricks_max()) return false;
   std::optional<supply::Lease> lease = supply_.hold(brick, windows_ahead);
   if (!lease) return false;
-  live_.insert(live_brick(brick));
+  live_.insert(brick);
   fetching_.push_back(std::move(*lease));
   return true;
 }
 
-// Particles are in this brick now, so some will probably be in it in the next windows.
+// Particles are in this brick now, so some will probably be in it in the next windows. The same goes for the
+// other bricks of its row that have particles, and to fetch those together costs little more than one.
 void Scheduler::read_ahead(QueueKey key) {
+  const std::uint32_t last = std::min(key.window + windows_ahead_, kit_.windows.count() - 1);
   // Stragglers come after the crowd, which has done this already.
-  if (const std::uint32_t last = key.window + windows_ahead_;
-      last < kit_.windows.count() && live_.contains(live_brick(bricks_of({last, key.member, key.brick})[1])))
-    return;
-  for (std::uint32_t ahead = 1; ahead <= windows_ahead_ && key.window + ahead < kit_.windows.count();
-       ++ahead) {
-    const field::BrickKey brick = bricks_of({key.window + ahead, key.member, key.brick})[1];
-    if (!fetch_early(brick, key.window - frontier_.at(key.member) + ahead)) return;
-  }
+  if (live_.contains(bricks_of({last, key.member, key.brick})[1])) return;
+  const auto row_length = static_cast<field::BrickIndex>(kit_.bricks.counts()[0]);
+  const QueueKey first{key.window, key.member, key.brick / row_length * row_length};
+  const QueueKey end{key.window, key.member, first.brick + row_length};
+  for (std::uint32_t window = key.window + 1; window <= last; ++window)
+    for (auto queue = queues_.lower_bound(first); queue != queues_.end() && queue->first < end; ++queue) {
+      const field::BrickKey brick = bricks_of({window, key.member, queue->first.brick})[1];
+      if (!fetch_early(brick, window - frontier_.at(key.member))) return;
+    }
 }
 
 // Steps that read other bricks will probably read them again, a snapshot later. A thread waits for each that
@@ -280,12 +277,12 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
     unfinished_ = queue->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
     if (!unfinished_) candidates_.pop_back();
     queue->second.visit_ns = 0;
+    if (kit_.from_files()) read_ahead(key);
     Leases leases = queue->second.leases;
     Pile taken = queues_.take(queue, bytes_max);
     const std::size_t particles = taken.bytes() / kit_.particle_bytes;
     task_ns += static_cast<double>(particles) * visit_ns;
     task_bytes += taken.bytes();
-    if (kit_.from_files()) read_ahead(key);
     being_stepped_.emplace(key, particles);
     visits.push_back({key, std::move(taken), std::move(leases), !strayed_from_[key.brick]});
   }

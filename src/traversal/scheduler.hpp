@@ -4,9 +4,9 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "exchange/exchange.hpp"
+#include "traversal/brick_set.hpp"
 #include "traversal/costs.hpp"
 #include "traversal/work.hpp"
 
@@ -63,10 +63,6 @@ class Scheduler {
   }
 
  private:
-  // Snapshots are counted in the order traced.
-  using LiveBrick = std::tuple<std::uint32_t, std::int64_t, field::BrickIndex>;
-
-  LiveBrick live_brick(field::BrickKey key) const;
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
   void advance_frontier();
   bool has_room() const;
@@ -95,7 +91,7 @@ class Scheduler {
   job::Frontier starting_line_;
   // By member: the oldest window here or on a node that was heard from just now.
   std::map<std::uint32_t, std::uint32_t> frontier_;
-  std::set<LiveBrick> live_;            // asked for, and not behind the frontier
+  BrickSet live_{kit_.job->timeline.dt < 0};            // asked for, and not behind the frontier
   std::deque<supply::Lease> fetching_;  // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
