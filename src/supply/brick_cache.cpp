@@ -51,10 +51,15 @@ std::shared_ptr<Slot> BrickCache::find(JobId job, field::BrickKey key) {
 }
 
 std::shared_ptr<Slot> BrickCache::use(const Key& key) {
-  const auto found = entries_.find(key);
-  if (found == entries_.end()) return nullptr;
-  uses_.splice(uses_.end(), uses_, found->second.use);
-  return found->second.slot;
+  const auto found = index_.find(key);
+  if (found == index_.end()) return nullptr;
+  Entry& entry = *found->second;
+  // One that is far from eviction need not be moved.
+  if (claims_ - entry.used_at >= entries_.size() / 8) {
+    uses_.splice(uses_.end(), uses_, entry.use);
+    entry.used_at = claims_;
+  }
+  return entry.slot;
 }
 
 std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
@@ -82,7 +87,7 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
     const auto extra = std::make_shared<std::vector<float>>(opened.brick_bytes / sizeof(float));
     slot->values = {extra, extra->data()};
   }
-  entries_[key] = {slot, uses_.insert(uses_.end(), key)};
+  index_[key] = &(entries_[key] = {slot, uses_.insert(uses_.end(), key), ++claims_});
   used_bytes_ += opened.brick_bytes;
   return slot;
 }
@@ -120,6 +125,7 @@ BrickCache::Entries::iterator BrickCache::victim() {
 BrickCache::Entries::iterator BrickCache::erase(Entries::iterator entry) {
   used_bytes_ -= jobs_.at(entry->first.job).brick_bytes;
   uses_.erase(entry->second.use);
+  index_.erase(entry->first);
   return entries_.erase(entry);
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <map>
 #include <mutex>
@@ -51,10 +52,14 @@ class BrickCache {
     std::int64_t order;  // of the snapshot, as traced
     field::BrickIndex brick;
     auto operator<=>(const Key&) const = default;
+    friend std::size_t hash_value(const Key& key) {
+      return boost::hash_value(std::tie(key.job, key.member, key.order, key.brick));
+    }
   };
   struct Entry {
     std::shared_ptr<Slot> slot;
     std::list<Key>::iterator use;
+    std::uint64_t used_at = 0;  // by the count of claims
   };
   struct Progress {
     std::int64_t oldest, furthest;  // that `oldest` has been
@@ -84,6 +89,8 @@ class BrickCache {
   std::shared_ptr<Arena> arena_;
   std::map<JobId, Opened> jobs_;
   Entries entries_;
+  boost::unordered_flat_map<Key, Entry*> index_;
+  std::uint64_t claims_ = 0;  // of new bricks
   std::list<Key> uses_;  // least recent first
 };
 

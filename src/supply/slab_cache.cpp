@@ -15,9 +15,7 @@ void SlabCache::resize(std::size_t bytes_max) {
 field::SharedSlab SlabCache::use(const SlabId& id) {
   const auto found = slabs_.find(id);
   if (found == slabs_.end()) return nullptr;
-  Snapshot& snapshot = snapshots_.at(found->second.moment);
-  snapshot.uses.splice(snapshot.uses.end(), snapshot.uses, found->second.use);
-  snapshot.used_at = ++uses_;
+  snapshots_.at(found->second.moment).used_at = ++uses_;
   return found->second.slab;
 }
 
@@ -27,7 +25,8 @@ void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
   snapshot.used_at = ++uses_;
   bytes_ += slab->bytes;
   snapshot.bytes += slab->bytes;
-  slabs_[id] = {std::move(slab), moment, snapshot.uses.insert(snapshot.uses.end(), id)};
+  snapshot.ids.push_back(id);
+  slabs_[id] = {std::move(slab), moment};
 }
 
 std::int64_t SlabCache::snapshots_that_fit(std::uint64_t member) const {
@@ -76,16 +75,17 @@ void SlabCache::rank_victims() {
 bool SlabCache::evict_from(Moment moment) {
   const auto snapshot = snapshots_.find(moment);
   if (snapshot == snapshots_.end()) return false;
-  std::list<SlabId>& uses = snapshot->second.uses;
+  std::deque<SlabId>& ids = snapshot->second.ids;
   const auto idle =
-      std::ranges::find_if(uses, [&](const SlabId& id) { return slabs_.at(id).slab.use_count() == 1; });
-  if (idle == uses.end()) return false;
-  const std::size_t bytes = slabs_.extract(*idle).mapped().slab->bytes;
+      std::ranges::find_if(ids, [&](const SlabId& id) { return slabs_.at(id).slab.use_count() == 1; });
+  if (idle == ids.end()) return false;
+  const std::size_t bytes = slabs_.at(*idle).slab->bytes;
+  slabs_.erase(*idle);
   bytes_ -= bytes;
   snapshot->second.bytes -= bytes;
   evicted_since_ranked_ += bytes;
-  uses.erase(idle);
-  if (uses.empty()) snapshots_.erase(snapshot);
+  ids.erase(idle);
+  if (ids.empty()) snapshots_.erase(snapshot);
   return true;
 }
 

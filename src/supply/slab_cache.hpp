@@ -5,9 +5,9 @@
 // the least recently used would throw out just what the next asker is about to want.
 #pragma once
 
-#include <list>
+#include <deque>
 #include <map>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "dataset/dataset.hpp"
 #include "supply/cursors.hpp"
@@ -45,10 +45,9 @@ class SlabCache {
   struct Entry {
     field::SharedSlab slab;
     Moment moment;
-    std::list<SlabId>::iterator use;
   };
   struct Snapshot {
-    std::list<SlabId> uses;  // least recent first
+    std::deque<SlabId> ids;  // as they came
     std::uint64_t used_at = 0;
     std::size_t bytes = 0;
   };
@@ -65,7 +64,7 @@ class SlabCache {
   const Cursors& cursors_;
   std::size_t bytes_max_ = 0, bytes_ = 0;
   std::uint64_t uses_ = 0;
-  std::unordered_map<SlabId, Entry, SlabIdHash> slabs_;
+  boost::unordered_flat_map<SlabId, Entry, SlabIdHash> slabs_;
   std::map<Moment, Snapshot> snapshots_;
   // Ranking takes a pass over all snapshots and askers, so one serves for a while. The first to go is last.
   std::vector<Victim> victims_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "supply/copier.hpp"
 #include "supply/pacer.hpp"
