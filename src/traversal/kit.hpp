@@ -6,8 +6,9 @@
 
 namespace tidewright::traversal {
 
-// What a byte costs the nodes at both ends, in processor time. A network that is slow costs more.
-constexpr double generated_byte_ns = 0.3, sent_byte_ns = 4;
+// What a byte costs the nodes at both ends, in time of a thread. Eight threads wait 6 ns for one at 10
+// Gbit/s.
+constexpr double generated_byte_ns = 0.3, sent_byte_ns = 8;
 
 struct Kit {
   Kit(JobId job_id, job::SharedJob definition, std::shared_ptr<const physics::Program> physics)

@@ -34,15 +34,15 @@ class Queues {
 
   void add(QueueKey key, ByteView particles) {
     bytes_ += particles.size();
-    queues_[key].particles.add(particles);
+    pile_of(key).add(particles);
   }
   void adopt(QueueKey key, Bytes particles) {
     bytes_ += particles.size();
-    queues_[key].particles.adopt(std::move(particles));
+    pile_of(key).adopt(std::move(particles));
   }
   void adopt(QueueKey key, Pile particles) {
     bytes_ += particles.bytes();
-    queues_[key].particles.adopt(std::move(particles));
+    pile_of(key).adopt(std::move(particles));
   }
 
   // As Pile::take. An empty queue is removed.
@@ -84,6 +84,7 @@ class Queues {
   Map::iterator find(QueueKey key) { return queues_.find(key); }
   Map::iterator lower_bound(QueueKey key) { return queues_.lower_bound(key); }
   std::size_t size() const { return queues_.size(); }
+  std::uint64_t made() const { return made_; }  // ever
   bool empty() const { return queues_.empty(); }
   std::size_t bytes() const { return bytes_; }
   Map::iterator begin() { return queues_.begin(); }
@@ -92,6 +93,13 @@ class Queues {
   Map::const_iterator end() const { return queues_.end(); }
 
  private:
+  Pile& pile_of(QueueKey key) {
+    const auto [queue, is_new] = queues_.try_emplace(key);
+    if (is_new) ++made_;
+    return queue->second.particles;
+  }
+
+  std::uint64_t made_ = 0;
   Map queues_;
   std::size_t bytes_ = 0;
 };

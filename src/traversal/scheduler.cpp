@@ -11,11 +11,12 @@ constexpr std::size_t visits_max = 64;
 // A task copies its particles several times, which is quick while they stay in the processor's cache.
 constexpr std::size_t task_bytes_max = MiB;
 constexpr std::size_t queues_surveyed_per_task = 16, tasks_per_survey_max = 8;  // for each thread
-constexpr std::size_t held_queues_max = 256;
+constexpr std::chrono::milliseconds survey_life{2};
+constexpr std::size_t held_queues_max = 256, passed_queues_max = 16;
 // A node with more wind than this in use is held to a lead over the oldest particles nearby, and reads no
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
-constexpr std::size_t unfelt_wind_bytes = 64 * MiB;
-constexpr std::uint32_t lead_windows_max = 6;
+constexpr std::size_t unfelt_wind_bytes = 64 * MiB, heavy_wind_bytes = 256 * MiB;
+constexpr std::uint32_t lead_windows_max = 6, heavy_lead_windows_max = 3;
 // Where very many nodes share cores, visits and letters are tiny, and one that waits leaves its core to
 // others.
 constexpr std::uint32_t crowded_lead_windows_max = 1;
@@ -79,8 +80,8 @@ void Scheduler::advance_frontier() {
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
 bool Scheduler::has_room() const { return 4 * live_.size() < 3 * supply_.bricks_max(); }
 
-bool Scheduler::holds_much_wind() const {
-  return kit_.from_files() && live_.size() * kit_.brick_bytes() > unfelt_wind_bytes;
+std::size_t Scheduler::live_wind_bytes() const {
+  return kit_.from_files() ? live_.size() * kit_.brick_bytes() : 0;
 }
 
 bool Scheduler::is_within_limit(QueueKey key) const {
@@ -99,7 +100,9 @@ bool Scheduler::owes_own_steps() const {
 
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
-  if (key.window > frontier_.at(key.member) + lead_windows_max && holds_much_wind()) return false;
+  const std::uint32_t frontier = frontier_.at(key.member);
+  if (key.window > frontier + lead_windows_max && live_wind_bytes() > unfelt_wind_bytes) return false;
+  if (key.window > frontier + heavy_lead_windows_max && live_wind_bytes() > heavy_wind_bytes) return false;
   if (key.window > frontier_.at(key.member) + crowded_lead_windows_max && generates_on_shared_core() &&
       exchange_.routes().uses_gateways())
     return false;
@@ -189,8 +192,19 @@ std::optional<std::uint32_t> Scheduler::passed_over_member() const {
   return window > queues_.begin()->first.window ? std::optional(member) : std::nullopt;
 }
 
-void Scheduler::survey() {
-  if (tasks_until_survey_ > 0 && !candidates_.empty()) return;
+// Most turns of the event loop bring nothing that could be stepped.
+bool Scheduler::needs_survey(platform::Instant now) {
+  const std::pair changes{queues_.made(), supply_.fetches_ended()};
+  if (candidates_.empty() ? changes == surveyed_changes_ && now - surveyed_at_ < survey_life
+                          : tasks_until_survey_ > 0)
+    return false;
+  surveyed_changes_ = changes;
+  surveyed_at_ = now;
+  return true;
+}
+
+void Scheduler::survey(platform::Instant now) {
+  if (!needs_survey(now)) return;
   tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max * threads_);
   advance_frontier();
   while (!fetching_.empty() && fetching_.front().ready()) fetching_.pop_front();
@@ -209,8 +223,9 @@ void Scheduler::survey() {
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
     // No later queue can be stepped soon, so a guess at their work will do.
-    if (passed >= held_queues_max && its_holds_left == 0 && key > last_held_before &&
+    if (passed >= passed_queues_max && its_holds_left == 0 && key > last_held_before &&
         (holds_left == 0 || kit_.job->field.members == 1)) {
+      if (!std::prev(entry)->second.admitted) break;
       const double scale =
           static_cast<double>(queues_.bytes()) / static_cast<double>(queues_.bytes() - bytes_left);
       backlog_ns_ *= scale;
@@ -246,7 +261,8 @@ void Scheduler::survey() {
   candidates_.clear();
   for (const auto& rank : ranked) candidates_.push_back(std::get<QueueKey>(rank));
   holding_back_ |= awaited && candidates_.empty();
-  if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty() && !holds_much_wind()) {
+  if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty() &&
+      live_wind_bytes() <= unfelt_wind_bytes) {
     starved_in_ = *awaited;
     windows_ahead_ = std::min(windows_ahead_ + 1, windows_ahead_max);
   }
@@ -310,6 +326,7 @@ std::optional<Work::Visit> Scheduler::take_spare(double wanted_ns, double work_n
 }
 
 void Scheduler::finish(Work& work, platform::Duration took) {
+  surveyed_changes_.reset();
   double steps = 0, processor_s = platform::seconds(work.processor_time.value_or(took));
   for (const Work::Visit& visit : work.visits) {
     steps += static_cast<double>(visit.outcome.steps);

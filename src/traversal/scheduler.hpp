@@ -21,13 +21,16 @@ class Scheduler {
   Queues& queues() { return queues_; }
   const Queues& queues() const { return queues_; }
   // A member is stepped only within its limit.
-  void set_leg_limits(job::LegLimits limits) { leg_limits_ = std::move(limits); }
+  void set_leg_limits(job::LegLimits limits) {
+    leg_limits_ = std::move(limits);
+    surveyed_changes_.reset();
+  }
   void set_spans(supply::Spans spans) { supply_.set_spans(std::move(spans)); }
   // Where the members were at the last cut.
   void set_starting_line(job::Frontier frontier) { starting_line_ = std::move(frontier); }
 
   // Finds what can be stepped, and asks for bricks. Where queues are many, one survey serves several tasks.
-  void survey();
+  void survey(platform::Instant now);
   // These follow a survey. The visits are as Work wants them, and take about `task_ns_min` or more.
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
   // For another node: up to that much work, from the longest of the oldest queues. Nothing, if that queue has
@@ -64,6 +67,7 @@ class Scheduler {
 
  private:
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
+  bool needs_survey(platform::Instant now);
   void advance_frontier();
   bool has_room() const;
   bool holds_much_wind() const;
@@ -91,13 +95,15 @@ class Scheduler {
   job::Frontier starting_line_;
   // By member: the oldest window here or on a node that was heard from just now.
   std::map<std::uint32_t, std::uint32_t> frontier_;
-  BrickSet live_{kit_.job->timeline.dt < 0};            // asked for, and not behind the frontier
-  std::deque<supply::Lease> fetching_;  // ahead of their particles
+  BrickSet live_{kit_.job->timeline.dt < 0};  // asked for, and not behind the frontier
+  std::deque<supply::Lease> fetching_;        // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
   std::vector<QueueKey> candidates_;  // the next is last
   QueueKey last_held_;                // no later queue has a lease
   std::size_t tasks_until_survey_ = 0;
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> surveyed_changes_;
+  platform::Instant surveyed_at_{};
   std::optional<QueueKey> unfinished_;  // its bricks are still in the processor's cache
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
   double backlog_ns_ = 0, left_ns_ = 0;

@@ -157,7 +157,7 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (Bytes& copies = recounter_.released(); !copies.empty())
     dispatcher_.take_released(sort_released(*kit_, std::exchange(copies, {})));
   dispatcher_.place();
-  scheduler_.survey();
+  scheduler_.survey(around_.platform.clock.now());
   if (!supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now())) dispatcher_.steal();
 }
 
