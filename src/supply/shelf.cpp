@@ -5,6 +5,7 @@
 #include "dataset/formula/flows.hpp"
 
 #include "base/at_work.hpp"
+#include "supply/read_window.hpp"
 
 namespace tidewright::supply {
 namespace {
@@ -27,12 +28,17 @@ class CountingObjects final : public platform::Objects {
     return watched([&] { return objects_.glob(pattern); });
   }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
+    const platform::Instant began = shelf_.clock.now();
     const Result<std::size_t> fetched =
         watched([&] { return objects_.read_through_cache(object, offset, to, shelf_.pass); });
     TW_TRY(fetched);
     shelf_.source_bytes_read += *fetched;
     const std::lock_guard lock(mutex_);
     used_.try_emplace(object.path, object);
+    if (*fetched > 0) {
+      const double streams = ReadWindow::streams_for(*fetched, shelf_.clock.now() - began);
+      headway_.streams = std::min(streams, headway_.streams.value_or(streams));
+    }
     has_used_cache_ |= *fetched < to.size();
     return {};
   }

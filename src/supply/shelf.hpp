@@ -23,7 +23,8 @@ struct Waiter {
 // How one read is getting on with its store.
 struct Headway {
   platform::Pulse::Count pulse;
-  std::atomic<int> calls;  // that have not returned
+  std::atomic<int> calls;         // that have not returned
+  std::optional<double> streams;  // the least of its requests, as in ReadWindow. Look only once it has ended
 };
 
 class Shelf {

@@ -86,7 +86,8 @@ void SlabLoader::work() {
 // Or else must wait for its own reads to end, or to hang.
 bool SlabLoader::may_begin(const Queue& queue) const {
   if (reads_.size() >= all_reads_max) return queue.reads == 0;
-  return queue.reads < (reads_.size() < all_reads_wanted ? queue.reads_max : crowded_reads_max);
+  if (reads_.size() >= all_reads_wanted) return queue.reads < crowded_reads_max;
+  return queue.reads < queue.window.size(threads_, queue.reads_max);
 }
 
 // False if it must wait for room.
@@ -198,6 +199,7 @@ void SlabLoader::finish_read(const std::shared_ptr<Read>& read) {
   reading_slabs_ -= read->keys.size();
   if (Queue* queue = queue_of(*read)) {
     --queue->reads;
+    if (read->headway.streams) queue->window.note(*read->headway.streams);
     queue->ticks_since_progress = 0;
   }
   for (std::size_t i = 0; i < read->keys.size(); ++i) {
@@ -231,7 +233,10 @@ void SlabLoader::report_hung(const Shelf& shelf, field::SlabKey key, const SlabI
 }
 
 void SlabLoader::on_tick() {
-  for (auto& [id, queue] : queues_) ++queue.ticks_since_progress;
+  for (auto& [id, queue] : queues_) {
+    ++queue.ticks_since_progress;
+    queue.window.tick();
+  }
   for (const std::shared_ptr<Read>& read : reads_) {
     if (read->headway.pulse.exchange(0) == 0) continue;
     read->ticks = 0;

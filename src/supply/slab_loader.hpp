@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "supply/read_window.hpp"
 #include "supply/shelf.hpp"
 #include "supply/slab_cache.hpp"
 
@@ -37,6 +38,7 @@ class SlabLoader {
     std::uint32_t first_snapshot = 0, last_snapshot = 0;  // of the run
     int ticks_since_progress = 0;
     std::uint64_t turn = 0;  // when it last began a read
+    ReadWindow window;
 
     void erase(field::SlabKey key);
   };
