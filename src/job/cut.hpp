@@ -79,8 +79,11 @@ struct Workload {
   float moving_s = 0;  // what it would cost to send all its particles away
   // Since the cut: what it has spent on stepping, and on loading bricks outside its block.
   float stepping_s = 0, straying_s = 0;
+  float availability = 1;  // see node::Availability
 
-  void serialize(auto& archive) { archive(cut, settled, members, moving_s, stepping_s, straying_s); }
+  void serialize(auto& archive) {
+    archive(cut, settled, members, moving_s, stepping_s, straying_s, availability);
+  }
 };
 
 }  // namespace tidewright::job

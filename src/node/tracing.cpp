@@ -214,6 +214,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   shed();
   announce_load();
   if (work) {
+    availability_.note_tasks(tasks_out_, platform_.clock.now());
     ++tasks_out_;
     return work;
   }
@@ -233,6 +234,7 @@ Duration Tracing::look_again_after() const {
 }
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
+  availability_.note_tasks(tasks_out_, platform_.clock.now());
   --tasks_out_;
   auto& work = dynamic_cast<traversal::Work&>(*task);
   // Every survey makes a task, even in a job that is paused.
@@ -245,6 +247,7 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
     Duration used = *work.processor_time;
     for (const auto& visit : work.visits) used += Duration(visit.outcome.worker_ns);
     in_tasks_ += used;
+    if (!work.visits.empty()) availability_.note_stepping(used);
     restraint_.note_task(used / settings_.threads, took / settings_.threads, platform_.clock.now());
   }
   loading_ += work.bricks.time_loading();
@@ -265,6 +268,8 @@ std::vector<job::Activity> Tracing::activities() const {
   for (const auto& [id, run] : runs_) {
     activities.push_back(run.traversal ? run.traversal->activity() : job::Activity());
     activities.back().job = id;
+    if (settings_.loop_processor_time && !shares_core())
+      activities.back().workload.availability = static_cast<float>(availability_.value());
     if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/tracer.hpp"
+#include "node/availability.hpp"
 #include "node/node.hpp"
 #include "node/restraint.hpp"
 #include "traversal/traversal.hpp"
@@ -77,6 +78,7 @@ class Tracing final : public control::Tracer {
   double threads_per_core_ = 0;  // of all the nodes on this machine
   platform::Duration nap_{}, strain_{};
   Restraint restraint_;
+  Availability availability_{settings_.threads};
   std::unique_ptr<platform::Alarm> look_again_;
   platform::Instant started_, worked_at_{};
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};

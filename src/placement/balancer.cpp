@@ -11,6 +11,7 @@ namespace {
 // A node's steps may be dear because of where its particles are. So no more than this is put down to the
 // node.
 constexpr double speed_min = 0.25, speed_max = 2;
+constexpr double availability_min = 0.1;
 constexpr double speed_learning = 0.2;  // at each review
 constexpr double speed_evidence_s = 0.01;
 // Of the busiest node's time. One that steps less has few particles in each visit, and only seems slow.
@@ -104,7 +105,10 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
     for (NodeId id = 0; id < view.members.size(); ++id) {
       const auto node = nodes_.find(id);
       if (view.members[id].standing != standing || node == nodes_.end()) continue;
-      shares.push_back({id, std::max<int>(view.members[id].threads, 1) * node->second.speed});
+      const double available = plan_.grid.has_owners() ? std::clamp(sane(node->second.workload.availability),
+                                                                    availability_min, 1.0)
+                                                       : 1;
+      shares.push_back({id, std::max<int>(view.members[id].threads, 1) * node->second.speed * available});
     }
   }
   return shares;

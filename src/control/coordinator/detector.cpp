@@ -136,8 +136,9 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
 }
 
 bool Detector::is_late(const Node& node, const Climate& climate) {
-  return node.lateness.stalled >
-         std::max({stalled_max, slow_lateness_factor * climate.usual, climate.strain / 2});
+  // Among many nodes some always stall a little, and letters wait about as long anyway.
+  const Duration unfelt = std::clamp<Duration>(700us * climate.alive, stalled_max, 70ms);
+  return node.lateness.stalled > std::max({unfelt, slow_lateness_factor * climate.usual, climate.strain / 2});
 }
 
 void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace& pace) {
