@@ -10,6 +10,7 @@ namespace {
 // Below these sizes, a request costs more than its bytes. A slab is a few requests. Larger ones would read
 // much that no particle is near.
 constexpr std::uint64_t request_bytes = 64 * KiB, slab_bytes = 256 * KiB;
+constexpr std::uint64_t bands_bytes = 128 * KiB;  // a plume is only a few dozen levels deep
 // A bucket charges for each request, and serves only a few thousand a second.
 constexpr std::uint64_t bucket_request_bytes = 2 * MiB;
 constexpr std::uint64_t bucket_pieces_max = 16;  // in a slab, since each may take a request
@@ -68,9 +69,10 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
+  const bool is_band = dimension[1] >= 0 && unit[dimension[1]] < piece[dimension[1]] / 32;
   const std::uint64_t values_wanted =
       is_in_bucket ? std::min(bucket_request_bytes / value_bytes, bucket_pieces_max * values_in(unit))
-                   : slab_bytes / value_bytes;
+                   : (is_band ? bands_bytes : slab_bytes) / value_bytes;
   const std::size_t slowest =
       std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
   for (std::size_t d = unit.size(); d-- > 0;) {

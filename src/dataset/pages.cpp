@@ -46,7 +46,7 @@ float* Pages::take_fresh(std::size_t bytes) {
 
 std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_floats_max) {
   std::size_t bytes = floats * sizeof(float);
-  if (bytes < 128 * KiB) {
+  if (bytes < 96 * KiB) {
     heap_->bytes_taken += bytes;
     return {new float[floats], [heap = heap_](const float* values) { delete[] values; }};
   }
