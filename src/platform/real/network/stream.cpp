@@ -27,6 +27,8 @@ void set_option(Tcp::socket& socket, int level, int name, int value) {
 
 void tune(Tcp::socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // What waits in the kernel cannot be overtaken by a more urgent frame.
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * KiB);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, unacknowledged_ms_max);
 }
 
