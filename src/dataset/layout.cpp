@@ -69,7 +69,7 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
-  const bool is_band = dimension[1] >= 0 && unit[dimension[1]] < piece[dimension[1]] / 32;
+  const bool is_band = dimension[1] >= 0 && unit[dimension[1]] < piece[dimension[1]];
   const std::uint64_t values_wanted =
       is_in_bucket ? std::min(bucket_request_bytes / value_bytes, bucket_pieces_max * values_in(unit))
                    : (is_band ? bands_bytes : slab_bytes) / value_bytes;

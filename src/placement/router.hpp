@@ -6,8 +6,8 @@
 // runs out of work steals some.
 #pragma once
 
-#include <random>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <random>
 
 #include "exchange/exchange.hpp"
 #include "placement/blocks.hpp"

@@ -91,7 +91,7 @@ class BrickCache {
   Entries entries_;
   boost::unordered_flat_map<Key, Entry*> index_;
   std::uint64_t claims_ = 0;  // of new bricks
-  std::list<Key> uses_;  // least recent first
+  std::list<Key> uses_;       // least recent first
 };
 
 }  // namespace tidewright::supply

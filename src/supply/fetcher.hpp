@@ -1,6 +1,6 @@
-// The asker's half of the supply: splits a run of bricks into parts, asks each part's reader, and goes on until it
-// has them all. If a reader fails a request, its parts go to their second reader, and then are read here.
-// That is held against nobody: the next request goes to the first reader again.
+// The asker's half of the supply: splits a run of bricks into parts, asks each part's reader, and goes on
+// until it has them all. If a reader fails a request, its parts go to their second reader, and then are read
+// here. That is held against nobody: the next request goes to the first reader again.
 #pragma once
 
 #include "supply/brick_run.hpp"
@@ -58,8 +58,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   struct Job {
     std::shared_ptr<Shelf> shelf;
     Readers readers{*shelf->job};
-    std::vector<Wanted> wanted;  // in this turn
-    std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;  // by their first bricks
+    std::vector<Wanted> wanted;                                  // in this turn
+    std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;   // by their first bricks
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
     std::map<std::uint32_t, std::set<platform::Peer>> asked;     // likewise

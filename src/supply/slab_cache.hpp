@@ -5,9 +5,9 @@
 // the least recently used would throw out just what the next asker is about to want.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "dataset/dataset.hpp"
 #include "supply/cursors.hpp"

@@ -12,7 +12,7 @@ constexpr std::size_t url_reads_max = 128, file_reads_min = 4;
 // Each has a thread, and one that hangs keeps it. Beyond the first bound a job gets only a few, so that those
 // that hang do not shut out the others.
 constexpr std::size_t all_reads_wanted = 512, all_reads_max = 1024, crowded_reads_max = 2;
-constexpr std::size_t batch_bytes_wanted = 2 * MiB;
+constexpr std::size_t batch_bytes_wanted = 2 * MiB, scattered_batch_bytes_max = 384 * KiB;
 // Each slab takes the event loop some microseconds, however small it is.
 constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wanted = 1024,
                       all_slabs_max = 16'384;
@@ -116,11 +116,18 @@ bool SlabLoader::begin_read(Queue& queue) {
   read->shelf = queue.shelf;
   read->bytes = queue.shelf->dataset->scratch_bytes(first);
   if (!add_piece(*read, queue, first)) return false;
-  // Wanted neighbours come along, since they may lie next to it in the file.
-  const std::size_t bytes_max =
-      read->bytes - field::Slabs(queue.shelf->field(), first).bytes() + batch_bytes_wanted;
-  for (field::SlabKey key = first; ++key.slab, queue.wanted.contains(key);) {
-    const SlabId next = queue.wanted.at(key).id;
+  // Wanted neighbours come along, since they may lie next to it in the file. So do a few others, to be worth
+  // a thread's waking.
+  const std::size_t other_bytes = read->bytes - field::Slabs(queue.shelf->field(), first).bytes();
+  for (field::SlabKey key = first;;) {
+    const auto wanted = queue.wanted.upper_bound(key);
+    if (wanted == queue.wanted.end() ||
+        wanted->first >= field::SlabKey{first.member, first.snapshot, first.variable + 1})
+      break;
+    const std::size_t bytes_max =
+        other_bytes + (wanted->first.slab == key.slab + 1 ? batch_bytes_wanted : scattered_batch_bytes_max);
+    key = wanted->first;
+    const SlabId next = wanted->second.id;
     if (being_read_.contains(next) || cache_.contains(next) || read->keys.size() >= batch_slabs_wanted ||
         read->bytes + field::Slabs(queue.shelf->field(), key).bytes() > bytes_max ||
         !add_piece(*read, queue, key))

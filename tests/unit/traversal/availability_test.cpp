@@ -1,0 +1,28 @@
+#include "node/availability.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidewright::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of a node of 8 threads, whose tasks get `stepped` of a processor in every millisecond between them.
+double settled(std::size_t tasks, platform::Duration stepped) {
+  Availability availability(8);
+  for (int turn = 1; turn <= 20'000; ++turn) {
+    availability.note_tasks(tasks, platform::Instant(turn * 1ms));
+    availability.note_stepping(stepped);
+  }
+  return availability.value();
+}
+
+TEST(Availability, ABusyNodeHasWhatItsStepsGet) {
+  EXPECT_NEAR(settled(12, 6ms), 0.75, 0.01);
+  EXPECT_NEAR(settled(12, 2ms), 0.25, 0.01);
+}
+
+TEST(Availability, ANodeWithLittleWorkDoesNotSeemSlow) { EXPECT_GT(settled(1, 100us), 0.6); }
+
+}  // namespace
+}  // namespace tidewright::node
