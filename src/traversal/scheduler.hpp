@@ -70,7 +70,7 @@ class Scheduler {
   bool needs_survey(platform::Instant now);
   void advance_frontier();
   bool has_room() const;
-  bool holds_much_wind() const;
+  std::size_t live_wind_bytes() const;  // from files
   // To make a brick twice costs nothing on an idle core, whereas to fetch it twice would cost the source.
   bool may_load_twice() const { return !kit_.from_files() && !shares_core_; }
   bool is_within_limit(QueueKey key) const;

@@ -29,7 +29,7 @@ field::Description field_of(const Shape& shape, const field::Layout& layout) {
 
 TEST(Layout, APlainFileGoesInBandsOfRowsAndABucketsInRangesWorthARequest) {
   const Shape shape{1, 24, 48, 361, 720};
-  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 4}));
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 2}));
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
   EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
 }
