@@ -37,6 +37,18 @@ We blamed the pacer, which lets readers drop a snapshot that stragglers may stil
 
 Tiles of whole levels would send less wind. But they are few, and some nodes got half as many again as their share, so they were dropped.
 
+## Where it stands
+
+These include other gains in stepping and in results. The aim was twice as fast as 0.8.0, and three layouts miss it at this size.
+
+| | Seconds: 0.8.0 | Now | Processor seconds: 0.8.0 | Now |
+|---|---|---|---|---|
+| `grib-simple` | 11.3 | 6.4 | 34 | 18 |
+| `grib-ccsds` | 25.7 | 6.3 | 68 | 18 |
+| `grib-complex` | 23.7 | 6.3 | 63 | 18 |
+| `netcdf-levels` | 9.1 | 6.9 | 27 | 20 |
+| `zarr-snapshots` | 9.4 | 5.8 | 29 | 16 |
+
 ## Leads
 
 - With one member on each node (`tuning.teams = 4`), the job took a fifth less processor time and sent under half, but read 1.04 to 1.6 times. Such a node has no room to read ahead, which one thread hides and eight may not.

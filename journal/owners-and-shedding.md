@@ -80,6 +80,6 @@ The rival with one compact block for each owner; standing requests; halos only w
 - Two to five healthy machines were called slow in most runs, mostly as a job began. Once that moved their homes, and repeated 0.3% of the steps.
 - After a power loss, lost particles were found only 4 to 10 s later, since stragglers kept their steps occupied.
 - The first cuts still price steps at the guess of 50 ns, and the median falls slowly.
-- Members that end at different times move the spans again and again, and each move reads several snapshots anew.
+- Members that ended at different times moved the spans again and again. They now [share pools](members-share-pools.md).
 - Caches grow to their limit before they reuse dead wind. First touches take a tenth of a short job.
 - Reports list 32,768 bricks in all, which is too few at 4,096 nodes. Each member needs its own survey there.
