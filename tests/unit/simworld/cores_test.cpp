@@ -19,8 +19,8 @@ TEST(Cores, ATunnelTakesItsTimeFromBusyThreadsOnlyAndGivesItBack) {
   Cores full(1), roomy(8);
   Duration now{};
   for (; now < 1s; now += 100us) {
-    full.pass_tunnel(now, 50us);
-    roomy.pass_tunnel(now, 50us);
+    full.work_aside(now, 50us);
+    roomy.work_aside(now, 50us);
   }
   EXPECT_NEAR(full.slowness(now), 1.5, 0.01);
   EXPECT_EQ(roomy.slowness(now), 1);
