@@ -9,7 +9,7 @@ set_source_files_properties(program/machine.cpp program/functions.cpp visits/gri
   "-fno-math-errno;-fno-trapping-math;-mprefer-vector-width=512;$<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>")
 if(TIDEWRIGHT_SANITIZE)
   # In a signal's handler, a sanitizer would open a file, which a worker may not.
-  set_source_files_properties(calls/progress.cpp worker/confinement.cpp PROPERTIES
+  set_source_files_properties(calls/progress.cpp view/turns.cpp worker/confinement.cpp PROPERTIES
     COMPILE_OPTIONS -fno-sanitize=all COMPILE_DEFINITIONS TIDEWRIGHT_SANITIZED)
 endif()
 
@@ -40,6 +40,8 @@ add_custom_command(
   VERBATIM)
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
+string(JOIN " " exact_names ${exact} ${exact_float} ${exact_long})
+set_source_files_properties(compile/sharing.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_EXACT_FUNCTIONS=\"${exact_names}\"")
 set_source_files_properties(compile/kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""

@@ -297,13 +297,35 @@ bool Runner::look_ahead(const Bunch& bunch) {
   return is_whole;
 }
 
+// Only a wide form is sure to leave the float mode alone.
+void Runner::allow_turns() {
+  if (entry_.step_ahead && entry_.is_wide())
+    interleaver_ = std::make_unique<Interleaver>(entry_, parameters_, field_, progress_);
+}
+
+inline bool Runner::takes_turns(const Bunch& bunch) const {
+  return interleaver_ && interleaver_->is_due(bunch);
+}
+
+// If this is false, the bunch is as it was.
+bool Runner::step_in_turns(Bunch& bunch) {
+  begin_randoms(bunch, set_);
+  announce(Function::step, bunch, 0);
+  if (interleaver_->step(bunch, job_.timeline.dt)) return true;
+  for (int lane = 0; lane < bunch.size; ++lane) bunch.copy_outcome(before_, lane, lane);
+  return false;
+}
+
 Result<LaneMask> Runner::step_together(Bunch& bunch, bool is_ahead) {
   using Clock = std::chrono::steady_clock;
-  const bool watches = !is_ahead && entry_.step_ahead && entry_.is_wide();
+  const bool took_turns = !is_ahead && takes_turns(bunch) && step_in_turns(bunch);
+  const bool watches = !is_ahead && !took_turns && entry_.step_ahead && entry_.is_wide();
   const Clock::time_point began = watches ? Clock::now() : Clock::time_point();
-  const auto trouble = try_step(bunch, is_ahead);
+  const auto trouble = took_turns ? std::nullopt : try_step(bunch, is_ahead);
+  const bool wants_turns = watches && interleaver_ && interleaver_->note_usual(bunch, Clock::now() - began);
   // A slow physics would gain nothing, and a whole batch of it might take longer than one call may.
-  if (watches && field_.has_foreseen_only_rk4() && Clock::now() - began < std::chrono::microseconds(100))
+  if (watches && !wants_turns && field_.has_foreseen_only_rk4() &&
+      Clock::now() - began < std::chrono::microseconds(100))
     steps_ahead_ = steps_ahead_max;
   if (!trouble && progress_.one_is_missing == 0) {
     const LaneMask missing = progress_.missing;
@@ -352,7 +374,7 @@ Result<> Runner::check_step(Bunch& bunch, int lane) {
 Result<LaneMask> Runner::step(Bunch& bunch) {
   const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
   const bool is_ahead = look_ahead(bunch);
-  if (checks || is_ahead || entry_.takes_batches ||
+  if (checks || is_ahead || takes_turns(bunch) || entry_.takes_batches ||
       precautions_.one_at_a_time) {  // the step may be taken again
     copy_lanes(bunch.position, before_.position);
     if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "physics/calls/bunch.hpp"
+#include "physics/calls/interleaver.hpp"
 #include "physics/calls/parameters.hpp"
 #include "physics/calls/record_writer.hpp"
 #include "physics/view/field_view.hpp"
@@ -29,6 +30,8 @@ class Runner {
 
   // The first thing to call. Once it has succeeded, it does nothing.
   Result<> construct();
+  // For a physics whose calls may overlap: see interleaver.hpp.
+  void allow_turns();
   // Seeds the particle in lane 0, which is placed and has its release time.
   Result<> seed(Bunch& bunch);
   bool seeds_with_field() const { return entry_.seeds_with_field; }  // then a brick must be in focus
@@ -85,6 +88,8 @@ class Runner {
   Error error_of(const Trouble& trouble, const Bunch& bunch) const;
   std::optional<Trouble> write_records(const Bunch& bunch, LaneMask lanes);
   std::optional<Trouble> try_step(Bunch& bunch, bool is_ahead = false);
+  bool takes_turns(const Bunch& bunch) const;
+  bool step_in_turns(Bunch& bunch);
   bool look_ahead(const Bunch& bunch);
   Result<bool> step_alone(const Bunch& bunch, int lane);
   Result<LaneMask> step_each_alone(Bunch& bunch);
@@ -111,6 +116,7 @@ class Runner {
   AlignedBytes memory_;
   void* physics_ = nullptr;  // once it is constructed
   Precautions precautions_;
+  std::unique_ptr<Interleaver> interleaver_;
 
   Bunch before_;              // the outcomes as the step began
   Bunch alone_;               // one particle, for a call that is repeated

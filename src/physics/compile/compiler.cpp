@@ -19,6 +19,7 @@
 #include "physics/compile/compile_cache.hpp"
 #include "physics/compile/forms.hpp"
 #include "physics/compile/kit.hpp"
+#include "physics/compile/sharing.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -207,8 +208,10 @@ std::string summary_of(const std::string& log, const std::string& scratch) {
 }
 
 bool write_kit(const fs::path& folder, std::string_view text) {
-  bool written = !folder.empty() && write_file(folder / copy_name, text) &&
-                 write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
+  bool written =
+      !folder.empty() && write_file(folder / copy_name, text) &&
+      write_file(folder / "exports",
+                 fmt::format("{{ global: tidewright_physics; {}*; local: *; }};", sharing_nothing));
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   return written;
@@ -218,6 +221,7 @@ bool write_kit(const fs::path& folder, std::string_view text) {
 std::string recipe() {
   std::string all =
       fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
+  all += sharing_nothing;
   for (const Form& form : forms) all += form.options;
   for (const kit::File& file : kit::files()) all += hash_of(file.contents);
   return all;
@@ -240,6 +244,8 @@ Bytes bytes_in(std::string_view text) {
 }
 
 struct Run {
+  using Files = std::array<std::string, forms.size()>;
+
   fs::path compiler;
   std::string path;
   ScratchFolder scratch;
@@ -295,45 +301,56 @@ struct Run {
     return {};
   }
 
-  // It leaves each form's physics.so in the folder. The headers are not read again: one may have been saved
-  // since, and no form may see other macros than the rest.
-  Result<> start_compiling(bool with_own_libstdcxx = false) {
-    const fs::path& folder = scratch.path();
+  // Runs g++ for each form that is given arguments, all at once, and gives the files that it makes. Only the
+  // first must succeed. Any other is a short cut: see unequal_instructions().
+  Result<Files> make(const char* file, const auto& arguments_for) {
     for (std::size_t form = 0; form < forms.size(); ++form) {
-      std::vector<std::string> arguments = {folder / "physics.ii",
-                                            folder / "formulas.o",
-                                            folder / "maths.o",
-                                            "-o",
-                                            folder / named("physics.so", form),
-                                            "-Wl,--version-script",
-                                            folder / "exports"};
-      if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
-      if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
-      std::ranges::copy(linking_options(), std::back_inserter(arguments));
-      if (const Result<> started = start(arguments, form); !started && form == 0) return started;
+      std::vector<std::string> arguments = arguments_for(form);
+      if (arguments.empty()) continue;
+      arguments.insert(arguments.end(), {"-o", scratch.path() / named(file, form)});
+      if (const Result<> started = start(arguments, form); form == 0) TW_TRY(started);
     }
-    return {};
-  }
-
-  // Only the first must have compiled. Any other is a short cut: see unequal_instructions().
-  Result<std::string> take_forms() {
-    std::array<std::string, forms.size()> libraries;
+    Files files;
     for (std::size_t form = 1; form < forms.size(); ++form) {
       if (const pid_t child = std::exchange(children[form], 0); child != 0 && succeeds(child))
-        libraries[form] = read_file(scratch.path() / named("physics.so", form));
+        files[form] = read_file(scratch.path() / named(file, form));
     }
-    return take("physics.so").map([&](std::string first) {
-      libraries[0] = std::move(first);
-      return joined(libraries);
+    return take(file).map([&](std::string first) {
+      files[0] = std::move(first);
+      return files;
     });
   }
 
-  Result<std::string> take_library() {
-    Result<std::string> library = take_forms();
-    if (library && needs_later_libstdcxx(*library)) {
-      TW_TRY(start_compiling(/*with_own_libstdcxx=*/true));
-      library = take_forms();
-    }
+  // The headers are not read again: one may have been saved since, and no form may see other macros than the
+  // rest.
+  Result<Files> compile() {
+    return make("physics.o", [&](std::size_t form) {
+      std::vector<std::string> arguments = {"-c", scratch.path() / "physics.ii"};
+      if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
+      return arguments;
+    });
+  }
+
+  Result<std::string> link(const Files& objects, bool with_own_libstdcxx) {
+    const fs::path& folder = scratch.path();
+    const auto arguments_for = [&](std::size_t form) -> std::vector<std::string> {
+      if (objects[form].empty()) return {};
+      std::vector<std::string> arguments = {folder / named("physics.o", form), folder / "formulas.o",
+                                            folder / "maths.o", "-Wl,--version-script", folder / "exports"};
+      if (shares_nothing(objects[form]))
+        arguments.push_back(fmt::format("-Wl,--defsym={}=1", sharing_nothing));
+      if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
+      std::ranges::copy(linking_options(), std::back_inserter(arguments));
+      return arguments;
+    };
+    return make("physics.so", arguments_for).map(joined);
+  }
+
+  Result<std::string> make_library() {
+    const Result<Files> objects = compile();
+    TW_TRY(objects);
+    Result<std::string> library = link(*objects, false);
+    if (library && needs_later_libstdcxx(*library)) library = link(*objects, true);
     return library;
   }
 };
@@ -353,8 +370,7 @@ Result<Bytes> compile(const std::string& source, const std::string& path) {
   if (const std::optional<std::string> library = entry ? recall_library(*entry) : std::nullopt;
       library && !needs_later_libstdcxx(*library))
     return bytes_in(*library);
-  TW_TRY(run.start_compiling());
-  const Result<std::string> library = run.take_library();
+  const Result<std::string> library = run.make_library();
   if (library && entry) keep_library(*entry, *library);
   return library.map(bytes_in);
 }

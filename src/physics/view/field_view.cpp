@@ -13,6 +13,7 @@ namespace tidewright::physics {
 namespace {
 
 using detail::OfAir;
+using Kind = Turns::Topic::Kind;
 
 constexpr double height_max = 1e6;
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
@@ -45,8 +46,38 @@ void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   use_ = Use::single_steps;
   bunch_ = nullptr;
   reads_of_nan_ = 0;
+  lone_reads_ = 0;
   lookahead_.begin(bunch, dt);
   scalars_.begin(bunch, progress_.lane, dt);
+}
+
+void FieldView::for_steps_in(Turns* turns) {
+  for_seeds();
+  use_ = Use::single_steps;
+  reads_of_nan_ = 0;
+  turns_ = turns;
+}
+
+LaneMask FieldView::try_answers(const Turns::Topic& topic, LaneMask lanes, const Turns::Questions& asked,
+                                Vecs& values) const {
+  constexpr double finite = std::numeric_limits<double>::max();
+  const auto& [positions, times, heights] = asked;
+  const int count = std::bit_width(lanes);
+  for (const Lanes<double>* each : {&positions[0], &positions[1], &positions[2], &times})
+    lanes &= ~field::beyond(*each, finite);
+  if (lanes == 0 || !std::isfinite(topic.dt)) return 0;
+  if (topic.kind == Kind::wind_or_scheme) {
+    const auto question = static_cast<detail::Question>(topic.which);
+    if (question == detail::Question::wind)
+      return lanes & ~sampler_.try_wind(count, positions, times, values);
+    copy_lanes(positions, values);
+    return lanes & ~sampler_.try_advect(scheme_of(question), count, values, times, topic.dt);
+  }
+  if (topic.kind == Kind::scalar)
+    sampler_.try_scalar(topic.which, count, positions, times, values[0]);
+  else
+    try_air(static_cast<OfAir>(topic.which), lanes, positions, times, heights, values[0]);
+  return lanes & ~field::beyond(values[0], finite);
 }
 
 void FieldView::for_seeds() {
@@ -119,12 +150,16 @@ LaneMask FieldView::in_batch(LaneMask lanes) const {
 
 Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,
                         double dt) const {
+  if (turns_ &&
+      turns_->ask({Kind::wind_or_scheme, static_cast<std::uint32_t>(question), dt}, {x, y, z}, time))
+    return {turns_->answer(0), turns_->answer(1), turns_->answer(2)};
   if (!FloatMode::is_usual())
     return in_usual_mode([=, this] { return work_out(question, x, y, z, time, dt); });
   const Vec position = field::stored_together(x, y, z);
   lookahead_.consider(question, position, time, dt);
   if (cue().next->has(cue().lane, question, position, time, dt)) return cue().next++->of(cue().lane);
 
+  ++lone_reads_;
   Vec value = position;
   if (question == detail::Question::wind) {
     if (sampler_.try_wind(position, time, value)) return value;
@@ -186,6 +221,8 @@ void FieldView::scalar(LaneMask lanes, std::string_view name, const Vecs& positi
 }
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
+  if (turns_ && turns_->ask({Kind::scalar, static_cast<std::uint32_t>(variable_named(name))}, position, time))
+    return turns_->answer();
   const double* guessed = scalars_.find(name, position, time);
   if (guessed && std::isfinite(*guessed)) return *guessed;
   return work_out_scalar(name, position, time, guessed != nullptr);
@@ -196,6 +233,7 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   if (!FloatMode::is_usual())
     return in_usual_mode([&] { return work_out_scalar(name, position, time, was_guessed); });
   const std::size_t variable = variable_named(name);
+  ++lone_reads_;
   if (!was_guessed) scalars_.consider(variable, position, time, lookahead_.last_given());
   if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
@@ -237,11 +275,19 @@ void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, c
     return std::isfinite(value) ? value : read(position, time, [&] { return Vec{value}; })[0];
   };
   check_air(question);
+  ++lone_reads_;
   return FloatMode::is_usual() ? work() : in_usual_mode(work);
 }
 
-[[gnu::always_inline]] inline double FieldView::guess_or_read_air(OfAir question, const Vec& position,
-                                                                  double time) const {
+[[gnu::always_inline]] inline bool FieldView::ask_in_turn(OfAir question, const Vec& position, double time,
+                                                          double height) const {
+  if (!turns_) return false;
+  check_air(question);
+  return turns_->ask({Kind::air, static_cast<std::uint32_t>(question)}, position, time, height);
+}
+
+template <OfAir question>
+[[gnu::noinline]] double FieldView::guess_or_read_air(const Vec& position, double time) const {
   const double* guessed = scalars_.find(question, position, time);
   if (!guessed) {
     guessed = scalars_.consider(
@@ -257,24 +303,29 @@ void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, c
 }
 
 double FieldView::air_temperature(const Vec& position, double time) const {
-  return guess_or_read_air(OfAir::temperature, position, time);
+  if (ask_in_turn(OfAir::temperature, position, time)) return turns_->answer();
+  return guess_or_read_air<OfAir::temperature>(position, time);
 }
 
 double FieldView::air_density(const Vec& position, double time) const {
-  return guess_or_read_air(OfAir::density, position, time);
+  if (ask_in_turn(OfAir::density, position, time)) return turns_->answer();
+  return guess_or_read_air<OfAir::density>(position, time);
 }
 
 double FieldView::surface_pressure(const Vec& position, double time) const {
-  return guess_or_read_air(OfAir::surface_pressure, position, time);
+  if (ask_in_turn(OfAir::surface_pressure, position, time)) return turns_->answer();
+  return guess_or_read_air<OfAir::surface_pressure>(position, time);
 }
 
 double FieldView::height(const Vec& position, double time) const {
-  return guess_or_read_air(OfAir::height, position, time);
+  if (ask_in_turn(OfAir::height, position, time)) return turns_->answer();
+  return guess_or_read_air<OfAir::height>(position, time);
 }
 
 double FieldView::z_at_height(const Vec& position, double time, double height) const {
   if (!(std::abs(height) < height_max) && use_ != Use::records && !progress_.met_fill_value())
     complaint_.misuse(bad_height(height));
+  if (ask_in_turn(OfAir::z_at_height, position, time, height)) return turns_->answer();
   return read_air(OfAir::z_at_height, position, time, height);
 }
 

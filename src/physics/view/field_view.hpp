@@ -7,6 +7,7 @@
 #include "field/air_lanes.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/view/lookahead.hpp"
+#include "physics/view/turns.hpp"
 
 namespace tidewright::physics {
 
@@ -28,7 +29,12 @@ class FieldView final : public Field {
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
+  void for_steps_in(Turns* turns);  // until this is called with null
   void for_seeds();
+  // Of the last single steps: those that were not guessed.
+  int lone_reads() const { return static_cast<int>(std::min<std::uint64_t>(lone_reads_, 1 << 20)); }
+  LaneMask try_answers(const Turns::Topic& topic, LaneMask lanes, const Turns::Questions& asked,
+                       Vecs& values) const;
   // After single steps: whether Entry::step_ahead would have served them as well.
   bool has_foreseen_only_rk4() const { return lookahead_.has_only_rk4() && scalars_.is_empty(); }
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
@@ -84,7 +90,9 @@ class FieldView final : public Field {
   void try_air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
                const Lanes<double>& heights, Lanes<double>& values) const;
   double read_air(detail::OfAir question, const Vec& position, double time, double height = 0) const;
-  double guess_or_read_air(detail::OfAir question, const Vec& position, double time) const;
+  bool ask_in_turn(detail::OfAir question, const Vec& position, double time, double height = 0) const;
+  template <detail::OfAir question>
+  double guess_or_read_air(const Vec& position, double time) const;
   field::Walls walls_at(const Vec& position, double time) const;
   void check_axis(int axis) const;
   void note_fill_value() const;
@@ -104,6 +112,8 @@ class FieldView final : public Field {
   mutable int reads_of_nan_ = 0;                // in this call, for particles that had met a fill value
   mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
   mutable std::vector<std::string> variables_checked_;  // likewise
+  Turns* turns_ = nullptr;
+  mutable std::uint64_t lone_reads_ = 0;
   mutable Lookahead lookahead_;
   mutable ScalarLookahead scalars_;
   const field::Air air_;

@@ -13,6 +13,7 @@
 #include "base/shared_memory.hpp"
 #include "base/wire.hpp"
 #include "physics/calls/float_mode.hpp"
+#include "physics/compile/sharing.hpp"
 #include "physics/seeds/seeding.hpp"
 #include "physics/visits/visitor.hpp"
 #include "physics/worker/confinement.hpp"
@@ -118,7 +119,13 @@ class TrialBricks final : public field::BrickProvider {
   const Trial& trial_;
 };
 
-Result<const detail::Entry*> load_physics(const Start& start, Progress& progress) {
+struct Loaded {
+  const detail::Entry* entry;
+  bool may_take_turns;
+};
+
+Result<Loaded> load_physics(const Start& start, Progress& progress) {
+  const bool has_stacks = start.manner.pace == Pace::fast && !is_memory_limited() && Turns::make_stacks();
   report_faults_to(progress);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // so that a crash loses no line
   setenv("TZ", "UTC0", 1);                   // or gmtime() and its like would open a file
@@ -137,18 +144,20 @@ Result<const detail::Entry*> load_physics(const Start& start, Progress& progress
   }
   const auto entry = reinterpret_cast<const detail::Entry* (*)()>(dlsym(library, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
-  return entry();
+  return Loaded{entry(), has_stacks && dlsym(library, sharing_nothing) != nullptr};
 }
 
 class Server {
  public:
-  Server(Desk& desk, Owner& owner, Start start, const detail::Entry& entry)
+  Server(Desk& desk, Owner& owner, Start start, Loaded physics)
       : desk_(desk),
         owner_(owner),
         stage_{std::make_shared<const job::Job>(std::move(start.job)), start.manner},
         job_(*stage_.job),
-        runner_(job_, stage_.bricks, entry, stage_.set, &desk.progress),
-        visitor_(make_visitor(stage_, runner_)) {}
+        runner_(job_, stage_.bricks, *physics.entry, stage_.set, &desk.progress),
+        visitor_(make_visitor(stage_, runner_)) {
+    if (physics.may_take_turns) runner_.allow_turns();
+  }
 
   Result<Done> start() {
     TW_TRY(runner_.construct());
@@ -273,10 +282,10 @@ void serve() {
   if (getppid() != start.owner) _exit(1);  // it died too early for the signal
   if (start.grid_tables) field::Grid::of(start.job.field)->use_tables(owner.keep(*start.grid_tables));
 
-  const Result<const detail::Entry*> entry = load_physics(start, desk->progress);
-  if (!entry) fail(owner, entry.error());
+  const Result<Loaded> physics = load_physics(start, desk->progress);
+  if (!physics) fail(owner, physics.error());
   // It is kept off the stack, where the overrun of a local array would reach it first.
-  const auto server = std::make_unique<Server>(*desk, owner, std::move(start), **entry);
+  const auto server = std::make_unique<Server>(*desk, owner, std::move(start), *physics);
   for (Result<Done> done = server->start();; done = std::visit(*server, owner.listen())) {
     std::fflush(stdout);
     if (!done) fail(owner, done.error());
