@@ -22,10 +22,10 @@ std::string_view take_bytes(pbf_reader& in) {
   return {view.data(), view.size()};
 }
 
-std::string compress(std::string_view plain) {
+std::string compress(std::string_view plain, bool hastily) {
   std::string packed(ZSTD_compressBound(plain.size()), 0);
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT);
+  const std::size_t size = ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(),
+                                         hastily ? -3 : ZSTD_CLEVEL_DEFAULT);
   TW_CHECK(!ZSTD_isError(size));
   packed.resize(size);
   return packed;

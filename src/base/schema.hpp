@@ -53,7 +53,7 @@ void demand(bool holds);
 void skip_unknown(pbf_reader& in);
 std::string_view take_bytes(pbf_reader& in);
 std::string decompress(std::string_view packed);
-std::string compress(std::string_view plain);
+std::string compress(std::string_view plain, bool hastily = false);
 
 template <class T>
 std::string contents_of(const T& value);

@@ -94,27 +94,39 @@ inline void AirLanes::find_grounds(LaneMask lanes, const Vecs& at, const Lanes<d
   each(count_,
        [&](std::size_t i) { last_.x[i] = at[0][i], last_.y[i] = at[1][i], last_.times[i] = times[i]; });
   last_.count = count_;
+  last_.located.reset();
 }
 
 // The kernels find the ground only in the focus's window, and away from the poles. Lanes that are not live
 // get a usual ground, since maths is slow on NaN.
-inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>& times) {
-  find_grounds(lanes, at, times);
-  live_ = lanes & where(count_, [&](std::size_t i) { return std::abs(last_.grounds[i] + at[2][i]) < far; });
+inline void AirLanes::locate_all() {
+  count_ = last_.count;
+  live_ = where(count_, [&](std::size_t i) { return std::abs(last_.grounds[i]) < far; });
   const double usual = Vertical::standard_surface_pressure / vertical_.pascals_per_unit;
   each(count_, [&](std::size_t i) { grounds_[i] = last_.grounds[i] > 0 ? last_.grounds[i] : usual; });
   if (!vertical_.temperature) return;
 
   each(count_,
        [&, from = sampler_.focus().earlier_time, rate = sampler_.focus().per_duration](std::size_t i) {
-         later_weights_[i] = static_cast<float>((times[i] - from) * rate);
+         later_weights_[i] = static_cast<float>((last_.times[i] - from) * rate);
          columns_[i] = 0;
        });
   const Levels& levels = sampler_.levels();
   each(count_, [&, ap = levels.z_of(levels.cells, 0), b = vertical_.is_hybrid() ? levels.b[levels.cells] : 0](
                    std::size_t i) { lowest_[i] = ap + b * grounds_[i]; });
-  locate_along(0, at[0]);
-  locate_along(1, at[1]);
+  locate_along(0, last_.x);
+  locate_along(1, last_.y);
+  find_altitudes(at_ground_, grounds_, last_.altitudes);
+}
+
+inline void AirLanes::locate(LaneMask lanes, const Vecs& at, const Lanes<double>& times) {
+  find_grounds(lanes, at, times);
+  if (!last_.located) {
+    locate_all();
+    last_.located = live_;
+    count_ = whole_registers(lanes);
+  }
+  live_ = lanes & *last_.located & where(count_, [&](std::size_t i) { return std::abs(at[2][i]) < far; });
 }
 
 // Nothing, if the lane is outside the brick. It is then left undone.
@@ -249,11 +261,10 @@ void AirLanes::heights(LaneMask lanes, const Vecs& at, const Lanes<double>& time
   in_vectors(sampler_.set(), [&, pascals = vertical_.pascals_per_unit] {
     locate(lanes, at, times);
     if (vertical_.temperature) {
-      alignas(64) Lanes<double> zs, below;
+      alignas(64) Lanes<double> zs;
       each(count_, [&](std::size_t i) { zs[i] = positive(at[2][i]); });
-      find_altitudes(at_ground_, grounds_, below);
       find_altitudes(at_z_, zs, values);
-      each(count_, [&](std::size_t i) { values[i] -= below[i]; });
+      each(count_, [&](std::size_t i) { values[i] -= last_.altitudes[i]; });
     } else {
       each(count_, [&](std::size_t i) {
         values[i] = standard::height(positive(at[2][i]) * pascals, grounds_[i] * pascals);
@@ -270,8 +281,9 @@ void AirLanes::z_at_heights(LaneMask lanes, const Vecs& at, const Lanes<double>&
     live_ &= where(count_, [&](std::size_t i) { return (heights[i] != 0) & (std::abs(heights[i]) < far); });
     if (vertical_.temperature) {
       alignas(64) Lanes<double> altitudes;
-      find_altitudes(at_ground_, grounds_, altitudes);
-      live_ &= where(count_, [&](std::size_t i) { return std::abs(altitudes[i] += heights[i]) < far; });
+      live_ &= where(count_, [&](std::size_t i) {
+        return std::abs(altitudes[i] = last_.altitudes[i] + heights[i]) < far;
+      });
       find_zs(altitudes, heights, values);
     } else {
       each(count_, [&, live = live_](std::size_t i) {

@@ -47,6 +47,7 @@ class AirLanes {
 
   void find_grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times);
   void locate(LaneMask lanes, const Vecs& at, const Lanes<double>& times);
+  void locate_all();
   void locate_along(int axis, const Lanes<double>& coordinates);
   std::optional<AirColumn> column_of(int lane);
   void load(Layers& layers, int lane, const AirColumn& column, std::int32_t number);
@@ -62,12 +63,16 @@ class AirLanes {
 
   struct alignas(64) {
     Lanes<double> x{}, y{}, times{}, grounds{};
+    Lanes<double> altitudes{};  // of the grounds
     std::size_t count = 0;
-  } last_;  // of the grounds that were found last
+    std::optional<LaneMask> located;  // once columns and altitudes are known: the lanes that have them
+  } last_;                            // of the grounds that were found last
 
   // Of the call in hand.
-  std::size_t count_ = 0;                           // whole registers
-  LaneMask live_ = 0;                               // asked for, and not yet left undone
+  std::size_t count_ = 0;  // whole registers
+  LaneMask live_ = 0;      // asked for, and not yet left undone
+
+  // Of the last places, once they are located.
   alignas(64) Lanes<double> grounds_{}, lowest_{};  // the z of the lowest level
   alignas(
       64) Lanes<std::uint64_t> columns_{};  // the cell along y in the upper half, and along x in the lower

@@ -35,10 +35,11 @@ class PackedTable::Writer {
  public:
   void add(const Entry& entry) {
     block_.add(entry);
-    if (++run_.cells % block_cells == 0) run_.blocks.push_back(std::exchange(block_, {}).finish());
+    if (++run_.cells % block_cells == 0)
+      run_.blocks.push_back(std::exchange(block_, {}).finish(/*hastily=*/true));
   }
   Run finish() && {
-    if (!block_.empty()) run_.blocks.push_back(std::move(block_).finish());
+    if (!block_.empty()) run_.blocks.push_back(std::move(block_).finish(/*hastily=*/true));
     return std::move(run_);
   }
 

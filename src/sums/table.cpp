@@ -1,5 +1,6 @@
 #include "sums/table.hpp"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <protozero/buffer_string.hpp>
 #include <protozero/varint.hpp>
@@ -35,7 +36,8 @@ Entries Table::take() {
 
 Entries Table::take_sorted() {
   Entries entries = take();
-  std::ranges::sort(entries, {}, &Entry::cell);
+  boost::sort::pdqsort_branchless(entries.begin(), entries.end(),
+                                  [](const Entry& a, const Entry& b) { return a.cell < b.cell; });
   return entries;
 }
 
@@ -44,10 +46,10 @@ std::span<const Entry> within(std::span<const Entry> sorted, CellRange range) {
           std::ranges::lower_bound(sorted, range.end, {}, &Entry::cell)};
 }
 
-Bytes encode(std::span<const Entry> sorted) {
+Bytes encode(std::span<const Entry> sorted, bool hastily) {
   Encoder encoder;
   for (const Entry& entry : sorted) encoder.add(entry);
-  return std::move(encoder).finish();
+  return std::move(encoder).finish(hastily);
 }
 
 void Encoder::add(const Entry& entry) {
@@ -59,14 +61,14 @@ void Encoder::add(const Entry& entry) {
   ++count_;
 }
 
-Bytes Encoder::finish() && {
+Bytes Encoder::finish(bool hastily) && {
   std::string plain;
   protozero::add_varint_to_buffer(&plain, count_);
   std::size_t size = plain.size();
   for (const std::string& column : columns_) size += column.size();
   plain.reserve(size);
   for (std::string& column : columns_) plain += std::exchange(column, {});
-  const std::string packed = schema::detail::compress(plain);
+  const std::string packed = schema::detail::compress(plain, hastily);
   const ByteView bytes = std::as_bytes(std::span(packed));
   return {bytes.begin(), bytes.end()};
 }

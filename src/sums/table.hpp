@@ -43,13 +43,14 @@ class Table {
 std::span<const Entry> within(std::span<const Entry> sorted, CellRange range);
 
 // For entries sorted by cell, with none twice. Equal entries give equal bytes.
-Bytes encode(std::span<const Entry> sorted);
+Bytes encode(std::span<const Entry> sorted, bool hastily = false);
 // The same, an entry at a time.
 class Encoder {
  public:
   void add(const Entry& entry);
   bool empty() const { return count_ == 0; }
-  Bytes finish() &&;
+  // What is soon decoded again is better compressed `hastily`. A job's digest rests on the other bytes.
+  Bytes finish(bool hastily = false) &&;
 
  private:
   std::array<std::string, 2 + Sum::places> columns_;  // like numbers side by side, where they compress well

@@ -120,7 +120,8 @@ std::vector<ledger::SumMessage> SumOutbox::Held::messages(std::uint32_t parts, s
     for (ledger::Marks owed = marks; !entries.empty() || !untold.empty() || owed != 0;) {
       const auto some = take(untold, openings_per_message);
       ledger::SumMessage message{part, {some.begin(), some.end()}, tag};
-      if (!entries.empty()) message.entries = sums::encode(take(entries, entries_per_message));
+      if (!entries.empty())
+        message.entries = sums::encode(take(entries, entries_per_message), /*hastily=*/true);
       // Each piece has a share of the marks, so that it too is missed if it is lost.
       message.marks = entries.empty() ? owed : XXH3_64bits(message.entries.data(), message.entries.size());
       owed -= message.marks;
