@@ -19,6 +19,8 @@ Figures below are processor ns for each step of the whole job, on four nodes and
 | The last column remembered for one particle, and no `fmaf` from the C library | `ash.cpp` 1,148 | 784 |
 | Logarithms of hybrid levels in a loop of their own | `ash.py` 410 | 259 |
 | The ground found once for all reads over one place | 4.9% of the job | 2.3%, and 0.5% to compare |
+| Columns and the ground's altitude found once for a place (AVX2) | heights 1.1 times RK4 | 0.7 times |
+| Zstandard's level -3 for sums that are soon decoded again | matching 0.6 times RK4 | 0.34 times; the bytes were not counted |
 | `tw.trace`: seeds in hexadecimal, flat records, seeding on all threads | 7.1 s of processor time | 3.9 s |
 
 Moving sums off the event loop saves no processor time. It removes stalls in which the loop sorted and compressed a leg's sums; those were not timed.
@@ -74,9 +76,7 @@ The lanes' corners (36 KB here, beside the kernel's own) do not fit the first-le
 
 ## Leads
 
-- Locate once for all reads at one place: two temperatures, the boundary layer and the height.
+- The two temperatures and the boundary layer are still located apart from the heights.
 - `mix_below` finds the ceiling's z for a quarter of the lanes at the cost of all, though most are far above it.
-- A step for one particle that reads after a jump is scalar, and takes three times as long as the same in Python. Running it up to each read for all lanes would need coroutines or a second run.
 - A C++ `record` runs whole for a grid. Pruning it needs a second compiled form.
 - A release by height, with a temperature, still reads whole bricks to seed. That matters only if it covers much of the globe.
-- `tw.trace` still parses its seeds on one thread (0.35 s a million), and fills and digests the export on one (0.4 s).
