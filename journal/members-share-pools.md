@@ -33,13 +33,14 @@ These are single runs of a ninth of the job: 4 members of 480 × 241 × 24, on 8
 
 - Frames had marks for the oldest windows of three members. The others in a pool would have had no bound on their lead.
 - With pools, a test of small caches read 1.09 times, since a hash gave some nodes far more chunks than others. Readers now take chunks in turn, and it passes unchanged.
-- Half of a scaled job's time seemed to be `submit`. It is the stand-in archive, which works out a snapshot for each of 5,768 headers.
+- Half of a scaled job's time seemed to be `submit`. It was the stand-in archive, which worked out a snapshot whenever the read of a header reached the data.
 
 ## The disk cache
 
 Readers follow the pools, which depend only on the numbers of nodes and of members at once. So a repeat finds its wind, whichever members end early.
 It misses where a node is called slow in either job, since others then read its tiles: one run on an overloaded machine read 8% again.
-`submit` reads 64 KiB of every file that the patterns match, and no cache holds that.
+`submit` reads every file's header, and no cache holds those. A repeat of four days of `slice` read 1.2% with the same seeds, all of it in `submit`.
+With new seeds it read 3.8%, probably because they reach other wind at the plumes' edges.
 
 **Adding a node still deals nearly all readers anew.** We modelled turns in which each new node takes every *n*th item of each old one, so that nothing else moves.
 Over four turns a node, the busiest had 1.8 times its share on 16 nodes and 3.9 on 100, where a hash gives 2.0 and 2.5. So it was dropped.
