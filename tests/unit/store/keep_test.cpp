@@ -57,6 +57,43 @@ TEST(Keep, ALargeChunkIsCheckedBeforeItIsStored) {
   EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
 }
 
+TEST(Keep, ALargeChunkTravelsPackedAndIsStoredAsItWasMade) {
+  Cluster cluster(2);
+  cluster.job = sample::make_job(2000, 2000);
+  cluster.job.timeline.record_every = 2;
+  const SharedBytes chunk = sample::chunk(cluster.job, first);
+  const Ticket ticket = {1, first, read_header(*chunk)->fingerprint, std::uint32_t(chunk->size())};
+  platform::Network& network = cluster.machine(0).running()->network;
+  const SharedView packed = packed_for_link(SharedView(chunk));
+  for (const std::size_t at : {std::size_t{0}, std::size_t{5}, packed.size() / 2, packed.size() - 1}) {
+    Bytes damaged(packed.view().begin(), packed.view().end());
+    damaged[at] ^= std::byte{1};
+    send_chunk(network, network.peer("n1:1"), ticket, SharedView(damaged));
+    send_chunk(network, network.peer("n1:1"), ticket, packed.keep(packed.view().first(at)));
+  }
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.holders(first), Nodes{});
+
+  const std::uint64_t sent_before = network.bytes_sent();
+  ASSERT_TRUE(cluster.keep(0, first, 1s));
+  EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
+  EXPECT_LT(network.bytes_sent() - sent_before, chunk->size() / 2);
+}
+
+TEST(Keep, GoesRoundAPartnerThatIsLostWhileItsChunkIsPacked) {
+  Cluster cluster(3);
+  cluster.job = sample::make_job(5000, 5000);
+  for (const NodeId lost : {1, 2}) {
+    const ChunkKey key = {sample::id, 0, lost};
+    cluster.begin_keep(0, key);
+    cluster.machine(lost).kill();
+    cluster.set_standing(lost, Standing::absent);
+    ASSERT_TRUE(cluster.await(key, 2s));
+    EXPECT_EQ(cluster.durable_on(key), (Nodes{0, NodeId(3 - lost)}));
+    cluster.start(lost);
+  }
+}
+
 TEST(Keep, GoesRoundAPartnerThatFailsInAnyWay) {
   const std::function<void(Cluster&)> faults[] = {
       [](Cluster& cluster) { cluster.machine(4).kill(); },
