@@ -71,6 +71,8 @@ RK4 is about 45% of a step, the user's loop 14%, Philox 6%, and boarding, record
 
 ## Leads
 
+[A later entry](fewer-instructions-a-step.md) follows the first two.
+
 - Records, boarding and the hand-over are now a third of a step. `record` is called for one particle at a time, and the owner copies each particle three times.
 - A stage waits on its own chain: aim, load, blend. Two half batches in turn would overlap those. That could not be judged on a busy machine.
 - A one-particle step that reads the field after a random jump still reads alone.

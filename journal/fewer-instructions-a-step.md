@@ -28,6 +28,9 @@ The parts of the fourth row were not timed apart. Nor was the limit on prefetchi
 Why lanes board together: one particle that leaves early puts its lane out of step for the rest of the visit. After some hundreds, every step had a few lanes to attend to.
 Waiting leaves lanes idle, though, and by itself it made flows with many hops 4% slower than 0.9.0.
 
+In the main job, for 6 hours and in turn, a worker went from 21.0 and 24.9 ns a step to 15.2 and 20.5; with `--even`, from 25.2 and 24.3 to 18.3 and 21.1. Those include seeding.
+Beside 0.9.0, steps among fill values are 1.2 to 1.3 times as fast, near a pole 1.15, and on curvilinear A- and C-grids 1.04 and 1.08. The aim of 4 times 0.8.0 for `co2.cpp` was missed: on the busy machine it is about 3.
+
 ## What failed
 
 The first guess was that a stage waits on its own chain of aim, load and blend. Profiles seemed to agree, since their samples gather at the ends of chains. But samples show where instructions retire, and nothing that only reordered them gained.

@@ -9,8 +9,8 @@
 namespace tidewright::field {
 namespace {
 
-// Most of a step is chains, in which each operation waits for the last, and the processor does not look far
-// enough ahead to find the next register's. So those are written for a pack of registers at a time.
+// Registers are taken a pack at a time, so that they share their branches. A larger one would slow small
+// batches.
 constexpr int pack = 2, pack_lanes = pack * width;
 #define EACH_OF_PACK _Pragma("GCC unroll 4") for (std::ptrdiff_t r = 0; r < pack; ++r)
 
