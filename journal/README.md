@@ -46,6 +46,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [Results are sorted by tasks, which borrow their homes](results-off-the-loop.md)
+- [Results travel packed and gathered, and pass the page cache by](fewer-bytes-and-letters.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [A grid's cells are found in vectors, and its weight is picked from the record](the-cost-of-a-grid.md)
 - [Hunting for cliffs](hunting-for-cliffs.md)

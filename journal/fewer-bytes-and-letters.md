@@ -65,7 +65,10 @@ No record is relayed on up to 128 nodes, so routes were left alone.
 ## Gathering
 
 A task with more than eight small bundles for other nodes puts them in one buffer. Each 2 MiB, or after 48 ms, or when nothing is being stepped, a *gathering* task makes a letter for each home. The home's sorting task opens it.
-So the loop handles a letter for about twenty tasks' bundles, and a bundle's header is 17 bytes, not 33. Those limits were reasoned, not tuned, and **the gain on the loop was not measured.**
+So the loop handles a letter for about twenty tasks' bundles, and a bundle's header is 17 bytes, not 33. Those limits were reasoned, not tuned.
+
+On 48 nodes of one thread (`slice --hours 24`, 2.4 million parcels), **sending and taking results cost the loop 7 ns a record, and had cost 34.** Gathering costs the tasks 10.
+That is one run each, and the later build had other changes too: its workers took a third less time.
 
 Until they are sent, those results count as their node's occupancy. Otherwise a survey could find their particles nowhere, and the home would release them again.
 
@@ -73,6 +76,7 @@ Until they are sent, those results count as their node's occupancy. Otherwise a 
 
 - Let a visit's buffers go straight to the desk, and its outcomes straight to the queues: two copies fewer.
 - Pack a chunk while it is sealed, and check it while it is unpacked. Each is now another pass over cold memory.
+- `M_TOP_PAD` of 64 MiB cut the page faults for chunks from 10 ns to 3.5, for 21 MiB more at the peak. But each thread's heap could keep that much, beyond what a node is said to need. A bounded pool would not.
 - A checkpoint packs badly. With nine records to a leg, checkpoints are about a quarter of results' bytes.
 - Hops are not packed, though a third of a particle's header is the same for all.
 - The job's tail was not touched.
