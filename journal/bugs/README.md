@@ -361,10 +361,10 @@ Worst class first. Each entry names its test in full.
 | [core-33](bug-core-33-memory-for-every-shard.md) | the coordinator keeps 290 bytes for each shard of every job | other promise | `system/test_memory.py` | fixed |
 | [core-38](bug-core-38-verify-counts-disks-not-hosts.md) | `verify` passes with both copies on one host, while another host lives | other promise | `system/test_etcd_members.py` | fixed |
 | [core-39](bug-core-39-advice-to-go-back.md) | after an upgrade, `status` advises the older version | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | open |
+| [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | fixed |
 | [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open |
 | [core-47](bug-core-47-repair-copies-to-node-after-node.md) | a long repair copies the same chunks to node after node | other promise | `sim/stories/headway_test.cpp` | fixed |
-| [core-50](bug-core-50-recounts-crawl.md) | recounts crawl if a job has far more particles than the nodes have room for | other promise | `system/test_failing_seeds.py` | open |
+| [core-50](bug-core-50-recounts-crawl.md) | recounts crawl if a job has far more particles than the nodes have room for | other promise | `system/test_recounts.py` | fixed |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |

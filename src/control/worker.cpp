@@ -13,6 +13,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     if (found != pulse.definitions.end() && !started_.contains(id)) remember(id, found->second);
   }
   start_and_stop(pulse.beat);
+  release_inventory(pulse.beat);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
   count_noted();
   if (std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
@@ -114,10 +115,32 @@ void Worker::count_noted() {
 void Worker::feed_chunks() {
   if (!std::exchange(has_fed_all_, true)) feed_.update(store_.readable());
   for (auto& [shard, holdings] : store_.take_changed()) {
-    if (const auto job = started_.find(shard.first); job != started_.end())
-      last_leg_came_ |= std::ranges::count(holdings, job->second->legs(), &store::Holding::end_leg) > 0;
-    feed_.update(shard, std::move(holdings));
+    const auto job = started_.find(shard.first);
+    const bool has_ended = job != started_.end() &&
+                           std::ranges::count(holdings, job->second->legs(), &store::Holding::end_leg) > 0;
+    last_leg_came_ |= has_ended;
+    if (!has_ended && turns_of(shard.first) > 1)
+      feed_.update_at_leisure(shard, std::move(holdings));
+    else
+      feed_.update(shard, std::move(holdings));
   }
+}
+
+std::uint32_t Worker::turns_of(JobId id) const {
+  const auto job = started_.find(id);
+  const bool is_open = job != started_.end() && std::ranges::count(repairs_, id) == 0;
+  return is_open ? inventory_turns(job->second->shards()) : 1;
+}
+
+// By the coordinator's clock, so that all the holders of a shard tell of it together.
+void Worker::release_inventory(const Beat& beat) {
+  const Duration before = std::exchange(last_round_, beat.round);
+  feed_.release([&](InventoryDelta::Key key) {
+    const auto turn_at = [&](Duration round) {
+      return (round / beat.pace.beat() + key.second) / turns_of(key.first);
+    };
+    return turn_at(beat.round) != turn_at(before);
+  });
 }
 
 void Worker::feed_deeds() {

@@ -36,6 +36,8 @@ class Worker {
   void erase_deleted();
   void count_noted();
   void feed_chunks();
+  std::uint32_t turns_of(JobId id) const;
+  void release_inventory(const Beat& beat);
   void feed_deeds();
   Answer locate(const ask::Locate& question, NodeId self) const;
 
@@ -56,6 +58,7 @@ class Worker {
   std::deque<Remembered> remembered_;  // oldest first
 
   InventoryFeed feed_;
+  Duration last_round_{};
   std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
   std::map<JobId, store::Holding> deeds_fed_;
   bool has_fed_all_ = false;       // the store may be older than this
