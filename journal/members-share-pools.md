@@ -37,8 +37,9 @@ These are single runs of a ninth of the job: 4 members of 480 × 241 × 24, on 8
 
 ## The disk cache
 
-Readers follow the pools, which depend only on the numbers of nodes and of members at once. So a repeat finds its wind, whichever members end early.
-It misses where a node is called slow in either job, since others then read its tiles: one run on an overloaded machine read 8% again.
+Readers follow the pools, which depend only on the numbers of nodes and of members at once. The nodes read nothing from the source in repeats of equal members, plain or compressed.
+**But five repeats of the unequal job, on 8 nodes and 4 busy cores, read 2 to 8% again,** beside the headers. Where a node is called slow, others read its tiles, and two of the three runs whose logs we kept had such nodes.
+The third had none, and the same seeds, and read 1.7%. We have not found why; a second reader may have been asked.
 `submit` reads every file's header, and no cache holds those. A repeat of four days of `slice` read 1.2% with the same seeds, all of it in `submit`.
 With new seeds it read 3.8%, probably because they reach other wind at the plumes' edges.
 
