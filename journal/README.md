@@ -11,7 +11,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [Tiles have owners, and crowds are shed](owners-and-shedding.md)
 - [Members share pools of nodes](members-share-pools.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
-- [Thirty nodes to a core](thirty-nodes-to-a-core.md)
+- [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)
+- [Shards take turns at telling that they have grown](inventories-in-turns.md)
+- [The scale model, after network threads](the-simulator-after-network-threads.md)
 - [Particles carry on, and lost work is redone by one rule](one-rule-for-lost-work.md)
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)
 - [Sums that no order can change](sums-in-any-order.md)
@@ -97,6 +99,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
+- [A node's defaults come from its machine](defaults-by-the-machine.md)
 
 **Older figures, and what we read and tried first**
 - [The timers and recovery rules of 0.8.0](fine-print-of-0.8.0.md)

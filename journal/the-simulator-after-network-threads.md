@@ -21,3 +21,14 @@ For `member`: `target-uneven.toml`, `time.end=0.3`, no region, a particle weight
 
 The flow is not the benchmark's, and half again too many bytes are sent, so the first row is partly luck. Simulated machines are busy for nine tenths of the even day, and real ones stepped for 18% of it.
 With all three axes shrunk by 8, the even day sent 311 GB.
+
+## On later code
+
+Only the step's cost was changed, to the measured 38 and 31 ns, which are `--step-ns` 24 and 20 on these machines. `member` ran to `time.end=0.15`.
+
+| | Simulated, s | Measured | Error | Simulated, GB sent | Measured |
+|---|---|---|---|---|---|
+| The even day | 7.0 | 7.1 to 7.7 | −6% | 149 | 96 |
+| `member --hours 60` | 12.7 | 8.8 to 9.4 | **+40%** | 284 | 141 |
+
+**So the aim of a quarter is met in two cases of four.** The next step is to trace the benchmark's own wind, and to find the extra bytes by channel.
