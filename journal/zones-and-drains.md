@@ -52,3 +52,14 @@ tidewright-sim scale tests/sim/scale/target.toml --set field.members=1 --set fie
 ```
 
 These runs are from before the model charged bytes to network threads (49bbe59).
+
+**Measured,** on three cores of a busy machine, with `bench/member/run BIN slice --nodes 10 --threads 1 --hours 24 --field-gib 4`:
+
+| | Seconds |
+|---|---|
+| `--zones 1` | 16.9, 13.9, 11.8, 12.0, 11.8 |
+| `--zones 5`, in turn with those | 18.5, 17.0, 13.4, 13.2, 12.9 |
+| `--zones 5`, without and with `--fault kill` | 17.2 and 20.0; the survivors inherit the cores |
+
+Five zones were a tenth or more slower than one in every pair, and we do not know why. The profiles have the same shape, but particles hopped a fifth more in the pair where that was compared.
+Without zones, choosing and counting copies had 1 sample of 31,000 in a profile.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "store/seeds.hpp"
+
 namespace tidewright::sim {
 namespace {
 
@@ -17,11 +19,13 @@ void judge_safety(const Stage& stage, const std::set<std::size_t>& leaving,
     for (const store::ChunkKey& key : stage.durability.chunks_on(node))
       staying[key] += leaving.contains(node) ? 0 : 1;
   for (const auto& [key, copies] : staying) {
-    if (!jobs.contains(key.job) || jobs.at(key.job).state != control::JobState::done ||
-        stage.onlooker.jobs().at(key.job).state != control::JobState::done)
+    const JobId id = jobs.contains(key.job) ? key.job : store::seeds_id(key.job);
+    if (!jobs.contains(id) || jobs.at(id).state != control::JobState::done ||
+        stage.onlooker.jobs().at(id).state != control::JobState::done)
       continue;
-    findings.marks["a drain of a done job was judged"] = 1;
-    if (copies >= stage.durability.copies_wanted(key.job)) continue;
+    findings.marks[id == key.job ? "a drain of a done job was judged" : "a drain of a seed file was judged"] =
+        1;
+    if (copies >= stage.durability.copies_wanted(id)) continue;
     findings.breach(
         Promise::durable_when_done,
         fmt::format("safe to stop, with leg {} of shard {} on {} other drives", key.leg, key.shard, copies));
