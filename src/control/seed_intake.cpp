@@ -6,7 +6,7 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t uploads_max = 16;
-constexpr std::chrono::seconds trouble_borne{10};
+constexpr std::chrono::seconds trouble_borne{10}, silence_borne{120};
 
 }  // namespace
 
@@ -29,6 +29,9 @@ void SeedIntake::take_troubles(std::map<JobId, Error>& troubles) {
   for (const auto& [job, upload] : uploads_) {
     const auto trouble = troubles.extract(store::seeds_id(job));
     if (trouble && clock_.now() - upload.since > trouble_borne) hopeless[job] = trouble.mapped().message;
+    // The store never answers for seeds that were erased meanwhile.
+    if (clock_.now() - upload.since > silence_borne)
+      hopeless.try_emplace(job, "no two disks have taken them");
   }
   for (const auto& [job, why] : hopeless) {
     store_.stop(store::seeds_id(job));
