@@ -71,6 +71,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [When a job is done](when-a-job-is-done.md)
 - [How little to ask of etcd](the-coordinator-and-etcd.md)
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)
+- [Outliving an allocation](outliving-an-allocation.md)
 - [Second copies go half way round the ring, and slow is not the same as silent](second-copies.md)
 - [Zones, three copies and drains are one rule for counting](zones-and-drains.md)
 - [A restarted node serves from an index, and counts only what it has reread](serving-before-checking.md)
