@@ -29,7 +29,9 @@ Compiling takes 0.7 s the first time, with a core for each form. The headers use
 | One thread made each brick, under a lock | Not timed | Up to eight do |
 | A file that was about to be removed was synced | Depends on the disk | It is not |
 
-We had guessed that Python's own work came first. It was page faults: a third of all processor time was the kernel's, mostly for memory that was written once.
+In turn with 0.8.0, the whole command took 3.1, 2.8 and 2.8 s against 7.0, 7.9 and 7.5. That is 2.7 times, and misses the aim of four. With a thousand seeds both take about 1.1 s.
+
+In the first profile, a third of all processor time was the kernel's. It is still a quarter.
 
 ## Leads
 

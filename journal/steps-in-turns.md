@@ -27,7 +27,9 @@ User seconds for 150,000 particles and 120 steps with their grid, on three crowd
 | `smoke.cpp` | 20.4, 20.2 | 12.9, 11.7 |
 | `pollen.cpp` | 17.5, 19.0 | 7.6, 7.8 |
 
-We had guessed three times. The user's own code stays scalar, and is now a quarter of the job. Python is still faster.
+Against 0.8.0, in one pair of runs each, the wall time fell from 23.5 s to 3.7, from 26.9 to 3.6, and from 13.3 to 3.4.
+
+We had guessed that turns would gain three times. The user's own code stays scalar, and is now a quarter of the job. Python is still faster.
 Ash at first gained nothing: its RK4 step was foreseen, so it was taken by the loop that watches for nothing else.
 
 ## Leads
