@@ -20,10 +20,10 @@ constexpr std::uint64_t snapshots_read_in_turns = 16;
 
 constexpr double step_s = 50e-9;  // a guess, since the physics has not been timed
 // A failure repeats up to a leg of some particles, and prefixes grow by legs. Checkpoints cost traffic.
-constexpr double leg_s_min = 0.5, leg_s_max = 20;
+constexpr double leg_s_min = 0.4, leg_s_max = 20;
 constexpr std::uint64_t legs_min = 2, legs_wanted = 16, leg_steps_min = 200;
 constexpr std::uint64_t checkpoints_bytes_unfelt = 16 * MiB;  // on a node, in the whole job
-constexpr std::uint64_t record_bytes_per_checkpoint_byte = 2;
+constexpr std::uint64_t record_bytes_per_checkpoint_byte = 6;
 constexpr std::uint64_t home_bytes_min =
     256;  // for a trajectory; with less, legs would be mostly checkpoints
 constexpr std::uint64_t chunk_bytes_wanted = 4 * MiB;
@@ -67,14 +67,18 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t steps = job.timeline.steps, every = job.timeline.record_every;
   const std::uint64_t per_node = divide_up(job.trajectories_at_once(), cluster.nodes);
   const double run_s = step_s * static_cast<double>(job.trajectories_at_once()) * steps / cluster.threads;
-  const std::uint64_t unfelt = std::min({checkpoints_bytes_unfelt / (per_node * checkpoint_bytes(job)),
-                                         legs_wanted, divide_up(steps, leg_steps_min) + 3});
-  const std::uint64_t outweighed =
-      steps / every * job.record_bytes() / (record_bytes_per_checkpoint_byte * checkpoint_bytes(job));
+  const auto legs_within = [&](std::uint64_t bytes, std::uint64_t more) {
+    return std::min(
+        {bytes / (per_node * checkpoint_bytes(job)), legs_wanted, divide_up(steps, leg_steps_min) + more});
+  };
   const std::uint64_t legs =
-      std::max({legs_min, unfelt, std::min<std::uint64_t>(outweighed, run_s / leg_s_min),
-                static_cast<std::uint64_t>(run_s / leg_s_max)});
-  std::uint64_t leg = divide_up(steps, legs);
+      std::max({legs_min, legs_within(checkpoints_bytes_unfelt, 0),
+                legs_within(checkpoints_bytes_unfelt / 4, 3), static_cast<std::uint64_t>(run_s / leg_s_max)});
+  const std::uint64_t outweighed = std::min<std::uint64_t>(
+      1 + steps / every * job.record_bytes() / (record_bytes_per_checkpoint_byte * checkpoint_bytes(job)),
+      run_s / leg_s_min);
+  // Where records are many the last leg is half as long, since nothing is stepped while it is stored.
+  std::uint64_t leg = outweighed >= legs ? divide_up(2 * steps, 2 * outweighed - 1) : divide_up(steps, legs);
   if (leg < every) return leg;
 
   // Shards that do not fit in memory wait, and load the field again. Shorter legs hold fewer records.
