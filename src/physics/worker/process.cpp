@@ -177,6 +177,7 @@ Served<Answer> Process::ask(const Request& request) {
   std::memcpy(desk().message.data(), bytes.data(), bytes.size());
   if (!std::holds_alternative<Reply>(request))
     watch_ = {.calls = ~std::uint64_t{0}, .next_look = std::chrono::steady_clock::now() + tick};
+  affinity_.follow_this_thread(pid_);
   if (!send_notice(socket_.get(), {.bytes = bytes.size()})) return tl::unexpected(loss_by_death());
   return await_answer();
 }
@@ -193,6 +194,7 @@ Served<Answer> Process::await_answer() {
       output_ = Descriptor();
     if (const auto now = std::chrono::steady_clock::now(); ready == 0 || now >= watch_.next_look) {
       watch_.next_look = now + tick;
+      affinity_.release(pid_);
       TW_TRY(look(files[0].revents == 0));
     }
     if (holds_too_much())

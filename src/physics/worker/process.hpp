@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "base/shared_memory.hpp"
+#include "physics/worker/affinity.hpp"
 #include "physics/worker/protocol.hpp"
 
 namespace tidewright::physics::worker {
@@ -89,6 +90,7 @@ class Process {
 
   const Setting& setting_;
   pid_t pid_ = 0;
+  Affinity affinity_;
   Descriptor socket_, output_;
   std::shared_ptr<SharedMemory> desk_;
   std::vector<std::uint64_t> regions_;  // that it has mapped
