@@ -10,6 +10,7 @@
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/generation.hpp"
+#include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/services.hpp"
 #include "store/log.hpp"
 #include "store/paper_files.hpp"
@@ -34,6 +35,14 @@ Result<Locks> lock(const fs::path& folder) {
   auto on_this_machine = platform::lock_folder(folder, std::chrono::seconds(0));
   TW_TRY(on_this_machine);
   return Locks{std::move(*among_machines), std::move(*on_this_machine)};
+}
+
+// By its whole name, since a user's file may end as one of these does.
+bool is_worthless(const fs::path& name) {
+  if (name == "lock" || name == "spare.lock") return true;
+  const std::string stem = name.stem();
+  return (name.extension() == ".crash" || name.extension() == ".remade") && stem.size() == 16 &&
+         stem.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
 class LockedFolder final : public store::IdleFolder {
@@ -84,12 +93,12 @@ class LockedFolder final : public store::IdleFolder {
   // It stays if it holds anything that is not known to be worthless.
   void leave(const ClusterFile& cluster) {
     locks_ = Locks{platform::Descriptor(), {platform::Descriptor()}};
-    const std::set<fs::path> worthless{"lock",   "spare.lock", "cache",
-                                       ".crash", ".remade",    generation_folder(path_, cluster).filename()};
+    platform::DiskCache::remove(path_ / "cache");
+    ::rmdir((path_ / "cache").c_str());
     std::error_code ignored;
+    fs::remove(generation_folder(path_, cluster), ignored);
     for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(path_), {}))
-      if (worthless.contains(entry.filename()) || worthless.contains(entry.extension()))
-        fs::remove_all(entry, ignored);
+      if (is_worthless(entry.filename())) ::unlink(entry.c_str());
     ::rmdir(path_.c_str());
   }
 

@@ -5,15 +5,18 @@ import shutil
 import subprocess
 
 import pytest
+import wind_files
 from harness import BINARY, Cluster, Reference, tidewright, until, write_job
+from other_formats import exact_winds
 from ports import free_ports
 
 
 class Pair(Cluster):
     """Two nodes, whose data folders lie together."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, *options):
         super().__init__(folder)
+        self.options = ["--threads", "1", *options]
         self.addresses = [f"127.0.0.1:{port}" for port in free_ports(2)]
         self.processes = []
 
@@ -28,7 +31,7 @@ class Pair(Cluster):
         )
 
     def line(self, node):
-        return ["node", "--data", self.folder / f"data/{node}", "--listen", self.addresses[node], "--threads", "1"]
+        return ["node", "--data", self.folder / f"data/{node}", "--listen", self.addresses[node], *self.options]
 
     def __enter__(self):
         self.processes = [subprocess.Popen([BINARY, *self.line(node), "--cluster", self.file]) for node in range(2)]
@@ -73,6 +76,26 @@ def test_the_wrong_folders_are_refused_untouched(tmp_path):
     assert contents(ours.folder) == before
     (ours.folder / "data/0/etcd/data/label").unlink()
     assert "0.4.0" in ours.move(expect=2).stderr
+    shutil.rmtree(tmp_path)
+
+
+def test_a_users_files_stay_in_a_folder_that_is_emptied(tmp_path):
+    wind_files.write(tmp_path / "w.nc", exact_winds())
+    with Pair(tmp_path / "pair", "--cache-disk", "16MiB").init() as pair:
+        pair.trace(wind_files.write_job(tmp_path, exact_winds()))
+    data = pair.folder / "data"
+    assert any(path.is_file() for path in data.glob("*/cache/**/*"))
+    (data / "0").rename(data / "a")
+    (data / "1").rename(data / "b")
+    (data / "b/0123456789abcdef.crash").touch()
+    names = ["cache/thesis.txt", "model.crash", "plots.remade/map.png"]
+    for name in names:
+        (data / "a" / name).parent.mkdir(exist_ok=True)
+        (data / "a" / name).write_text("years of work")
+    pair.move()
+    assert [(data / "a.emptied" / name).read_text() for name in names] == ["years of work"] * 3
+    assert os.listdir(data / "a.emptied/cache") == ["thesis.txt"]
+    assert not list(data.glob("b*"))
     shutil.rmtree(tmp_path)
 
 
