@@ -257,6 +257,8 @@ Worst class first. Each entry names its test in full.
 | [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
 | [science-48](bug-science-48-a-weight-that-starts-at-0.md) | a footprint is off by an amount that starts at 0 | wrong answer | `system/test_grids.py` | fixed |
 | [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | fixed |
+| [science-50](bug-science-50-a-crash-on-a-fill-value-ends-another-particle.md) | a step that crashes on a fill value ends another particle too | wrong answer | `system/test_turns.py` | fixed |
+| [science-51](bug-science-51-a-lanes-object-keeps-a-fill-value.md) | a fill value that a lane's object keeps goes unnoticed | wrong answer | `system/test_turns.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -341,6 +343,8 @@ Worst class first. Each entry names its test in full.
 | [science-16](bug-science-16-values-naming-a-coordinate-crash.md) | `particles.values` that names a coordinate crashes the client | hang or crash | `system/test_nothing_ignored.py` | fixed |
 | [science-17](bug-science-17-full-disk-crashes-a-netcdf-export.md) | a NetCDF export onto a full disk ends in SIGSEGV | hang or crash | `system/test_export_safety.py` | fixed |
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
+| [science-52](bug-science-52-an-endless-loop-in-turns.md) | an endless loop that reads the field never times out | hang or crash | `system/test_turns.py` | fixed |
+| [science-53](bug-science-53-a-late-table-for-each-lane.md) | a table of 40 MiB fails a job for lack of memory | hang or crash | `system/test_turns.py` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -432,3 +436,4 @@ Worst class first. Each entry names its test in full.
 | [science-32](bug-science-32-first-particles-of-each-member-refused.md) | the first particles of each member cannot go on | other promise | `system/test_going_on.py` | fixed |
 | [science-36](bug-science-36-metres-above-ground-refused.md) | a boundary layer in "m AGL" is refused | other promise | `system/test_well_mixed.py` | fixed |
 | [science-40](bug-science-40-more-ways-to-say-metres.md) | metres in "m (AGL)" and the like are refused | other promise | `system/test_well_mixed.py` | fixed |
+| [science-54](bug-science-54-a-late-table-is-built-65-times.md) | a table that a step builds late is built 65 times | other promise | `system/test_turns.py` | open |

@@ -20,6 +20,10 @@ std::size_t heap_bytes() {
   return std::size_t{static_cast<unsigned>(heap.uordblks)} + static_cast<unsigned>(heap.hblkhd);
 }
 
+bool is_too_long_since(std::clock_t began) {
+  return std::chrono::microseconds(std::clock() - began) > making_time_max;
+}
+
 }  // namespace
 
 Interleaver::Interleaver(const detail::Entry& entry, const Parameters& parameters, FieldView& field,
@@ -34,6 +38,7 @@ bool Interleaver::has_grown() const { return heap_bytes() > heap_bytes_ + object
 
 bool Interleaver::make_objects() {
   if (entry_.size > objects_bytes_max / batch_size_max) return false;
+  progress_.has_many_objects = 1;
   heap_bytes_ = heap_bytes();
   for (const std::clock_t began = std::clock(); objects_.size() < batch_size_max;) {
     void* const object = objects_.emplace_back(entry_.size, entry_.alignment).data();
@@ -43,7 +48,7 @@ bool Interleaver::make_objects() {
       objects_.pop_back();
       return false;
     }
-    if (has_grown() || std::chrono::microseconds(std::clock() - began) > making_time_max) return false;
+    if (has_grown() || is_too_long_since(began)) return false;
   }
   return true;
 }
@@ -68,6 +73,7 @@ bool Interleaver::step(Bunch& bunch, double dt) {
   // An object's first step runs straight through, to show what tables it builds.
   const bool are_new = bunch.size > objects_tried_;
   objects_tried_ = std::max(objects_tried_, bunch.size);
+  const std::clock_t used = are_new ? std::clock() : 0;
   const Clock::time_point began = Clock::now();
   field_.for_steps_in(are_new ? nullptr : &turns_);
   const auto step_lane = [&](int lane) {
@@ -77,7 +83,7 @@ bool Interleaver::step(Bunch& bunch, double dt) {
     } catch (...) {
       is_sound = false;
     }
-    if (are_new && has_grown()) is_sound = false;
+    if (are_new && (has_grown() || is_too_long_since(used))) is_sound = false;
   };
   turns_.take(bunch, std::ref(step_lane));
   field_.for_steps_in(nullptr);

@@ -18,6 +18,7 @@ struct Progress : detail::Cursor {
   Function function;    // that was called last
   // A batch's step sampled a fill value for one particle, which the engine cannot identify.
   std::uint8_t one_is_missing;
+  std::uint8_t has_many_objects;  // or has had: see Interleaver
   std::uint32_t member;
   Lanes<std::uint64_t> id;
   Lanes<Step> step;

@@ -332,6 +332,8 @@ Result<LaneMask> Runner::step_together(Bunch& bunch, bool is_ahead) {
     // A one-particle step leaves these as they were, and before_ may not have them.
     for (LaneMask rest = entry_.takes_batches ? 0 : missing; rest != 0; rest &= rest - 1)
       before_.copy_outcome(bunch, std::countr_zero(rest), std::countr_zero(rest));
+    // After turns, the object that checks has yet to meet these fill values for the first time.
+    if (missing != 0 && took_turns) TW_TRY(check_missing(bunch, missing));
     if (missing != 0) TW_TRY(check_missing(bunch, missing));
     return missing;
   }

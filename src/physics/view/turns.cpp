@@ -3,6 +3,8 @@
 #include <cxxabi.h>
 #include <sys/mman.h>
 
+#include <chrono>
+
 namespace tidewright::physics {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 constexpr std::uintptr_t first_stack_end = 0x3000'0000'0000, stacks_apart = 32 * MiB + 4 * KiB;
 constexpr std::size_t first_stack_bytes = 128 * KiB;
 constexpr int lanes_min = 6;  // fewer are quicker by themselves
+// Then each lane runs to its end. While they take turns, the worker's owner cannot see an endless loop.
+constexpr std::chrono::milliseconds time_max{100};
 
 std::uintptr_t end_of_stack(int lane) { return first_stack_end + lane * stacks_apart; }
 
@@ -42,9 +46,12 @@ void Turns::take(detail::Bunch& bunch, const std::function<void(int)>& step) {
   for (int lane = 0; lane < size; ++lane)
     places_[lane] = {end_of_stack(lane) - std::uintptr_t{64} * (lane * 25 % 64) - 8, 0,
                      std::bit_cast<std::uintptr_t>(&begin)};
+  const auto due = std::chrono::steady_clock::now() + time_max;
+  is_overdue_ = false;
   for (to_run_ = field::first_lanes(size); to_run_ != 0; to_run_ = std::exchange(asking_, 0)) {
     pass_on(caller_);
     answer_all();
+    is_overdue_ = std::chrono::steady_clock::now() > due;
   }
   bunch.size = size;
 }

@@ -40,6 +40,7 @@ class Turns {
 
   // From within `step`. If this is true, answer() has the answer.
   [[gnu::always_inline]] bool ask(const Topic& topic, const Vec& position, double time, double height = 0) {
+    if (is_overdue_) return false;
     if (exceptions_->caught || exceptions_->uncaught > 0) return false;  // all stacks share that record
     const int lane = cursor_.lane;
     topics_[lane] = topic;
@@ -92,6 +93,7 @@ class Turns {
   detail::Bunch* bunch_ = nullptr;
   const std::function<void(int)>* step_ = nullptr;
   LaneMask to_run_ = 0, asking_ = 0, answered_ = 0;
+  bool is_overdue_ = false;
   Place caller_{};
   Lanes<Place> places_{};
   Lanes<Topic> topics_{};

@@ -43,14 +43,22 @@ tl::unexpected<Loss> cannot_share() {
 
 std::string printable(std::string_view text) { return quotable(text, 8 * KiB); }
 
+// With an object for each lane, a physics' tables may use up memory that is ample for one.
+bool turns_may_explain(const Loss& loss, const Worker& worker) {
+  return worker.may_take_turns() && worker.desk().progress.has_many_objects != 0 &&
+         (loss.kind == Loss::Kind::crash ? !loss.progress.met_fill_value()
+                                         : loss.error.message.find(ran_out_of_memory) != std::string::npos);
+}
+
 }  // namespace
 
-Worker::Worker(const Stage& stage, std::unique_ptr<Process> process)
+Worker::Worker(const Stage& stage, std::unique_ptr<Process> process, bool may_take_turns)
     : stage_(stage),
       brick_bytes_(stage.bricks.floats_max() * sizeof(float)),
       loans_max_(loans_max(brick_bytes_)),
       held_(loans_max_),
-      process_(std::move(process)) {}
+      process_(std::move(process)),
+      may_take_turns_(may_take_turns) {}
 
 Served<Location> Worker::lend(field::BrickProvider& bricks, field::BrickKey key) {
   held_.emplace_back();
@@ -188,7 +196,8 @@ Served<> Pool::equip() {
 Served<std::unique_ptr<Worker>> Pool::start(std::unique_ptr<Process> process) {
   Start start = start_;
   if (tables_) start.grid_tables = process->share(*tables_, tables_->data()).region;
-  auto worker = std::make_unique<Worker>(stage_, std::move(process));
+  start.may_take_turns = allows_turns_;
+  auto worker = std::make_unique<Worker>(stage_, std::move(process), start.may_take_turns);
   TW_TRY(worker->carry_out(start));
   return worker;
 }
@@ -208,12 +217,18 @@ Served<> Pool::try_once(const Attempt& attempt, const Precautions& precautions, 
                  .map([&](std::unique_ptr<Worker> started) { worker = std::move(started); });
   }
   if (served) served = attempt(*worker, precautions);
+  decltype(idle_) ended;  // outlives the lock
   const std::lock_guard lock(mutex_);
   --busy_;
   given_back_.notify_all();
+  if (worker && !served && turns_may_explain(served.error(), *worker)) {
+    if (allows_turns_.exchange(false)) std::swap(ended, idle_);
+    served.error().kind = Loss::Kind::outside;  // so it is tried again, and now with one object
+  }
   if (worker && !served && served.error().error.kind != Error::Kind::unavailable)
     last_printed_ = worker->last_printed();
-  if (served && !interrupted_) idle_.emplace_back(std::this_thread::get_id(), std::move(worker));
+  if (served && !interrupted_ && (allows_turns_ || !worker->may_take_turns()))
+    idle_.emplace_back(std::this_thread::get_id(), std::move(worker));
   return served;
 }
 
@@ -257,7 +272,8 @@ Result<bool> Pool::use_until_forgiven(const Attempt& attempt, Precautions& preca
       // A whole batch may be too slow, or trip over a NaN, with no particle at fault.
       if (loss.kind == Loss::Kind::crash && !at.met_fill_value()) of_batch = loss;
     } else if (at.met_fill_value()) {
-      const std::pair step(at.id[at.lane & 31], at.step[at.lane & 31]);
+      const int lane = at.lane & (batch_size_max - 1);
+      const std::pair step(at.id[lane], at.step[lane]);
       if (std::ranges::count(precautions.missing, step) > 0) return error_of(loss);
       precautions.missing.push_back(step);
       precautions.one_at_a_time = true;

@@ -1,6 +1,7 @@
 // One job's workers. There are never more than there have been threads asking at once.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -17,11 +18,12 @@ class Worker {
   using RecordSink = std::function<bool(TakeRecords)>;
   static constexpr std::size_t visits_max = 32;
 
-  Worker(const Stage& stage, std::unique_ptr<Process> process);
+  Worker(const Stage& stage, std::unique_ptr<Process> process, bool may_take_turns);
 
   Desk& desk() const { return process_->desk(); }
   const std::string& last_printed() const { return process_->last_printed(); }
   bool holds_too_much() { return process_->holds_too_much(); }
+  bool may_take_turns() const { return may_take_turns_; }
   // For the next request, which may have two bricks for each of visits_max.
   Served<Location> lend(field::BrickProvider& bricks, field::BrickKey key);
   // Meanwhile it lends any brick of the member that is asked for. Afterwards it holds none.
@@ -36,6 +38,7 @@ class Worker {
   std::vector<field::BrickValues> held_;  // the loans, and then the visits' bricks
   std::shared_ptr<SharedMemory> copies_;  // for any of them that is in private memory
   const std::unique_ptr<Process> process_;
+  const bool may_take_turns_;
 };
 
 // Safe on any thread.
@@ -72,6 +75,7 @@ class Pool {
   std::shared_ptr<const SharedMemory> tables_;  // of the grid
   Process::Setting setting_;
   bool interrupted_ = false;
+  std::atomic<bool> allows_turns_ = true;
   std::size_t busy_ = 0;
   std::string first_printed_, last_printed_;
   std::size_t printed_bytes_ = 0;

@@ -46,7 +46,8 @@ struct Start {
   Manner manner;
   std::int32_t owner = 0;                    // its process
   std::optional<std::uint64_t> grid_tables;  // the region that holds them, which is never unmapped
-  void serialize(auto& archive) { archive(job, manner, owner, grid_tables); }
+  bool may_take_turns = false;
+  void serialize(auto& archive) { archive(job, manner, owner, grid_tables, may_take_turns); }
 };
 struct Seed {  // their places are on the desk
   job::TrajectoryRange range;

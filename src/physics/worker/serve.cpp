@@ -125,7 +125,8 @@ struct Loaded {
 };
 
 Result<Loaded> load_physics(const Start& start, Progress& progress) {
-  const bool has_stacks = start.manner.pace == Pace::fast && !is_memory_limited() && Turns::make_stacks();
+  const bool has_stacks =
+      start.may_take_turns && start.manner.pace == Pace::fast && !is_memory_limited() && Turns::make_stacks();
   report_faults_to(progress);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // so that a crash loses no line
   setenv("TZ", "UTC0", 1);                   // or gmtime() and its like would open a file
