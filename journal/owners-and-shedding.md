@@ -74,6 +74,8 @@ The rival with one compact block for each owner; standing requests; halos only w
 
 ## Leads
 
+[A later entry](a-hundred-machines.md) follows most of these up.
+
 - `member` reads 87 to 88 GB, for a limit of 85. Thinner slabs at the plume's top and bottom would do it.
 - Processor time alone would allow about 17 s for `member`, by the nodes' own counts. Results are about 260 of the 366 GB between nodes.
 - The even day is bound by owners with many occupied tiles or slow processors. Its bricks are barely worth shedding, and reading cannot be shed. Finer tiles, or tiles dealt by speed, would help.

@@ -1,6 +1,7 @@
 """Going on from a job changes nothing but the time, and no start is outside the air."""
 
 import re
+import shutil
 
 import model_levels as model
 import numpy as np
@@ -273,8 +274,10 @@ def test_a_large_release_takes_no_room_in_the_client(folder, cluster):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     job = hour_job(folder, 1, "0.nc", release=[releases("big")[0] | {"count": 4_000_000_000}], physics=STILL)
     assert records(job, "--ids", "10:14").source.tolist() == [0] * 4 + [1] * 4
-    most = re.search(r"takes (\d+) rows", cluster("submit", job, expect=2).stderr)
-    assert int(most[1]) >= 2**26
+    if shutil.disk_usage(folder).free > 120 * 2**30:
+        pytest.skip("the nodes' disks might hold these seeds")
+    needed = re.search(r"seeds take (\d+) MiB", cluster("submit", job, expect=1).stderr)
+    assert int(needed[1]) * 2**20 >= 2 * 24 * 4_000_000_000
 
 
 def test_a_cluster_takes_thousands_of_releases(folder, cluster):
