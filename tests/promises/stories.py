@@ -16,6 +16,7 @@ STORIES = {
     "damaged_member": (1.5, [], True),
     "wrong_folder": (1, [], True),
     "etcd_lost": (1, [], False),
+    "lost_at_submit": (1, ["listed"], True),
     "files_away": (0.7, ["archived"], False),
     "store_away": (0.5, ["served"], False),
     "shared_file": (0.7, workload.SHARERS, False),
@@ -157,18 +158,29 @@ class Stories:
         self.faults.note("etcd lost", stopped, harm="etcd", earlier=len(earlier))
         for node in lab.etcd:
             members.replace(node, node in earlier and node.image.with_suffix(".earlier"))
-        lost_at = self.history.now()
         self.faults.heal()
         self.settle()
         for job in done:
             self.demand(job, [3, 27], "after etcd's disks were lost") and self.verify(job)
         if deleted:
             self.client.read(deleted, dice)
-        for id, job in list(self.jobs.items()):  # a seed file is kept in etcd alone, so these cannot be traced any more
-            if job.kind == "listed" and job.born < lost_at:
-                self.insist([45], "delete fails, though all is healed", lambda: self.delete(id), job=id)
         self.hand_over(*done)
         self.recover(True)
+
+    def lost_at_submit(self):
+        """As a job with a seed file is acknowledged, every disk is lost but those of a majority of etcd."""
+        self.recover(True)
+        spared = self.dice.sample(self.lab.etcd, len(self.lab.etcd) // 2 + 1)
+        victims = [node for node in self.lab.nodes if node not in spared]
+        job = self.submitted("listed")
+        for node in victims:
+            node.signal_node(signal.SIGKILL)
+        self.faults.note("wipe", victims, harm="loss")
+        self.faults.strike_wipe(victims)
+        self.see_through([job])
+        self.faults.heal()
+        self.settle()
+        self.drain([15, 27, 39], "after disks were lost at submit")
 
     # Results and winds.
 
