@@ -19,6 +19,7 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
   any_damage_ = true;
   const auto before = chunks_on(index, Kept::once_synced);
   harm(cluster_.machine(index).drive);
+  seeds_held_[index].clear();
   if (!cluster_.machine(index).running()) return;
   std::ranges::set_difference(before, chunks_on(index, Kept::once_synced),
                               std::inserter(unnoticed_[index], unnoticed_[index].end()));
@@ -35,10 +36,15 @@ void Durability::take_stock() {
   Shelves shelves;
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     shelves.emplace_back();
+    const std::set<store::ChunkKey> seeds_before = std::exchange(seeds_held_[index], {});
     each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView chunk) {
       shelves.back().insert(header.key);
-      if (store::holds_seeds(header.tally)) seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
+      if (!store::holds_seeds(header.tally)) return;
+      seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
+      seeds_held_[index].insert(header.key);
     });
+    std::ranges::set_difference(seeds_before, seeds_held_[index],
+                                std::inserter(seeds_removed_, seeds_removed_.end()));
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
   }
   for (auto& [id, job] : jobs_) {

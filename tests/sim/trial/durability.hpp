@@ -21,7 +21,8 @@ class Durability {
     std::size_t drives = 0, hosts = 0, zones = 0;
   };
 
-  explicit Durability(const Cluster& cluster) : cluster_(cluster), unnoticed_(cluster.size()) {}
+  explicit Durability(const Cluster& cluster)
+      : cluster_(cluster), unnoticed_(cluster.size()), seeds_held_(cluster.size()) {}
 
   void track(JobId id, const job::Job& outline);
   void on_new_coordinator();
@@ -38,7 +39,8 @@ class Durability {
   // The fewest drives on which a piece of the job's seeds is durable.
   std::size_t seed_copies(JobId id, const job::Job& outline) const;
   // Seeds are input, which nothing can compute again. So a piece that none of these nodes has any more is put
-  // back on the first, as from a back-up. Returns whether there was any.
+  // back on the first, as from a back-up. Not one that a node removed by itself.
+  // Returns whether there was any.
   bool put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted);
   bool any_damage() const { return any_damage_; }
   enum class Kept { durably, once_synced };
@@ -60,7 +62,9 @@ class Durability {
   std::map<JobId, Job> jobs_;
   std::map<store::ChunkKey, Bytes> seeds_;  // all that were ever seen
   bool any_damage_ = false;
-  Shelves unnoticed_;  // destroyed under the running process
+  Shelves unnoticed_;                        // destroyed under the running process
+  Shelves seeds_held_;                       // durably, when stock was last taken, and not harmed since
+  std::set<store::ChunkKey> seeds_removed_;  // by a node
 };
 
 }  // namespace tidewright::sim
