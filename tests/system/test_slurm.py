@@ -210,7 +210,7 @@ def test_results_on_the_machines_own_disks_need_the_same_machines(slurm, tmp_pat
     shutil.rmtree(state)
 
 
-@pytest.mark.parametrize("lost", ["data/0/*", "data/*/*.seeds"])
+@pytest.mark.parametrize("lost", ["data/0", "data/*/*.seeds"])
 def test_a_job_is_traced_anew_only_if_every_copy_of_its_seeds_is_lost(slurm, tmp_path, lost):
     state, job = tmp_path / "state", GatedJob(tmp_path)
     (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0\n" * 500)
@@ -222,8 +222,8 @@ def test_a_job_is_traced_anew_only_if_every_copy_of_its_seeds_is_lost(slurm, tmp
     until(lambda: Cluster(state).status(first)["stored_until"] > 0 and list(state.glob("data/1/*.job")), "it is kept")
     slurm("scancel", allocation)
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
-    for file in filter(Path.is_file, state.glob(lost)):
-        file.unlink()
+    for path in list(state.glob(lost)):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
     job.let_through()
-    assert (trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() == first) == (lost == "data/0/*")
+    assert (trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() == first) == (lost == "data/0")
     shutil.rmtree(state)
