@@ -346,8 +346,8 @@ OrdersByNode Coordinator::reconcile() {
       unfiled_.erase(id);
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
     leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
-    if (informed_ && !leave.checking && supervisor.state() != JobState::deleted)
-      seeds_.spread(id, census, orders);
+    if (informed_ && supervisor.state() != JobState::deleted)
+      seeds_.spread(id, leave.checking, census, orders);
     supervisor.reconcile(
         census, leave,
         [&](std::uint32_t shard) {

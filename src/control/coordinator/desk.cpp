@@ -208,8 +208,9 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 
 // A move leaves the registry behind, so a job is taken only once the disks have all of it.
 std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) const {
-  if (deeds_.is_safe(job.id()) &&
-      (!job.is_open() || seeds_.has_copies(job.id(), job.outline(), 2, nodes_.census())))
+  const Census census = nodes_.census();
+  if (!seeds_.awaits_copies(job.id(), census) && deeds_.is_safe(job.id()) &&
+      (!job.is_open() || seeds_.has_copies(job.id(), job.outline(), 2, census)))
     return Accepted{};
   if (waited < fresh_for) return std::nullopt;
   return not_now(outlook_.trouble.empty() ? "the job is not yet on two nodes' disks" : outlook_.trouble);

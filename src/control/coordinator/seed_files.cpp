@@ -12,7 +12,17 @@ constexpr std::size_t copies_min = 4, copies_max = 16, pieces_each_node = 32;
 constexpr std::size_t pieces_each_round = 16384, orders_each_round = 2048, orders_each_node = 64;
 constexpr Duration round_time = 1s;
 constexpr std::uint32_t rounds_each_target = 3;  // the link to it may be cut
-constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s;
+constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s, copies_awaited_for = 3s;
+constexpr std::uint64_t small_share = 16;  // a file is small for a disk that has room for so many
+constexpr std::size_t pieces_on_etcd_nodes_max = 4 * GiB / seed_piece_bytes;
+
+// They get all of a file that is not huge. Then whatever etcd outlives, and so the job, its seeds do too.
+std::vector<NodeId> etcd_nodes(std::size_t pieces, const Census& census) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < census.nodes.size() && pieces <= pieces_on_etcd_nodes_max; ++node)
+    if (census.nodes[node].etcd_room.disks > 1) nodes.push_back(node);
+  return nodes;
+}
 
 }  // namespace
 
@@ -135,35 +145,66 @@ bool SeedFiles::has_lacked(JobId id, Duration now) const {
   return lacked_at_.contains(id) && now - lacked_at_.at(id) < lack_forgotten_after;
 }
 
-void SeedFiles::spread(JobId id, const Census& census, OrdersByNode& orders) {
-  if (!files_.contains(id) || census.now < files_.at(id).due) return;
-  File& file = files_.at(id);
-  file.due = census.now + round_time + census.pace.slack;
+std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std::span<const NodeId> members,
+                                       const Census& census) {
   const membership::View& view = census.view;
+  const std::vector<NodeId> sources = living(piece, view);
+  if (sources.empty()) return {};
   const std::size_t nodes = census.ring.size();
   const std::size_t wanted =
       std::min(nodes, std::clamp(pieces_each_node * nodes / file.pieces.size(), copies_min, copies_max));
+  std::vector<NodeId> planned = counted(piece, view);
+  const auto held = std::ssize(planned);
+  // Copies that no job can ask for never take a disk past half full, unless they are small.
+  const auto has_room = [&](NodeId node) {
+    const NodeStatus& status = census.nodes[node].status;
+    return status.ready && status.disk.fault.empty() &&
+           (planned.size() < store::copies_max ||
+            status.disk.free_bytes >
+                std::min(status.disk.held_bytes, small_share * file.pieces.size() * seed_piece_bytes));
+  };
+  const auto anchor =
+      static_cast<NodeId>((sources[0] + file.rounds / rounds_each_target) % view.members.size());
+  while (planned.size() < wanted) {
+    const NodeId target = census.ring.next_holder(view, anchor, planned, has_room);
+    if (target == no_node) break;
+    planned.push_back(target);
+  }
+  for (const NodeId member : members)
+    if (view.stays(member) && std::ranges::count(planned, member) == 0 && has_room(member))
+      planned.push_back(member);
+  return {planned.begin() + held, planned.end()};
+}
+
+bool SeedFiles::awaits_copies(JobId id, const Census& census) {
+  if (!files_.contains(id)) return false;
+  File& file = files_.at(id);
+  if (!file.awaited_since) file.awaited_since = census.now;
+  if (census.now - *file.awaited_since > copies_awaited_for) return false;
+  const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
+  return std::ranges::any_of(
+      file.pieces, [&](const auto& each) { return !targets(file, each.second, members, census).empty(); });
+}
+
+void SeedFiles::spread(JobId id, bool checking, const Census& census, OrdersByNode& orders) {
+  if (!files_.contains(id)) return;
+  File& file = files_.at(id);
+  if (census.now < file.due || (checking && !file.awaited_since)) return;
+  file.due = census.now + round_time + census.pace.slack;
+  const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
 
   std::size_t looked = 0, tried = 0;
   std::map<NodeId, std::size_t> given;
   auto each = file.pieces.lower_bound(file.next);
   for (; each != file.pieces.end() && looked++ < pieces_each_round && tried < orders_each_round; ++each) {
-    const std::vector<NodeId> sources = living(each->second, view);
-    std::vector<NodeId> planned = counted(each->second, view);
-    if (sources.empty() || planned.size() >= wanted) continue;
-    // Copies that no job can ask for never take a disk past half full.
-    const auto has_room = [&](NodeId node) {
-      const store::DiskHealth& disk = census.nodes[node].status.disk;
-      return disk.fault.empty() && (planned.size() < store::copies_max || disk.free_bytes > disk.held_bytes);
-    };
+    const std::vector<NodeId> sources = living(each->second, census.view);
+    if (sources.empty()) continue;
     const NodeId source = sources[(each->first + file.rounds) % sources.size()];
-    const auto anchor =
-        static_cast<NodeId>((sources[0] + file.rounds / rounds_each_target) % view.members.size());
-    for (; planned.size() < wanted && given[source]++ < orders_each_node; ++tried) {
-      const NodeId target = census.ring.next_holder(view, anchor, planned, has_room);
-      if (target == no_node) break;
-      planned.push_back(target);
+    if (given[source] >= orders_each_node) continue;
+    for (const NodeId target : targets(file, each->second, members, census)) {
       orders[source].copy.push_back({store::seeds_id(id), each->first, 0, 1, target});
+      ++given[source];
+      ++tried;
     }
   }
   file.next = each == file.pieces.end() ? 0 : each->first;

@@ -17,6 +17,9 @@ class SeedFiles {
 
   // Whether the living nodes that stay have so many copies of every piece.
   bool has_copies(JobId id, const job::Job& outline, std::uint32_t copies, const Census& census) const;
+  // For a job that is about to be acknowledged: whether to wait for more copies. That is so for a few seconds
+  // at most, since a node that is to take one may be paused or cut off.
+  bool awaits_copies(JobId id, const Census& census);
   // For a job that is about to be taken. False unless a living node has each piece, and will go on having it.
   bool claim(JobId id, const job::Job& outline, const Census& census);
   std::vector<NodeId> living_holders(JobId id, const membership::View& view) const;
@@ -32,8 +35,9 @@ class SeedFiles {
   // Whether that has lately been so.
   bool has_lacked(JobId id, Duration now) const;
 
-  // Once a pulse, for each job that is not deleted.
-  void spread(JobId id, const Census& census, OrdersByNode& orders);
+  // Once a pulse, for each job that is not deleted. A node that is `checking` its disk may yet show copies,
+  // but not of a new job.
+  void spread(JobId id, bool checking, const Census& census, OrdersByNode& orders);
   // Its client has given up.
   void abandon(JobId id);
   // Once a pulse: has uploads removed that no job came of.
@@ -50,6 +54,7 @@ class SeedFiles {
     std::map<NodeId, std::uint32_t> held;  // how many of them
     std::uint64_t holder_changes = 0;
     Duration grown_at{};
+    std::optional<Duration> awaited_since;
     bool is_abandoned = false;
     Duration due{};            // for the next orders
     std::uint32_t rounds = 0;  // of orders, since a copy was last made
@@ -58,6 +63,9 @@ class SeedFiles {
 
   static std::vector<NodeId> living(const Piece& piece, const membership::View& view);
   static std::vector<NodeId> counted(const Piece& piece, const membership::View& view);
+  // The nodes that should get the piece yet, with those of etcd's `members` that lack it.
+  static std::vector<NodeId> targets(const File& file, const Piece& piece, std::span<const NodeId> members,
+                                     const Census& census);
   bool has_all(JobId id, const job::Job& outline, const std::function<bool(const Piece&)>& will_do) const;
 
   std::map<JobId, File> files_;

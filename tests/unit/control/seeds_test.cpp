@@ -29,6 +29,60 @@ TEST(Seeds, OutliveAllButTwoNodesAndGoWithTheirJob) {
   EXPECT_EQ(copies(cluster, 1), 0);
 }
 
+TEST(Seeds, HaveAllTheirCopiesWhenTheJobIsAcknowledgedEvenOnDisksOverHalfFull) {
+  constexpr std::uint32_t pieces = 30;
+  Cluster cluster(7);
+  for (std::size_t node = 0; node < 7; ++node) {
+    cluster.nodes[node].machine->kill();
+    cluster.nodes[node].machine->drive.capacity_bytes = 28 * MiB;
+    cluster.start(node);
+  }
+  cluster.world.run_for(20s);
+  for (std::uint32_t piece = 1; piece < pieces; ++piece)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(seed_piece_bytes), pieces})));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 7);
+
+  cluster.world.run_for(5s);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{2, upload(cluster, 2, 20)})));
+  EXPECT_EQ(copies(cluster, 2), 7);
+}
+
+TEST(Seeds, OfANewJobAreCopiedWhileANodeChecksItsDisk) {
+  Cluster cluster(7);
+  cluster.world.conditions.disk.bytes_per_second = 1e5;
+  const NodeId slow = cluster.other(0);
+  cluster.nodes[slow].machine->kill();
+  ASSERT_TRUE(cluster.nodes[slow].machine->drive.append("0000000000000009-00000001.chunks", Bytes(4 * MiB)));
+  cluster.start(slow);
+  cluster.world.run_for(3s);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
+  ASSERT_FALSE(cluster.nodes[slow].store->is_checked());
+  EXPECT_GE(copies(cluster, 1), 6);
+}
+
+TEST(Seeds, AreNotLongAwaitedFromANodeThatHasGone) {
+  Cluster cluster(7);
+  const job::Job job = upload(cluster, 1, 100);
+  cluster.nodes[cluster.other(0)].machine->lose_power();
+  const Duration began = cluster.world.now();
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  EXPECT_LT(cluster.world.now() - began, 4s);
+  EXPECT_EQ(copies(cluster, 1), 6);
+}
+
+TEST(Seeds, LieWholeOnEveryMemberOfEtcdWhenTheJobIsAcknowledged) {
+  constexpr std::uint32_t pieces = 64;
+  Cluster cluster(12);
+  for (std::size_t node = 0; node < 3; ++node) cluster.nodes[node].etcd_room = {GiB, 3};
+  cluster.world.run_for(5s);
+  for (std::uint32_t piece = 1; piece < pieces; ++piece)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(KiB), pieces})));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
+  for (std::size_t node = 3; node < 12; ++node) cluster.nodes[node].machine->kill();
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 3);
+}
+
 TEST(Seeds, ThatNoLivingNodeHasPauseTheJobUntilOneReturns) {
   Cluster cluster(2);
   ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 20)})));
