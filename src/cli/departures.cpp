@@ -97,7 +97,9 @@ Result<> drain(client::Client& client, const Addresses& addresses, const Options
   TW_TRY(client.set_service(addresses, Service::draining));
   TW_TRY(await_drained(client, addresses, options.timeout_s));
   const Result<Addresses> members = check_etcd();  // another may have gone meanwhile
-  TW_TRY(members);
+  if (!members)
+    return failure("not safe to stop, and the drain goes on until `drain --undo`: " +
+                   members.error().message);
   for (const std::string& member : *members)
     fmt::print(stderr, "tidewright: {} runs a member of etcd, so bring a node back at that address\n",
                member);

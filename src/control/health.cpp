@@ -17,7 +17,8 @@ std::string name_jobs(const ClusterStatus& cluster, const auto& fit) {
 bool is_down_to_one_zone(const membership::View& view) {
   membership::View expected = view;
   for (membership::Member& member : expected.members) {
-    if (!member.zone.empty()) member.standing = membership::Standing::present;
+    // Of a node that is not back since all stopped, only the address is known. It may be of any zone.
+    if (!member.zone.empty() || member.host.empty()) member.standing = membership::Standing::present;
   }
   return store::Spread::of(view).zones < 2 && store::Spread::of(expected).zones >= 2;
 }

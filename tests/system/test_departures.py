@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 import pytest
 import xarray as xr
-from harness import BINARY, tidewright, until, write_job
+from harness import BINARY, Cluster, tidewright, until, write_job
 from ports import free_ports
 
 JOB = """
@@ -22,16 +22,20 @@ tuning = {shard_size = 100, leg_steps = 18}
 
 @pytest.fixture
 def add_nodes(tmp_path):
-    """`add_nodes(cluster, count, *options)` gives their processes and data folders, by address."""
+    """`add_nodes(cluster, count, *options)` gives their processes and data folders, by address.
+
+    With `ports`, they listen on those, and have the folders of any earlier nodes there.
+    """
     started = []
 
-    def add(cluster, count, *options):
+    def add(cluster, count, *options, ports=None):
         nodes = {}
-        for port in free_ports(count):
-            address, data = f"127.0.0.1:{port}", tmp_path / f"data{len(started)}"
+        for port in ports or free_ports(count):
+            address, data = f"127.0.0.1:{port}", tmp_path / f"data{port}"
             line = [BINARY, "node", "--cluster", cluster.file, "--data", data, "--listen", address, "--threads", "1"]
             started.append(subprocess.Popen([*line, *options], stderr=subprocess.DEVNULL))
             nodes[address] = started[-1], data
+        until(lambda: cluster("status", expect=None).returncode == 0, "some node answers")
         until(lambda: nodes.keys() <= {n["address"] for n in cluster.status()["nodes"] if n["ready"]}, "they are ready")
         return nodes
 
@@ -158,3 +162,20 @@ def test_a_zone_is_drained_and_mistakes_are_refused(start_cluster, add_nodes, tm
     destroy(cluster, nodes)
     assert cluster.status(job)["state"] == "done"
     cluster("verify", job)
+
+
+def test_a_zone_that_is_not_back_after_a_stop_of_all_is_unhealthy(add_nodes, tmp_path):
+    cluster, ports = Cluster(tmp_path), free_ports(3)
+    cluster("init", "--etcd", f"127.0.0.1:{ports[0]}")
+    nodes = add_nodes(cluster, 2, "--zone", "attic", ports=ports[:2])
+    nodes |= add_nodes(cluster, 1, "--zone", "cellar", ports=ports[2:])
+    for process, _ in nodes.values():
+        process.terminate()
+        process.wait()
+
+    add_nodes(cluster, 2, "--zone", "attic", ports=ports[:2])
+    status = until(lambda: not (now := cluster.status())["trouble"] and now, "jobs can run")
+    assert not status["healthy"]
+    assert "only one zone is alive" in status["warnings"][0]
+    cluster("forget", "--absent")
+    until(lambda: cluster.status()["healthy"], "no other zone is expected")
