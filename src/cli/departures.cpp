@@ -68,6 +68,14 @@ Result<Addresses> members_among(const Addresses& leaving, const platform::Cluste
                   fmt::join(members, " and "), staying, file.etcd.size()));
 }
 
+// The members of etcd that serve no read now. The coordinator takes seconds to miss one that hangs.
+Result<Addresses> call_roll(client::Connection& connection) {
+  const auto lacking = std::make_shared<Result<Addresses>>(unavailable("etcd's members do not answer"));
+  connection.registry().call_roll([lacking](Addresses members) { *lacking = std::move(members); });
+  connection.run_until([&] { return lacking->has_value(); }, 1min);
+  return *lacking;
+}
+
 Result<> await_drained(client::Client& client, const Addresses& addresses, std::optional<double> timeout_s) {
   const platform::Instant began = client.connection().clock().now();
   std::string told;
@@ -88,15 +96,17 @@ Result<> await_drained(client::Client& client, const Addresses& addresses, std::
 }
 
 Result<> drain(client::Client& client, const Addresses& addresses, const Options& options) {
-  const auto check_etcd = [&] {
-    return client.cluster_status().and_then([&](const control::ClusterStatus& cluster) {
+  const auto check_etcd = [&](const Addresses& also_lacking) {
+    return client.cluster_status().and_then([&](control::ClusterStatus cluster) {
+      cluster.etcd_lacks.insert(cluster.etcd_lacks.end(), also_lacking.begin(), also_lacking.end());
       return members_among(addresses, client.connection().cluster(), cluster);
     });
   };
-  TW_TRY(check_etcd());
+  TW_TRY(check_etcd({}));
   TW_TRY(client.set_service(addresses, Service::draining));
   TW_TRY(await_drained(client, addresses, options.timeout_s));
-  const Result<Addresses> members = check_etcd();  // another may have gone meanwhile
+  Result<Addresses> members = check_etcd({});  // another may have gone meanwhile
+  if (members && !members->empty()) members = call_roll(client.connection()).and_then(check_etcd);
   if (!members)
     return failure("not safe to stop, and the drain goes on until `drain --undo`: " +
                    members.error().message);

@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 import pytest
 import xarray as xr
-from harness import BINARY, Cluster, tidewright, until, write_job
+from harness import BINARY, Cluster, command_line, tidewright, until, write_job
 from ports import free_ports
 
 JOB = """
@@ -179,3 +179,17 @@ def test_a_zone_that_is_not_back_after_a_stop_of_all_is_unhealthy(add_nodes, tmp
     assert "only one zone is alive" in status["warnings"][0]
     cluster("forget", "--absent")
     until(lambda: cluster.status()["healthy"], "no other zone is expected")
+
+
+def test_a_member_of_etcd_is_not_safe_to_stop_just_after_another_hangs(add_nodes, tmp_path):
+    cluster, ports = Cluster(tmp_path), free_ports(3)
+    addresses = [f"127.0.0.1:{port}" for port in ports]
+    cluster("init", "--etcd", ",".join(addresses))
+    nodes = add_nodes(cluster, 3, ports=ports)
+    until(lambda: cluster("drain", addresses[0], expect=None).returncode == 0, "the other two members answer")
+
+    node = nodes[addresses[2]][0].pid
+    children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(node)], text=True).split()
+    (member,) = (int(pid) for pid in children if b"--data-dir" in command_line(pid))
+    os.kill(member, signal.SIGSTOP)
+    assert "no quorum" in cluster("drain", addresses[0], expect=1).stderr
