@@ -17,6 +17,7 @@ Worst class first. Each entry names its test in full.
 | [durable-14](bug-durable-14-learner-has-greatest-log.md) | a learner's log counts as the greatest, and the last voter is blanked | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-17](bug-durable-17-node-deletes-a-users-cache.md) | a node deletes a user's own folder named `cache` | lost data | `system/test_kept_wind.py` | fixed |
 | [moves-01](bug-moves-01-a-users-cache-is-removed.md) | `move` deletes a user's own files from a folder that it empties | lost data | `system/test_moving.py` | fixed |
+| [moves-02](bug-moves-02-all-seeds-on-one-host.md) | every copy of a job's seeds may stay on one host, or in one zone | lost data | `unit/control/seeds_test.cpp` | fixed |
 | [durable-18](bug-durable-18-flipped-key.md) | one flipped bit in a key makes the cluster deny a done job | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-26](bug-durable-26-true-disks-wiped.md) | after one start on empty folders, each true disk is wiped as it returns | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |

@@ -165,9 +165,12 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
   };
   const auto anchor =
       static_cast<NodeId>((sources[0] + file.rounds / rounds_each_target) % view.members.size());
-  while (planned.size() < wanted) {
+  // After a move, or a change of zones, there may be enough copies and all in one place.
+  const auto apart = static_cast<std::uint32_t>(std::min<std::size_t>(wanted, store::copies_max));
+  while (planned.size() < wanted || store::count_copies(view, planned, census.spread()) < apart) {
     const NodeId target = census.ring.next_holder(view, anchor, planned, has_room);
     if (target == no_node) break;
+    if (planned.size() >= wanted && !store::adds_to(view, planned, target, census.spread(), apart)) break;
     planned.push_back(target);
   }
   for (const NodeId member : members)

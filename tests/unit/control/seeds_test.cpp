@@ -147,6 +147,24 @@ TEST(Seeds, OfALargeFileLieEvenlyWithFourCopies) {
     EXPECT_EQ(std::ranges::count(node.store->holdings(), store::seeds_id(1), &store::Holding::job), 32);
 }
 
+TEST(Seeds, ThatLieOnOneHostAreCopiedToAnother) {
+  constexpr std::uint32_t pieces = 64;
+  Cluster cluster(8, 1, 4);
+  for (const std::size_t node : {4, 5, 6, 7}) cluster.nodes[node].machine->kill();
+  ASSERT_TRUE(cluster.await([&] { return cluster.present() == 4; }, 1min));
+  for (std::uint32_t piece = 0; piece < pieces; ++piece)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(KiB), pieces})));
+  job::Job job = Cluster::make_job(1, 1);
+  job.seeding.listed = true;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(30s);
+  ASSERT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
+  for (const std::size_t node : {4, 5, 6, 7}) cluster.start(node);
+  cluster.world.run_for(30s);
+  for (const std::size_t node : {0, 1, 2, 3}) cluster.nodes[node].machine->kill();
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 1);
+}
+
 TEST(Seeds, ThatTheDisksCannotTakeAreRefusedBeforeAnyIsWritten) {
   Cluster cluster(2);
   for (const auto& node : cluster.nodes) node.machine->drive.capacity_bytes = 40 * MiB;
