@@ -6,6 +6,7 @@ Worst class first. Each entry names its test in full.
 
 | Bug | What happened | Class | Tested in | State |
 |---|---|---|---|---|
+| [promises-01](bug-promises-01-seeds-lost-with-a-few-disks.md) | a job loses its seeds to faults that etcd outlives | lost data | `unit/control/seeds_test.cpp` | fixed |
 | [durable-01](bug-durable-01-files-that-were-away.md) | a node deletes intact chunk files that were out of sight | lost data | `unit/store/recovery_test.cpp` | fixed |
 | [durable-02](bug-durable-02-earlier-clusters-disk.md) | one disk from an earlier cluster makes both sound members delete their data | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-03](bug-durable-03-flipped-bit-spreads.md) | one flipped bit in etcd's leader is copied to every member | lost data | `system/test_etcd_members.py` | fixed |
