@@ -263,8 +263,8 @@ void Ledger::take_sealed(Sealing sealing) {
                });
 }
 
-void Ledger::chase(Survey survey) {
-  if (failure_ || shards_.empty()) return;
+void Ledger::chase(Survey survey, bool holds_released) {
+  if (holds_released || failure_ || shards_.empty()) return;
   survey.heard_at = platform_.clock.now();
   const auto shared = std::make_shared<const Survey>(std::move(survey));
   const std::uint64_t batch = inbox_.flush();

@@ -73,7 +73,8 @@ class Ledger {
   // So much waits that the caller should step nothing, and run these tasks itself before it takes in more.
   bool is_swamped() const;
   // Every home will look for lost particles, once it has all the results that have come so far.
-  void chase(Survey survey);
+  // Nothing is done while the caller `holds_released` particles from before, and that bounds those.
+  void chase(Survey survey, bool holds_released);
 
   std::vector<std::uint32_t> shards() const;
   job::LegLimits leg_limits() const;

@@ -81,9 +81,8 @@ void Traversal::hear(const job::Pulse& pulse) {
   drop_orphans(pulse.leg_limits);
   // Copies that stay home are never shed, and more of them would be stepped no sooner.
   const std::chrono::seconds still(pulse.still_s > 0 && scheduler_.owes_own_steps() ? 0 : pulse.still_s);
-  // What was released before has not even left yet, and this bounds it.
-  if (released_.empty())
-    ledger_.chase({pulse.occupancy, around_.exchange.relay_time(), still, pulse.leg_limits});
+  ledger_.chase({pulse.occupancy, around_.exchange.relay_time(), still, pulse.leg_limits},
+                !released_.empty());
 }
 
 void Traversal::take_results(ByteView message) {

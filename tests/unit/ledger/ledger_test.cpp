@@ -110,7 +110,7 @@ struct OneShard : testing::Test {
     for (const job::Occupancy::Range range : occupied) occupancy.add(0, range);
     for (int i = 0; i < times; ++i) {
       world.run_for(1s);
-      if (to_step.empty()) ledger->chase({occupancy, 200ms});
+      ledger->chase({occupancy, 200ms}, !to_step.empty());
       run_tasks();
     }
     return take_released();
@@ -255,6 +255,12 @@ TEST_F(OneShard, ALostParticleIsFoundInTheGapBetweenOthersThatAreAheadAndBehind)
   EXPECT_EQ(survey_of({{8, 9}}, 2).size(), 1U);
 }
 
+TEST_F(OneShard, NoneIsReleasedAgainBeforeTheLastHaveLeft) {
+  begin();
+  EXPECT_EQ(survey(std::nullopt, 30).size(), 2U);
+  EXPECT_EQ(survey(std::nullopt, 30).size(), 2U);
+}
+
 TEST_F(OneShard, AParticleThatHasJustSentARecordIsNotLost) {
   begin();
   for (const ParticleId id : {0, 1}) record(id, 0, {0});
@@ -337,10 +343,10 @@ TEST_F(OneShard, SurveysThatCameWhileATaskWasReleasingAParticleDoNotCountAgainst
   begin();
   ASSERT_TRUE(survey(std::nullopt, 2).empty());
   world.run_for(1s);
-  ledger->chase({});
+  ledger->chase({}, false);
   Posting held_up = ledger->next_posting(false).value();
   world.run_for(1s);
-  ledger->chase({});
+  ledger->chase({}, false);
   finish(std::move(held_up));
   ASSERT_EQ(take_released().size(), 2U);
   EXPECT_TRUE(survey(std::nullopt).empty());
