@@ -103,7 +103,8 @@ bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std
   take_stock();
   auto lost = seeds_;
   std::erase_if(lost, [&](const auto& each) {
-    return std::ranges::count(deleted, store::seeds_id(each.first.job)) > 0;
+    return seeds_removed_.contains(each.first) ||
+           std::ranges::count(deleted, store::seeds_id(each.first.job)) > 0;
   });
   for (const std::size_t index : nodes)
     for (const store::ChunkKey& key : chunks_on(index, Kept::once_synced)) lost.erase(key);
