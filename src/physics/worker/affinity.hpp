@@ -1,5 +1,5 @@
-// A thread sleeps while its worker steps, so the worker should have that thread's core, where the particles are
-// in the cache. Left alone, the system often wakes it on another, or behind a busy one.
+// A thread sleeps while its worker steps, so the worker should have that thread's core, where the particles
+// are in the cache. Left alone, the system often wakes it on another, or behind a busy one.
 // journal/a-hundred-machines.md has the gain.
 #pragma once
 

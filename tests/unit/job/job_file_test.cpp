@@ -141,7 +141,7 @@ TEST(Plan, HasFewCheckpointsWhereTheyWouldOutweighTheRecords) {
     return job.legs();
   };
   EXPECT_EQ(legs("5e7", "0.25"), 2);
-  EXPECT_EQ(legs("5e7", "0.05"), 10);
+  EXPECT_EQ(legs("5e7", "0.05"), 4);
   EXPECT_EQ(legs("1e5", "0.25"), 13);
 }
 
