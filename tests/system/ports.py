@@ -1,7 +1,6 @@
 """Ports for servers that a test starts by itself."""
 
 import os
-import random
 import socket
 from pathlib import Path
 
@@ -32,14 +31,16 @@ def _claim(port):
 def free_ports(count):
     """Consecutive free ports, with those that `init` derives from them free too.
 
-    They lie below those that `up` uses, and those that the kernel gives to connections.
+    They lie below those that `up` uses, and those that the kernel gives to connections. The lowest are taken,
+    so that long runs are left for those who need them.
     """
-    choose = random.SystemRandom()
-    for _ in range(100):
-        first = choose.randrange(6100, 7000 - count)
+    held = len(_claims)
+    for first in range(6100, 7000 - count):
         ports = range(first, first + count)
-        if all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)) and all(map(_claim, ports)):
+        if all(map(_claim, ports)) and all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)):
             return ports
+        while len(_claims) > held:
+            _claims.pop().close()
     raise AssertionError("no free ports")
 
 
