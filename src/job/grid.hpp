@@ -27,6 +27,12 @@ struct Grid {
   std::string vertical_units;
   AirSum air_sum = AirSum::none;
 
+  static std::vector<double> even_edges(double from, double to, double cells) {
+    std::vector<double> edges;
+    for (int i = 0; i < cells; ++i) edges.push_back(from + (to - from) * i / cells);
+    edges.push_back(to);
+    return edges;
+  }
   std::uint64_t cells(int axis) const { return edges[axis].empty() ? 1 : edges[axis].size() - 1; }
   std::uint64_t layer_cells() const { return cells(0) * cells(1); }
   std::uint64_t cells() const { return layer_cells() * cells(2) * classes; }  // of one member and time bin

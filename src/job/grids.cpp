@@ -29,9 +29,7 @@ std::vector<double> even_edges(const Section& section, std::string_view key) {
   if (given.size() != 3 || given[2] < 1 || given[2] != std::floor(given[2])) section.refuse(key, advice);
   if (given[2] > axis_cells_max)
     section.refuse(key, fmt::format("has over {} cells; use fewer", axis_cells_max));
-  std::vector<double> edges;
-  for (int i = 0; i < given[2]; ++i) edges.push_back(given[0] + (given[1] - given[0]) * i / given[2]);
-  edges.push_back(given[1]);
+  std::vector<double> edges = Grid::even_edges(given[0], given[1], given[2]);
   if (!std::isfinite(given[1] - given[0]) ||
       std::ranges::adjacent_find(edges, std::greater_equal()) != edges.end())
     section.refuse(key, advice);

@@ -22,8 +22,9 @@ enum class Channel : std::uint8_t { control, exchange, wind, store, exports };
 constexpr std::size_t channel_count = 5;
 
 constexpr std::size_t frame_bytes_max = 16 * MiB;
-// A frame from a client that may only read is cut short here. That leaves enough to refuse it by its kind.
-constexpr std::size_t readers_frame_bytes_max = 4 * KiB;
+// A frame from a client that may only read is cut short here. That leaves enough for a query, and to refuse
+// anything else by its kind.
+constexpr std::size_t readers_frame_bytes_max = 128 * KiB;
 
 class Network {
  public:

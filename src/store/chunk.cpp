@@ -383,6 +383,12 @@ bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceF
          });
 }
 
+bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows) {
+  return read_rows(slice, format, count, [&](const Row& row) {
+    rows.push_back({row.index, row.shape.ending, row.steps, row.values});
+  });
+}
+
 Result<Checkpoint> read_checkpoint(ByteView chunk) {
   const std::optional<ChunkHeader> header = check_chunk(chunk);
   const auto rows = header ? all_rows(chunk) : std::nullopt;

@@ -153,6 +153,14 @@ bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice);
 // False if it is damaged, and then the tracks may hold any part of it.
 bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceFormat& format,
                 std::span<job::Track> tracks);
+// One trajectory's part of a slice, where it lies.
+struct SliceRow {
+  std::uint32_t index = 0;  // in the slice
+  job::Ending ending = job::Ending::not_yet;
+  ByteView steps, values;
+};
+// Appends the rows of a checked slice. False unless it is exactly `count` trajectories.
+bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows);
 Result<Checkpoint> read_checkpoint(ByteView chunk);
 // For two checked chunks under one key: the first particle and step at which they part, in words.
 std::string describe_difference(ByteView one, ByteView other);

@@ -24,8 +24,10 @@ template <int width>
   return static_cast<LaneMask>(lanes);
 }
 
-constexpr const char* endless = "is still in this loop after 50 million operations; see that it ends";
-static_assert(work_max == 50'000'000);
+[[noreturn, gnu::noinline]] void fail_as_endless(Word work_allowed) {
+  throw Complaint::Misuse{"is still in this loop after " + std::to_string(work_allowed / 1'000'000) +
+                          " million operations; see that it ends"};
+}
 
 Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
 
@@ -230,7 +232,11 @@ template <int width>
       case +Operation::again: {
         if (active == 0) break;
         spend(active, now.literal);
-        if (work > work_max) fail_any(lanes_where<width>(LANE(work_.word[i] > work_max)), endless);
+        const Word allowed = program_.work_allowed;
+        if (work > allowed && (lanes_where<width>(LANE(work_.word[i] > allowed)) & active) != 0) {
+          context.where = now.where;
+          fail_as_endless(allowed);
+        }
         next = code + now.next;
         break;
       }

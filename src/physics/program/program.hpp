@@ -66,7 +66,8 @@ struct Program {
   std::vector<job::Column> columns;          // recorded after the position
   std::vector<std::vector<Word>> tables;
   std::vector<std::string> texts;
-  std::string source;  // its functions as they were written, for provenance
+  std::string source;            // its functions as they were written, for provenance
+  Word work_allowed = work_max;  // in whole millions
 
   const std::vector<Instruction>& code(Routine routine) const {
     return routines[static_cast<std::size_t>(routine)];

@@ -53,23 +53,27 @@ class Handover {
 };
 
 Result<std::string> compiled(const job::Physics& physics) {
-  Result<Words> command = python_command("tidewright.language", "numpy");
-  TW_TRY(command);
   nlohmann::json given = nlohmann::json::object();
   for (const auto& parameter : physics.parameters)
     std::visit([&](const auto& value) { given[parameter.first] = value; }, parameter.second);
+  return compiled_by("tidewright.language", physics.path, given.dump());
+}
+
+}  // namespace
+
+Result<std::string> compiled_by(std::string_view module, const std::string& path, const std::string& given) {
+  Result<Words> command = python_command(module, "numpy");
+  TW_TRY(command);
   setenv("OPENBLAS_NUM_THREADS", "1", 0);  // or importing numpy sets a thread spinning on every core
   const Handover parameters, answer;
   std::ofstream(parameters.path()) << given;
-  command->insert(command->end(), {physics.path, parameters.path(), answer.path()});
+  command->insert(command->end(), {path, parameters.path(), answer.path()});
   const std::optional<int> code = exit_code_of(*command);
   std::string text = (std::ostringstream() << std::ifstream(answer.path()).rdbuf()).str();
   if (code == 0 && !text.empty()) return text;
   if (code == 2 && !text.empty()) return bad_input("\n" + text);
   return failure(fmt::format("{} ended without compiling it", command->front()));
 }
-
-}  // namespace
 
 Result<Words> python_command(std::string_view module, std::string_view needs) {
   std::error_code ignored;

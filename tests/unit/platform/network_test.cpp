@@ -197,10 +197,10 @@ TEST_P(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
 
 TEST_P(RealNetwork, AReadersLongFrameIsCutShort) {
   Party reader(loop, "", {}, our_credentials().for_readers());
-  for (const std::size_t size : {frame_bytes_max, std::size_t{5}, 4 * KiB + 1, 4 * KiB, std::size_t{7}})
+  for (const std::size_t size : {frame_bytes_max, std::size_t{5}, 128 * KiB + 1, 128 * KiB, std::size_t{7}})
     ASSERT_TRUE(reader.send(b, noise(size, 1), Channel::store));
   ASSERT_TRUE(run_until(loop, [&] { return b.readers_frames == 5; }));
-  EXPECT_EQ(b.readers_bytes, 3 * 4 * KiB + 12);
+  EXPECT_EQ(b.readers_bytes, 3 * 128 * KiB + 12);
 }
 
 TEST_P(RealNetwork, AReadersHelloCannotForgeALog) {
