@@ -17,6 +17,7 @@ from . import results
 from .command import BadInput, StrPath, TidewrightError, run
 from .exports import load_dataset
 from .job_file import JobSpec, job_file
+from .selections import Selection, Times, options_for, several
 
 BAR_FORMAT = "{l_bar}{bar}| {elapsed}<{remaining}{postfix}"
 
@@ -154,7 +155,8 @@ class Job:
         *,
         trajectory: int | slice | Iterable[int] | None = None,
         member: int | Iterable[int] | None = None,
-        time: results.Time | slice | None = None,
+        time: Times | None = None,
+        variables: str | Iterable[str] | None = None,
         # Gives the prefixes of a job that is not done. Off, so that nobody takes them for the result. Turn it on to
         # look at a running or failed job. No gain was measured. See
         # journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
@@ -164,15 +166,17 @@ class Job:
         """The trajectories, as an export would hold them, fetched only when their values are used.
 
         `trajectory` selects by number, and `member` by ensemble member. `time` keeps the records at one
-        time, or in a slice, both ends included. A job that is not done needs `partial`: its prefixes are
-        copied to a temporary file at once, so that all variables agree. `chunks` makes dask arrays.
+        time, in a slice with both its ends, or in a list of those. `variables` keeps only some of the recorded
+        ones. A job that is not done needs `partial`: its prefixes are copied to a temporary file at once, so
+        that all variables agree. `chunks` makes dask arrays.
         Call .load() on what you want to keep after the cluster has stopped.
         """
+        time, variables = several(time), several(variables)
         return results.job_dataset(
-            lambda out, ids, prefixes: self.export(out, ids=ids, partial=prefixes),
+            lambda out, ids, prefixes: self.export(out, ids=ids, time=time, variables=variables, partial=prefixes),
             self.status(),
             partial,
-            results.Selection(trajectory, member, time),
+            Selection(trajectory, member, time, variables),
             chunks,
         )
 
@@ -191,11 +195,20 @@ class Job:
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.
     def export(
-        self, out: StrPath, *, ids: range | None = None, partial: bool = False, parallel: bool = False
+        self,
+        out: StrPath,
+        *,
+        ids: int | Iterable[int] | None = None,
+        member: int | Iterable[int] | None = None,
+        time: Times | None = None,
+        variables: str | Iterable[str] | None = None,
+        partial: bool = False,
+        parallel: bool = False,
     ) -> Path:
         """Writes .nc or .zarr. With `parallel`, the nodes write a Zarr store into a folder that they share."""
         flags = ["--partial"] * partial + ["--parallel"] * parallel
-        run(*self._command("export"), "-o", out, *_options(ids=_ids(ids)), *flags)
+        with options_for(ids, member, time, variables) as selecting:
+            run(*self._command("export"), "-o", out, *selecting, *flags)
         return Path(out)
 
     def verify(self) -> None:

@@ -91,7 +91,10 @@ std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const f
     const auto source = [client, results](job::TrajectoryRange range, const job::TrackSink& sink) {
       return results->source()(range, sink);
     };
-    return exports::Scribe::Readable{results->job(), source};
+    const auto selected = [client, results](const job::Selection& part) {
+      return results->selected(part, {});
+    };
+    return exports::Scribe::Readable{results->job(), source, selected};
   });
 }
 

@@ -5,13 +5,15 @@
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/grid_options.hpp"
+#include "cli/selection_options.hpp"
 #include "client/results.hpp"
 
 namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string cluster_file, id, out, ids;
+  std::string cluster_file, id, out;
+  SelectionOptions selection;
   bool partial = false, parallel = false;
   exports::GridRequest grid;
 };
@@ -48,8 +50,10 @@ Result<> export_job(const Options& options) {
     grid.out = options.out;
     return export_grid(*results, grid);
   }
-  const auto range = range_in(options.ids, results->job());
-  TW_TRY(range);
+  SelectionOptions wanted = options.selection;
+  if (options.grid.only_member) wanted.members.push_back(std::to_string(*options.grid.only_member));
+  const Result<job::Selection> selection = selection_in(wanted, results->job());
+  TW_TRY(selection);
   if (results->may_be_done()) {
     return unavailable(fmt::format(
         "only prefixes are within reach, but job {} may be done: neither etcd nor enough nodes can "
@@ -61,17 +65,20 @@ Result<> export_job(const Options& options) {
                                options.id, control::name_of(results->status().state)));
   }
 
-  exports::Request request{.out = options.out, .range = *range, .partial = !results->complete()};
-  if (range->size() == results->job().trajectories()) request.digest = results->status().digest;
+  exports::Request request{.out = options.out,
+                           .range = {0, selection->trajectories.size()},
+                           .partial = !results->complete(),
+                           .selection = &*selection};
+  if (selection->is_all_of(results->job())) request.digest = results->status().digest;
   if (options.partial && results->complete()) {
     request.on_losses = [&](std::uint64_t prefixes) {
       fmt::print(stderr,
                  "tidewright: results are lost, so the export is partial: {} of {} trajectories are cut "
                  "short or empty\n",
-                 prefixes, range->size());
+                 prefixes, request.range.size());
     };
   }
-  const job::TrackSource source = options.partial ? results->survivors() : results->source();
+  const job::TrackSource source = results->selected(*selection, {.survivors = options.partial});
   TW_TRY(options.parallel ? by_the_nodes(**client, *results, request)
                           : exports::write(results->job(), source, request));
   return {};
@@ -85,7 +92,7 @@ void add_export(CLI::App& app, Action& action) {
       *app.add_subcommand("export", "Write a job's trajectories, or one of its grids, as CF NetCDF or Zarr");
   command.add_option("ID", options->id, "The job")->required();
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
-  command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
+  const std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn
   // it on to look at a running job, or to save what a failed one stored, or what survives a loss. No gain was
   // measured. See journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
@@ -96,11 +103,14 @@ void add_export(CLI::App& app, Action& action) {
   // a folder that all nodes share, and a job that is done. Turn it on for a store too large for one client.
   // See journal/exports.md.
   command.add_flag("--parallel", options->parallel, "Let the nodes write the Zarr store, in a shared folder");
-  add_grid_options(command, options->grid)->excludes("--ids", "--partial", "--parallel");
+  CLI::Option* grid = add_grid_options(command, options->grid)->excludes("--partial", "--parallel");
+  for (CLI::Option* option : selecting) grid->excludes(option);
+  command.get_option("--member")->description("Only this member")->remove_needs(grid);
   add_cluster_option(command, options->cluster_file);
   command.footer(
       "Examples:\n"
       "  tidewright export $ID -o first.nc --ids 0:1000\n"
+      "  tidewright export $ID -o noon.nc --time 2020-01-02T12:00 --variables lon,lat\n"
       "  tidewright export $ID -o /scratch/co2.zarr --parallel");
   when_chosen(command, action, [options] { return export_job(*options); });
 }

@@ -5,31 +5,40 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/selection_options.hpp"
 #include "export/csv.hpp"
 
 namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string cluster_file, id, ids;
+  std::string cluster_file, id;
+  SelectionOptions selection;
 };
 
 using ResultsAction = Result<> (*)(const Options&, const client::Results&);
 
+Result<> print_all(const client::Results& results) {
+  const job::Job& job = results.job();
+  const auto digest = exports::print_and_digest_csv(job, results.source(), {0, job.trajectories()}, stdout);
+  TW_TRY(digest);
+  if (!results.complete() || *digest == *results.status().digest) return {};
+  return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
+                             digest->hex(), results.status().digest->hex()));
+}
+
 Result<> read(const Options& options, const client::Results& results) {
-  const Result<job::TrajectoryRange> range = range_in(options.ids, results.job());
-  TW_TRY(range);
+  const job::Job& job = results.job();
+  const Result<job::Selection> selection = selection_in(options.selection, job);
+  TW_TRY(selection);
   if (!results.complete() && !results.may_be_done()) {
     fmt::print(stderr, "tidewright: job {} is {}, not done: these are prefixes\n", options.id,
                control::name_of(results.status().state));
   }
-  const auto digest = exports::print_and_digest_csv(results.job(), results.source(), *range, stdout);
-  TW_TRY(digest);
-  if (results.complete() && range->size() == results.job().trajectories() &&
-      *digest != *results.status().digest) {
-    return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
-                               digest->hex(), results.status().digest->hex()));
-  }
+  TW_TRY(selection->is_all_of(job)
+             ? print_all(results)
+             : exports::print_selection(job, results.selected(*selection, {.with_endings = false}),
+                                        *selection, stdout));
   if (!results.may_be_done()) return {};
   return unavailable(fmt::format(
       "these are prefixes, but job {} may be done: neither etcd nor enough nodes can be reached to tell; "
@@ -91,8 +100,11 @@ void add_read(CLI::App& app, Action& action) {
   CLI::App& command =
       *app.add_subcommand("read", "Print a job's records as CSV; while it runs, a prefix of each trajectory");
   const std::shared_ptr<Options> options = declare(command, action, read);
-  command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
-  command.footer("Example:\n  tidewright read $ID --ids 0:10");
+  add_selection_options(command, options->selection);
+  command.footer(
+      "Examples:\n"
+      "  tidewright read $ID --ids 0:10,512\n"
+      "  tidewright read $ID --time 2020-01-02T12:00 --variables lon,lat");
 }
 
 void add_verify(CLI::App& app, Action& action) {

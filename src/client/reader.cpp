@@ -13,16 +13,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t batch_bytes_wanted = 2 * MiB;
-constexpr std::size_t window_bytes_max = 32 * MiB;
 constexpr std::size_t sifted_row_bytes = 32;  // beside its records
 constexpr std::size_t pieces_at_once = 4;
 constexpr std::uint32_t shards_located_at_once = 512;
 
 // Patience is counted in ticks, so time spent in a slow sink is not held against the holders.
 constexpr auto tick_interval = 50ms;
-constexpr std::uint32_t suspect_ticks = 3;          // of silence, before another holder is asked too
-constexpr std::uint32_t repeat_ticks = 40;          // before a holder is asked the same thing again
-constexpr std::uint32_t reconnect_ticks = 4;        // the same, after its connection broke
+constexpr std::uint32_t reconnect_ticks = 4;        // before a holder whose connection broke is asked again
 constexpr std::uint32_t only_copy_ticks = 10;       // of silence, before a leg is given up
 constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likely we are the slow one
 constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holder whose bytes are arriving
@@ -94,10 +91,11 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
 }
 
 std::optional<Reader::Shards> Reader::wanted() const {
-  const bool run_out = next_ < range_.end && shard_at(next_) >= located_.end;
-  if (!run_out && !(lost_ && ticks_since_located_ >= relocate_ticks)) return std::nullopt;
   if (finished()) return std::nullopt;
   const std::uint32_t first = batches_.empty() ? shard_at(next_) : batches_.front().shard;
+  const bool run_out = next_ < range_.end && shard_at(next_) >= located_.end &&
+                       shard_at(next_) < first + shards_located_at_once;
+  if (!run_out && !(lost_ && ticks_since_located_ >= relocate_ticks)) return std::nullopt;
   return Shards{first, std::min(first + shards_located_at_once, shard_at(range_.end - 1) + 1)};
 }
 
@@ -109,28 +107,31 @@ void Reader::locate(Shards shards, const control::Locations& locations) {
   std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
   std::ranges::stable_sort(copies_, {}, &Copy::shard);
   for (const auto& [node, member] : locations.nodes)
-    holders_.try_emplace(node, Holder{.address = member.address, .peer = network_.peer(member.address)});
+    holders_.try_emplace(node, Holder{.address = member.address,
+                                      .peer = network_.peer(member.address),
+                                      .queries_max = queries_at_once(member)});
 
-  for (Batch& batch : batches_) {
+  for (Batch& batch : batches_)
     for (Leg& leg : batch.legs) leg.denied_by.clear();
-    advance(batch);
-  }
+  advance_all();
   open_batches();
 }
 
 bool Reader::ready() const {
-  return !batches_.empty() && (batches_.front().complete() || ticks_since_progress_ > no_progress_ticks_max);
+  return !batches_.empty() && (batches_.front().complete() || batches_.front().error ||
+                               ticks_since_progress_ > no_progress_ticks_max);
 }
 
 void Reader::settle_for_what_survives() {
   extent_ = Extent::surviving;
   ticks_since_progress_ = 0;
-  for (Batch& batch : batches_) advance(batch);
+  advance_all();
 }
 
 Result<Reader::Batch> Reader::take_batch() {
   TW_CHECK(ready());
   Batch batch = std::move(batches_.front());
+  if (batch.error) return tl::unexpected(*batch.error);
   if (!batch.complete()) return tl::unexpected(failure_of(batch));
   batches_.pop_front();
   std::erase_if(calls_, [&](const auto& call) { return call.second.batch == batch.number; });
@@ -213,11 +214,16 @@ Error Reader::failure_of(const Batch& batch) const {
 
 void Reader::open_batches() {
   // The window opens as batches are taken, so that patience learns of a slow link before much is asked twice.
-  const std::size_t window = std::min<std::size_t>(batches_max_, 2 + batches_opened_ - batches_.size());
+  const std::size_t window = std::min<std::size_t>(
+      batches_max_, std::max<std::size_t>(2, batches_max_ / 8) + batches_opened_ - batches_.size());
   while (next_ < range_.end && batches_.size() < window && shard_at(next_) < located_.end) {
     Batch batch{.number = batches_opened_++, .shard = shard_at(next_)};
     if (!pieces_.empty()) {
       open_piece(std::move(batch));
+      continue;
+    }
+    if (inquiry_ != nullptr) {
+      open_query(std::move(batch));
       continue;
     }
     const job::TrajectoryRange shard = job_.trajectories_of(batch.shard);
@@ -238,6 +244,7 @@ void Reader::open_batches() {
     next_ = std::min(batch.range.end, range_.end);
     advance(batches_.emplace_back(std::move(batch)));
   }
+  if (inquiry_ != nullptr) advance_queries();
 }
 
 void Reader::open_piece(Batch batch) {
@@ -247,6 +254,19 @@ void Reader::open_piece(Batch batch) {
   batch.outcome = piece.outcome;
   batch.want(piece.first_leg, piece.end_leg);
   advance(batches_.emplace_back(std::move(batch)));
+}
+
+void Reader::advance_all() {
+  if (inquiry_ != nullptr) return advance_queries();
+  for (Batch& batch : batches_) advance(batch);
+}
+
+// No holder gives that leg. A prefix ends there, and a whole read looks for it afresh.
+void Reader::do_without(Batch& batch, std::uint32_t leg) {
+  if (extent_ == Extent::whole) return void(lost_ = true);
+  batch.outcome.reset();
+  batch.proven = 0;
+  batch.legs.resize(leg);
 }
 
 // Asks for each missing leg that no responsive holder is being asked for.
@@ -264,13 +284,7 @@ void Reader::advance(Batch& batch) {
     if (settled[leg]) continue;
     const Copy* copy = choose(batch, leg);
     if (copy == nullptr) {
-      if (!hopeless(batch, leg)) continue;
-      if (extent_ != Extent::whole) {
-        batch.outcome.reset();
-        batch.proven = 0;
-        return batch.legs.resize(leg);
-      }
-      lost_ = true;
+      if (hopeless(batch, leg)) do_without(batch, leg);
       continue;
     }
     const Holder& holder = holders_.at(copy->node);
@@ -285,17 +299,19 @@ void Reader::advance(Batch& batch) {
   }
 }
 
-// The copy that is most likely to answer, and then the one that saves the most calls.
+// The copy that is most likely to answer, then the one that saves the most calls, then the least busy.
 const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const {
   const std::span<const Copy> copies = copies_of(batch.shard);
   const Copy* best = nullptr;
   const auto merit = [&](const Copy& copy) {
-    return std::pair(holders_.at(copy.node).silent_ticks < patiently(suspect_ticks), copy.end_leg);
+    const Holder& holder = holders_.at(copy.node);
+    return std::tuple(holder.silent_ticks < patiently(suspect_ticks), copy.end_leg, ~holder.queries);
   };
   for (std::size_t i = 0; i < copies.size(); ++i) {
     // Starting anywhere spreads batches, and clients, over the holders.
     const Copy& copy = copies[(i + next_id_) % copies.size()];
-    if (!covers(copy, leg) || holders_.at(copy.node).resting) continue;
+    const Holder& holder = holders_.at(copy.node);
+    if (!covers(copy, leg) || holder.resting || holder.queries >= holder.queries_max) continue;
     if (std::ranges::count(batch.legs[leg].denied_by, copy.node) > 0) continue;
     const bool asked = std::ranges::any_of(calls_, [&](const auto& entry) {
       const Call& call = entry.second;
@@ -327,18 +343,20 @@ std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
 void Reader::on_message(platform::Peer, store::Message message) {
   auto* slices = std::get_if<store::Slices>(&message);
   const auto* busy = std::get_if<store::Busy>(&message);
-  if (slices == nullptr && busy == nullptr) return;
-  const auto call = calls_.extract(slices != nullptr ? slices->id : busy->id);
+  auto* found = std::get_if<store::Found>(&message);
+  if (busy == nullptr && (inquiry_ != nullptr ? found == nullptr : slices == nullptr)) return;
+  const auto call = calls_.extract(slices != nullptr ? slices->id : found != nullptr ? found->id : busy->id);
   if (!call) return;
   Holder& holder = holders_.at(call.mapped().node);
   holder.silent_ticks = 0;
   holder.resting = busy != nullptr;
   const std::uint32_t took = std::min(ticks_ - call.mapped().made_in_tick, answer_ticks_max);
-  if (slices != nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
+  if (busy == nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
 
   Batch& batch = batches_.at(call.mapped().batch - batches_.front().number);
   if (slices != nullptr) accept(batch, call.mapped(), std::move(*slices));
-  advance(batch);
+  if (found != nullptr) accept(batch, call.mapped(), std::move(*found));
+  inquiry_ != nullptr ? advance_queries() : advance(batch);
 }
 
 void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
@@ -432,7 +450,7 @@ void Reader::tick() {
     if (holders_.at(call.node).silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
   }
   for (auto& [node, holder] : holders_) holder.resting = false;
-  for (Batch& batch : batches_) advance(batch);
+  advance_all();
   alarm_->set(tick_interval);
 }
 

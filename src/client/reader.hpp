@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "client/inquiry.hpp"
 #include "client/store_channel.hpp"
 #include "control/status.hpp"
 
@@ -37,6 +38,9 @@ class Reader : private StoreChannel {
   // Reads these instead of trajectories, and whole. They are in the order of their shards.
   Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
          std::vector<Piece> pieces);
+  // Has the holders answer this instead. It must outlive the reader.
+  Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+         const Inquiry& inquiry, Extent extent, const store::Outcomes* confirmed = nullptr);
 
   // Shards that it would like to have located, for the first time or afresh.
   std::optional<Shards> wanted() const;
@@ -45,7 +49,7 @@ class Reader : private StoreChannel {
   bool finished() const { return batches_.empty() && next_ == range_.end; }
   bool ready() const;
   // It has waited in vain for as long as it will, so take() would fail.
-  bool has_given_up() const { return ready() && !batches_.front().complete(); }
+  bool has_given_up() const { return ready() && !batches_.front().complete() && !batches_.front().error; }
   // Some leg is nowhere to be had just now.
   bool has_lost_a_leg() const { return lost_; }
   // From now on its extent is `surviving`.
@@ -54,8 +58,14 @@ class Reader : private StoreChannel {
   Result<std::span<const job::Track>> take();
   // Instead, for pieces: the legs of the next one.
   Result<std::vector<store::Slices::Leg>> take_piece();
+  // Instead, for an inquiry: what the holders found for its next trajectories.
+  Result<Answers> take_answers();
 
  private:
+  static constexpr std::size_t window_bytes_max = 32 * MiB;
+  static constexpr std::uint32_t suspect_ticks = 3;  // of silence, before another holder is asked too
+  static constexpr std::uint32_t repeat_ticks = 40;  // before a holder is asked the same thing again
+
   struct Leg {
     std::optional<store::Slices::Leg> slices;
     std::vector<NodeId> denied_by;
@@ -73,6 +83,14 @@ class Reader : private StoreChannel {
     std::uint32_t proven = 0;              // how many legs, from the last one back, are known to lead to it
     bool refuted = false;                  // some holder gave a leg that does not
 
+    // For an inquiry. Each answer lies in the first of the legs that it covers.
+    job::TrajectoryRange places;
+    std::vector<std::uint8_t> chosen;
+    std::uint32_t answered = 0, furthest = 0;  // legs: now, and the most ever
+    std::uint32_t joined = 0;                  // of those answered, how many are of the first one's run
+    Bytes carried;
+    std::optional<Error> error;
+
     void want(std::uint32_t first, std::uint32_t end);  // of the legs
     std::uint32_t first_missing() const;
     bool complete() const { return first_missing() == legs.size(); }
@@ -82,30 +100,40 @@ class Reader : private StoreChannel {
     NodeId node = no_node;
     std::uint32_t first_leg = 0, end_leg = 0;
     std::uint32_t made_in_tick = 0;
-    std::uint32_t ticks = 0;  // that count against it
+    std::uint32_t ticks = 0;     // that count against it
+    std::uint64_t checksum = 0;  // of a query
   };
   struct Holder {
     std::string address;
     platform::Peer peer = 0;
     std::uint32_t silent_ticks = 0;
     bool resting = false;  // it said that it was busy, and is left until the next tick
+    std::uint32_t queries = 0, queries_max = 1;
   };
   using Copy = control::Locations::Copy;
 
   void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer peer) override;
   void accept(Batch& batch, const Call& call, store::Slices slices);
+  void accept(Batch& batch, const Call& call, store::Found found);
   bool sift(const Batch& batch, store::Slices::Leg& slice) const;
   static void prove(Batch& batch);
   bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
 
   std::uint32_t shard_at(std::uint64_t place) const {
+    if (inquiry_ != nullptr) return job_.shard_of(inquiry_->trajectories.run_at(place).first);
     return pieces_.empty() ? job_.shard_of(place) : pieces_[place].shard;
   }
   Result<Batch> take_batch();
   void open_batches();
   void open_piece(Batch batch);
+  void open_query(Batch batch);
+  void advance_all();
   void advance(Batch& batch);
+  void advance_queries();
+  void ask(const Batch& batch, const Copy& copy);
+  static std::uint32_t queries_at_once(const membership::Member& member);
+  void do_without(Batch& batch, std::uint32_t leg);
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
   Error failure_of(const Batch& batch) const;
@@ -116,8 +144,10 @@ class Reader : private StoreChannel {
 
   const JobId id_;
   const job::Job& job_;
-  job::TrajectoryRange range_;  // or the places of the pieces
+  job::TrajectoryRange range_;  // or the places of the pieces, or of an inquiry's trajectories
   std::vector<Piece> pieces_;
+  const Inquiry* inquiry_ = nullptr;
+  std::size_t batch_trajectories_ = 0;  // of an inquiry, at most
   Extent extent_;
   const store::Outcomes* confirmed_;
   const std::uint32_t first_leg_;

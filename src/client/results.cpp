@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/reader.hpp"
+#include "store/query/excerpt.hpp"
 #include "sums/parts.hpp"
 
 namespace tidewright::client {
@@ -32,10 +33,35 @@ job::TrackSource Results::source() const {
   };
 }
 
-job::TrackSource Results::survivors() const {
-  return [results = *this](job::TrajectoryRange range, const job::TrackSink& sink) {
-    return results.read(range, sink, results.complete());
+job::TrackSource Results::selected(job::Selection selection, Terms terms) const {
+  return [*this, selection = std::move(selection), terms](job::TrajectoryRange places,
+                                                          const job::TrackSink& sink) {
+    if (const std::optional<job::TrajectoryRange> range = selection.as_range(*job_))
+      return read({range->first + places.first, range->first + places.end}, sink,
+                  terms.survivors && complete());
+    const job::Trajectories trajectories = selection.trajectories.at_places(places);
+    const auto question = store::query::Question::about(*job_, selection);
+    Inquiry inquiry(*job_, trajectories, question);
+    inquiry.with_endings = terms.with_endings;
+    inquiry.answer_bytes = selection.records_max(job_->timeline) * (question.kept_bytes() + sizeof(Step));
+    return read_excerpts(inquiry, question.kept_bytes(), terms.survivors, sink);
   };
+}
+
+Result<> Results::read_excerpts(const Inquiry& inquiry, std::size_t kept_bytes, bool survivors,
+                                const job::TrackSink& sink) const {
+  TW_TRY(fetch_ends());
+  Connection& connection = client_->connection();
+  Reader reader(connection.clock(), connection.network(), status_.id, *job_, inquiry,
+                complete() ? Reader::Extent::whole : Reader::Extent::prefixes, &*proofs_->ends);
+  std::vector<job::Track> tracks;
+  const auto take = [&]() -> Result<> {
+    const Result<Answers> answers = reader.take_answers();
+    TW_TRY(answers);
+    TW_TRY(assemble(inquiry, *answers, kept_bytes, tracks));
+    return sink(tracks);
+  };
+  return drive(reader, take, survivors && complete());
 }
 
 job::TrackSource Results::ends() const {

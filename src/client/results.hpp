@@ -3,12 +3,14 @@
 
 #include "client/client.hpp"
 #include "client/verifier.hpp"
+#include "job/selection.hpp"
 #include "job/track.hpp"
 #include "sums/table.hpp"
 
 namespace tidewright::client {
 
 class Reader;
+struct Inquiry;
 
 // The client must outlive it, and any source made from it.
 class Results {
@@ -26,9 +28,15 @@ class Results {
 
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
-  // The same, but where a complete job has lost chunks that cannot be made again, or not within that minute,
-  // it gives the prefixes that survive.
-  job::TrackSource survivors() const;
+  // The same, but the holders pick out the selection, which must lie within the job. Its ranges are of
+  // places among the selection's trajectories.
+  struct Terms {
+    // Where a complete job has lost chunks that cannot be made again, or not within that minute, it gives
+    // the prefixes that survive.
+    bool survivors = false;
+    bool with_endings = true;  // or else they may be wrong, and the holders need not look for them
+  };
+  job::TrackSource selected(job::Selection selection, Terms terms) const;
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;
   // For a job that is complete. Like the source, it waits at any chunk that is being made again.
@@ -51,6 +59,8 @@ class Results {
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const;
+  Result<> read_excerpts(const Inquiry& inquiry, std::size_t kept_bytes, bool survivors,
+                         const job::TrackSink& sink) const;
 
   // Calls `take` whenever the reader is ready, until it has finished.
   Result<> drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle = false) const;

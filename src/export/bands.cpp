@@ -40,13 +40,14 @@ class Filler {
     }
     filling_.index = bands.first;
     full_ = filling_;
-    tally_.has_nan.resize(job.physics.columns.size());
+    tally_.has_nan.resize(layout.variables.size() - Layout::first_column);
   }
 
   Result<> add(const job::Track& track) {
     TW_TRY(check(track));
     add_row(track);
     ++missing_.first;
+    least_ = track.trajectory + 1;
     if (filling_.rows < layout_.band_rows && missing_.size() > 0) return {};
 
     TW_TRY(wait_for_sink());
@@ -67,10 +68,12 @@ class Filler {
   Result<> wait_for_sink() { return writing_.valid() ? writing_.get() : Result<>(); }
 
   Result<> check(const job::Track& track) const {
-    if (missing_.size() == 0 || track.trajectory != missing_.first) {
+    if (missing_.size() == 0 ||
+        (layout_.is_of_selection ? track.trajectory < least_ : track.trajectory != missing_.first)) {
       return failure(fmt::format("trajectory {} arrived out of turn", track.trajectory));
     }
-    if (track.steps.size() > layout_.obs || track.values.size() != track.steps.size() * job_.record_bytes()) {
+    if (track.steps.size() > layout_.obs ||
+        track.values.size() != track.steps.size() * layout_.record_bytes) {
       return failure(fmt::format("the records of trajectory {} do not fit its job", track.trajectory));
     }
     if (track.ending == job::Ending::not_yet && !partial_) {
@@ -81,7 +84,7 @@ class Filler {
 
   void add_row(const job::Track& track) {
     const std::uint64_t row = filling_.rows++, obs = layout_.obs;
-    const std::size_t records = track.steps.size(), stride = job_.record_bytes();
+    const std::size_t records = track.steps.size(), stride = layout_.record_bytes;
     std::vector<Bytes>& arrays = filling_.arrays;
     put(arrays[Layout::trajectory], row, static_cast<std::int64_t>(track.trajectory));
     put(arrays[Layout::member], row, static_cast<std::int32_t>(track.trajectory / job_.seeding.count));
@@ -110,6 +113,7 @@ class Filler {
   const bool partial_;
   const BandSink& sink_;
   job::TrajectoryRange missing_;
+  Trajectory least_ = 0;  // that may come next
   Tally tally_;
   Band filling_, full_;
   std::future<Result<>> writing_;  // of full_; last, so that it is waited for before the bands go

@@ -98,6 +98,13 @@ Result<> print_csv(const job::Job& job, const job::TrackSource& source, job::Tra
   return {};
 }
 
+Result<> print_selection(job::Job job, const job::TrackSource& source, const job::Selection& selection,
+                         std::FILE* out) {
+  const std::vector<job::Column> recorded = std::exchange(job.physics.columns, {});
+  for (const std::uint32_t column : selection.columns) job.physics.columns.push_back(recorded[column]);
+  return print_csv(job, source, job::TrajectoryRange{0, selection.trajectories.size()}, out);
+}
+
 Result<job::Digest> print_and_digest_csv(const job::Job& job, const job::TrackSource& source,
                                          job::TrajectoryRange range, std::FILE* out) {
   job::Digest digest;

@@ -20,15 +20,22 @@ constexpr Duration poll_interval = 50ms, silence_max = 60s, overdue_min = 3s;
 
 class Dealer final : private platform::Network::Receiver {
  public:
-  Dealer(const Scribes& scribes, const Layout& layout, const std::filesystem::path& store)
-      : scribes_(scribes), message_{.job = scribes.job, .range = layout.range, .store = store} {
+  Dealer(const Scribes& scribes, const Layout& layout, const job::Selection* selection,
+         const std::filesystem::path& store)
+      : scribes_(scribes),
+        layout_(layout),
+        selection_(selection),
+        message_{.job = scribes.job, .range = layout.range, .store = store} {
     const std::size_t writers = std::min(scribes.addresses.size(), writers_max);
     for (std::size_t i = 0; i < writers; ++i) {
       const std::string& address = scribes.addresses[i * scribes.addresses.size() / writers];
       writers_.push_back({address, scribes.network.peer(address), scribes.clock.now()});
     }
-    const std::uint64_t size = std::clamp<std::uint64_t>(
-        layout.bands() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1, part_bands_max);
+    const bool is_long_list =
+        selection != nullptr && selection->trajectories.ranges().size() > layout.band_rows;
+    const std::uint64_t size =
+        std::clamp<std::uint64_t>(layout.bands() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1,
+                                  is_long_list ? 1 : part_bands_max);
     for (std::uint64_t first = 0; first < layout.bands(); first += size) {
       undealt_.push_back({first, std::min(first + size, layout.bands())});
     }
@@ -86,6 +93,11 @@ class Dealer final : private platform::Network::Receiver {
     if (scribes_.network.queued_bytes(writer.peer) > 0) return;
     message_.ticket = writer.ticket;
     message_.bands = *writer.part;
+    if (selection_ != nullptr) {
+      message_.selection = {
+          selection_->trajectories.at_places(layout_.range_of(writer.part->first, writer.part->end)),
+          selection_->periods, selection_->columns};
+    }
     scribes_.network.send(writer.peer, platform::Channel::exports, wire::encode(message_));
   }
 
@@ -112,6 +124,8 @@ class Dealer final : private platform::Network::Receiver {
   void on_broken(platform::Peer) override {}
 
   const Scribes& scribes_;
+  const Layout& layout_;
+  const job::Selection* selection_;
   Part message_;
   std::vector<Writer> writers_;
   std::deque<BandRange> undealt_;
@@ -124,8 +138,9 @@ class Dealer final : private platform::Network::Receiver {
 
 }  // namespace
 
-Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const std::filesystem::path& store) {
-  return Dealer(scribes, layout, store).run();
+Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const job::Selection* selection,
+                         const std::filesystem::path& store) {
+  return Dealer(scribes, layout, selection, store).run();
 }
 
 }  // namespace tidewright::exports

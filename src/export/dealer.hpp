@@ -11,6 +11,7 @@ namespace tidewright::exports {
 
 // Has the nodes write the bands of a store that has been created, and returns the tally of them all.
 // Fails once every node has failed three times or has been silent for a minute.
-Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const std::filesystem::path& store);
+Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const job::Selection* selection,
+                         const std::filesystem::path& store);
 
 }  // namespace tidewright::exports

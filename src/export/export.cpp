@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 Result<Format> check(const job::Job& job, const Request& request) {
   const job::TrajectoryRange range = request.range;
+  if (request.selection != nullptr && range.size() == 0)
+    return bad_input("--ids: the selection must name at least one trajectory, and has none");
   if (range.first >= range.end || range.end > job.trajectories()) {
     return bad_input(fmt::format("--ids {}:{} must name at least one trajectory, within 0:{}", range.first,
                                  range.end, job.trajectories()));
@@ -37,7 +39,7 @@ template <class Writer>
 Result<job::Digest> write_as(const job::Job& job, const Request& request, const auto& fill) {
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
-  const Layout layout(job, request.range);
+  const Layout layout(job, request.range, request.selection);
   Writer writer((*draft)->content(), layout);
   if constexpr (std::is_same_v<Writer, NetcdfFile>) writer.syncs = !request.is_scratch;
   TW_TRY(writer.create());
@@ -49,7 +51,8 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
     return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
                                digest.hex(), request.digest->hex()));
   }
-  Attributes global = provenance(job, request.range, digest, is_partial);
+  Attributes global = request.selection != nullptr ? provenance(job, *request.selection, digest, is_partial)
+                                                   : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish());
@@ -83,7 +86,7 @@ Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribe
   if (request.partial)
     return bad_input("--parallel needs a job that is done; wait for it, or export without");
   return write_as<ZarrStore>(job, request, [&](ZarrStore&, const Layout& layout, const fs::path& store) {
-    return deal_bands(scribes, layout, store);
+    return deal_bands(scribes, layout, request.selection, store);
   });
 }
 

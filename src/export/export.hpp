@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "job/digest.hpp"
+#include "job/selection.hpp"
 #include "job/track.hpp"
 #include "platform/clock.hpp"
 #include "platform/network.hpp"
@@ -25,6 +26,8 @@ struct Request {
   // If given, prefixes are accepted of a job that was done. Should there be any, the export is marked as a
   // partial one is, and once it is published this is told how many.
   std::function<void(std::uint64_t prefixes)> on_losses;
+  // If given, the source gives only this, and the range has all the places of its trajectories.
+  const job::Selection* selection = nullptr;
 };
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.

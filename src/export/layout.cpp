@@ -7,12 +7,14 @@
 #include <limits>
 
 #include "dataset/cf/units.hpp"
+#include "job/times.hpp"
 
 namespace tidewright::exports {
 namespace {
 
 // Of all variables together. It bounds the memory of an export, and gives chunks of a few MiB.
 constexpr std::uint64_t band_bytes = 16 * MiB;
+constexpr std::uint64_t selected_rows_max = 65'536;  // in a band, whose list a scribe may have to be sent
 
 Type type_of(job::Column::Type type) {
   switch (type) {
@@ -123,11 +125,15 @@ ByteView Variable::fill_value() const {
   return by_type[static_cast<std::size_t>(type)];
 }
 
-Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(trajectories) {
-  const job::Timeline& timeline = job.timeline;
-  obs = 1 + divide_up(timeline.steps, timeline.record_every);
-  const std::uint64_t rows_that_fit = band_bytes / (obs * (sizeof(double) + job.record_bytes()));
+Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories, const job::Selection* selection)
+    : range(trajectories), is_of_selection(selection != nullptr) {
+  const job::Selection all = job::Selection::all_of(job);
+  const job::Selection& kept = is_of_selection ? *selection : all;
+  obs = kept.records_max(job.timeline);
+  for (const std::uint32_t column : kept.columns) record_bytes += job.physics.columns[column].bytes();
+  const std::uint64_t rows_that_fit = band_bytes / (obs * (sizeof(double) + record_bytes));
   band_rows = std::max<std::uint64_t>(1, std::min(rows_that_fit, range.size()));
+  if (is_of_selection) band_rows = std::min(band_rows, selected_rows_max);
 
   variables = {
       {"trajectory", Type::i64, false, {{"cf_role", "trajectory_id"}, {"long_name", "trajectory number"}}},
@@ -145,7 +151,8 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(t
   };
 
   std::string coordinates = "time";
-  for (const job::Column& column : job.physics.columns) {
+  for (const std::uint32_t place : kept.columns) {
+    const job::Column& column = job.physics.columns[place];
     if (!position_attributes_of(column, job.field).empty()) coordinates += " " + column.name;
   }
   for (const job::Column& column : job.physics.columns) {
@@ -158,6 +165,10 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(t
     }
     variables.push_back({free_name(column.name, variables), type_of(column.type), true, attributes});
   }
+  // Only now, so that each has the name that it has in a whole export.
+  for (auto column = std::ssize(job.physics.columns); column-- > 0;)
+    if (!std::ranges::binary_search(kept.columns, column))
+      variables.erase(variables.begin() + first_column + column);
   dimensions = {{"trajectory", range.size()}, {"obs", obs}};
   for (Variable& variable : variables) {
     variable.dimensions = variable.per_record ? Shape{0, 1} : Shape{0};
@@ -198,6 +209,21 @@ Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job
   attributes.emplace_back("tidewright_end", job.timeline.time_at(job.timeline.steps));
   attributes.emplace_back("tidewright_record_every", job.timeline.record_every * job.timeline.dt);
   attributes.emplace_back("tidewright_ids", fmt::format("{}:{}", range.first, range.end));
+  return attributes;
+}
+
+Attributes provenance(const job::Job& job, const job::Selection& selection, const job::Digest& digest,
+                      bool partial) {
+  const std::vector<job::TrajectoryRange>& ranges = selection.trajectories.ranges();
+  const auto span =
+      ranges.empty() ? job::TrajectoryRange{} : job::TrajectoryRange{ranges.front().first, ranges.back().end};
+  Attributes attributes = provenance(job, span, digest, partial);
+  if (selection.has_all_times(job)) return attributes;
+  const auto text_of = [&](Step step) { return job::moment_text(job.timeline.time_at(step), job.field); };
+  std::vector<std::string> times;
+  for (const auto [first, last] : selection.periods)
+    times.push_back(first == last ? text_of(first) : text_of(first) + '/' + text_of(last));
+  attributes.emplace_back("tidewright_times", fmt::format("{}", fmt::join(times, ",")));
   return attributes;
 }
 

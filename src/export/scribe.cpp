@@ -17,17 +17,23 @@ Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std
   }
   const auto readable = open(part.job);
   TW_TRY(readable);
-  const Layout layout(readable->job, part.range);
+  const job::Selection* selection = part.selection ? &*part.selection : nullptr;
+  if (selection != nullptr && !selection->lies_within(readable->job))
+    return failure("it was asked for a selection that the job does not have");
+  const Layout layout(readable->job, part.range, selection);
   if (part.range.first >= part.range.end || part.range.end > readable->job.trajectories() ||
       part.bands.first >= part.bands.end || part.bands.end > layout.bands()) {
     return failure("it was asked for trajectories that the job does not have");
   }
   const ZarrStore store(part.store, layout);
-  return for_each_band(readable->job, layout, readable->source, part.bands, false,
-                       [&](const Band& band) -> Result<> {
-                         if (stop.stop_requested()) return unavailable("it is stopping");
-                         return store.write(band);
-                       });
+  const job::TrackSource source = [&](job::TrajectoryRange range, const job::TrackSink& sink) {
+    return selection != nullptr ? readable->selected(*selection)({0, selection->trajectories.size()}, sink)
+                                : readable->source(range, sink);
+  };
+  return for_each_band(readable->job, layout, source, part.bands, false, [&](const Band& band) -> Result<> {
+    if (stop.stop_requested()) return unavailable("it is stopping");
+    return store.write(band);
+  });
 }
 
 }  // namespace

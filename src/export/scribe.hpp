@@ -18,9 +18,10 @@ struct Part {
   JobId job = 0;
   job::TrajectoryRange range;  // of the whole export
   BandRange bands;
-  std::string store;  // a ZarrStore that has been created
+  std::string store;                        // a ZarrStore that has been created
+  std::optional<job::Selection> selection;  // with only the trajectories of these bands
 
-  void serialize(auto& archive) { archive(ticket, job, range, bands, store); }
+  void serialize(auto& archive) { archive(ticket, job, range, bands, store, selection); }
 };
 
 struct Outcome {
@@ -38,6 +39,7 @@ class Scribe final : private platform::Network::Receiver {
   struct Readable {
     job::Job job;
     job::TrackSource source;
+    std::function<job::TrackSource(const job::Selection&)> selected;
   };
   // Called on the scribe's thread, for each part.
   using Opener = std::function<Result<Readable>(JobId)>;

@@ -49,6 +49,9 @@ class Export {
     if (time.dimensions.size() != 2 || time.dimensions[0].name != "trajectory" ||
         dataset::values_in(time.shape()) == 0)
       refuse_kind();
+    if (text("times").find(',') != std::string::npos)
+      origin_.refuse(
+          "it holds only some times, so a particle may have ended between them; export one period");
     rows_ = time.dimensions[0].length;
     read_times(time);
   }

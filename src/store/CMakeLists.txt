@@ -1,1 +1,1 @@
-tidewright_library(store tw_membership tw_job)
+tidewright_library(store tw_membership tw_physics)

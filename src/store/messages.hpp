@@ -133,14 +133,63 @@ struct Verified {
   void serialize(auto& archive) { archive(id, disk, intact, damaged, next); }
 };
 
-// In answer to ReadSlices or Verify: try again shortly.
+// "Work out this question on the same slices of as many of these legs as you can, from the first on."
+struct Query {
+  static constexpr std::uint32_t legs_max = 4096, trajectories_max = 32'768;
+
+  std::uint64_t id = 0;
+  JobId job = 0;
+  std::uint32_t shard = 0, first_leg = 0;
+  std::vector<std::uint8_t> wanted;  // for each leg: whether to read it, or only tell how it begins and ends
+  bool with_endings = false;         // read those too in which some of the shard ends before the run does
+  std::uint32_t first_slice = 0, end_slice = 0;
+  Trajectory first = 0;  // in those slices
+  std::uint32_t trajectories = 0;
+  std::vector<std::uint8_t> chosen;  // a bit for each of them
+  Bytes question;                    // see query/question.hpp
+  Bytes carried;                     // by the Finding for the legs before
+
+  bool has_chosen(std::uint32_t row) const { return (chosen[row / 8] >> row % 8 & 1) != 0; }
+  std::uint64_t checksum() const;
+  void serialize(auto& archive) {
+    archive(id, job, shard, first_leg, wanted, with_endings, first_slice, end_slice, first, trajectories,
+            chosen, question, carried);
+  }
+};
+
+struct Finding {
+  struct Leg {
+    std::uint64_t before = 0, outcome = 0;
+
+    void serialize(auto& archive) { archive(before, outcome); }
+  };
+  std::vector<Leg> legs;  // that it covers, which are of one run. None, if the first is not here
+  Bytes answer, carried;
+  std::optional<Error> error;  // which any other holder would meet too
+
+  void serialize(auto& archive) { archive(legs, answer, carried, error); }
+};
+
+// The node checked the slices as it read them, and the checksum takes over from theirs. It also covers the
+// query, as that arrived.
+struct Found {
+  std::uint64_t id = 0, checksum = 0;
+  Finding finding;
+
+  static Found to(const Query& query, Finding finding);
+  bool answers(std::uint64_t query_checksum) const;
+  void serialize(auto& archive) { archive(id, checksum, finding); }
+};
+
+// In answer to ReadSlices, Query or Verify: try again shortly.
 struct Busy {
   std::uint64_t id = 0;
 
   void serialize(auto& archive) { archive(id); }
 };
 
-using Message = std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy>;
+using Message =
+    std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy, Query, Found>;
 
 bool send(platform::Network& network, platform::Peer to, const Message& message);
 bool send_chunk(platform::Network& network, platform::Peer to, const Ticket& ticket,

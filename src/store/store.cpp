@@ -3,6 +3,7 @@
 #include "store/checker.hpp"
 #include "store/checkpoint_finder.hpp"
 #include "store/papers.hpp"
+#include "store/query/answerer.hpp"
 #include "store/remakes.hpp"
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
@@ -37,6 +38,7 @@ struct Store::Parts final : platform::Network::Receiver {
         repairer(platform.clock, shelf, courier),
         finder(platform, shelf),
         server(platform.network, shelf),
+        answerer(platform, shelf),
         papers(platform, shelf, cluster, [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
@@ -53,8 +55,8 @@ struct Store::Parts final : platform::Network::Receiver {
   }
   void on_readers_frame(platform::Peer from, ByteView frame) override {
     const std::optional<Message> message = decode_message(frame);
-    if (message &&
-        (std::holds_alternative<ReadSlices>(*message) || std::holds_alternative<Verify>(*message))) {
+    if (message && (std::holds_alternative<ReadSlices>(*message) || std::holds_alternative<Query>(*message) ||
+                    std::holds_alternative<Verify>(*message))) {
       on_frame(from, frame);
     }
   }
@@ -75,6 +77,9 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer from, const Fetch& request) { server.serve(from, request); }
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
+  void handle(platform::Peer from, const Query& query) {
+    answerer.serve(from, query, view && self < view->members.size() ? view->members[self].threads : 1);
+  }
   void handle(platform::Peer from, const Verify& request) {
     if (request.from == ChunkKey{request.from.job}) papers.check(request.from.job);
     server.serve(from, request);
@@ -156,6 +161,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Repairer repairer;
   CheckpointFinder finder;
   Server server;
+  query::Answerer answerer;
   Papers papers;
   Remakes remakes;
 };

@@ -64,7 +64,7 @@ def test_an_unknown_job(cluster, command, job_id):
 def test_mistakes_in_reading_harm_nothing(cluster, tmp_path):
     file = write_job(tmp_path)
     job_id = cluster.trace(file)
-    for ids in ("5", "9:3", "0:1001", "-1:4", "a:b"):
+    for ids in ("1000", "9:3", "0:1001", "-1:4", "a:b"):
         assert "--ids" in complaint(cluster("read", job_id, f"--ids={ids}", expect=2))
         assert "--ids" in complaint(cluster("export", job_id, f"--ids={ids}", "-o", tmp_path / "a.nc", expect=2))
     for out in ("out.csv", "absent/out.nc"):

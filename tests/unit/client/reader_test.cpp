@@ -14,8 +14,9 @@ using Extent = Reader::Extent;
 using Tracks = std::vector<job::Track>;
 namespace sample = store::sample;
 
-// Shard n is on nodes n and n + 2.
-class Reading : public testing::Test {
+// Shard n is on nodes n and n + 2. The parameter says whether the holders are asked for excerpts, or for
+// slices.
+class Reading : public testing::TestWithParam<bool> {
  protected:
   void fill(job::Job job = sample::make_job()) {
     cluster.job = std::move(job);
@@ -34,7 +35,33 @@ class Reading : public testing::Test {
   }
 
   Result<Tracks> read(job::TrajectoryRange range, Extent extent, sim::Duration limit = 1s) {
-    Reader reader(client.clock, client.network, sample::id, cluster.job, range, extent, &confirmed);
+    const job::Job& job = cluster.job;
+    if (GetParam()) {
+      job::Selection selection = job::Selection::all_of(job);
+      selection.trajectories = job::Trajectories({range});
+      return select(selection, extent, limit);
+    }
+    Reader reader(client.clock, client.network, sample::id, job, range, extent, &confirmed);
+    return drive(reader, limit, [&] { return reader.take(); });
+  }
+
+  Result<Tracks> select(const job::Selection& selection, Extent extent, sim::Duration limit = 1s) {
+    const auto question = store::query::Question::about(cluster.job, selection);
+    Inquiry inquiry(cluster.job, selection.trajectories, question);
+    inquiry.answer_bytes = selection.records_max(cluster.job.timeline) * question.kept_bytes();
+    Reader reader(client.clock, client.network, sample::id, cluster.job, inquiry, extent, &confirmed);
+    Tracks batch;
+    return drive(reader, limit, [&] {
+      return reader.take_answers()
+          .and_then([&](const Answers& answers) {
+            return assemble(inquiry, answers, question.kept_bytes(), batch);
+          })
+          .map([&] { return std::span<const job::Track>(batch); });
+    });
+  }
+
+  Result<Tracks> drive(Reader& reader, sim::Duration limit,
+                       const std::function<Result<std::span<const job::Track>>()>& take) {
     const sim::Duration deadline = cluster.world.now() + limit;
     Tracks tracks;
     while (!reader.finished()) {
@@ -46,7 +73,7 @@ class Reading : public testing::Test {
         reader.locate(*reader.wanted(), locations);
         continue;
       }
-      const auto more = reader.take();
+      const auto more = take();
       TW_TRY(more);
       tracks.insert(tracks.end(), more->begin(), more->end());
     }
@@ -90,7 +117,7 @@ class Reading : public testing::Test {
   store::Outcomes confirmed;
 };
 
-TEST_F(Reading, GivesAnyRangeInOrder) {
+TEST_P(Reading, GivesAnyRangeInOrder) {
   fill();
   for (const job::TrajectoryRange range :
        {job::TrajectoryRange{0, 1000}, {0, 0}, {999, 1000}, {85, 86}, {399, 801}}) {
@@ -98,13 +125,13 @@ TEST_F(Reading, GivesAnyRangeInOrder) {
   }
 }
 
-TEST_F(Reading, GivesAFewTrajectoriesAtATimeIfOneSliceOfEveryLegIsTooMuch) {
+TEST_P(Reading, GivesAFewTrajectoriesAtATimeIfOneSliceOfEveryLegIsTooMuch) {
   fill(sample::make_job(150, 150, 5000));
   EXPECT_TRUE(read({3, 149}, Extent::whole, 100s) == expected({3, 149}));
   EXPECT_TRUE(read({7, 8}, Extent::prefixes, 100s) == expected({7, 8}));
 }
 
-TEST_F(Reading, TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails) {
+TEST_P(Reading, TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails) {
   cluster.job = sample::make_job(8, 8, 5);
   const std::vector<SharedBytes> truth = sample::run(cluster.job, 0);
   confirmed = {store::Outcomes::encode(
@@ -135,37 +162,37 @@ TEST_F(Reading, TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails) {
   EXPECT_TRUE(refusals > 20 && refusals < 180) << refusals;
 }
 
-TEST_F(Reading, APrefixEndsWhereTwoRunsMeet) {
+TEST_P(Reading, APrefixEndsWhereTwoRunsMeet) {
   cluster.job = sample::make_job(8, 8, 4);
   const std::vector<SharedBytes> one = sample::run(cluster.job, 0), other = sample::run(cluster.job, 0, 1);
   plant({{{one[0], one[1], other[2]}}});
   EXPECT_EQ(read({2, 3}, Extent::prefixes), expected({2, 3}, 2));
 }
 
-TEST_F(Reading, OneTrajectoryTakesOneRequest) {
+TEST_P(Reading, OneTrajectoryTakesOneRequest) {
   fill();
   EXPECT_EQ(read({500, 501}, Extent::whole), expected({500, 501}));
   EXPECT_EQ(client.network.frames_sent(), 1);
 }
 
-TEST_F(Reading, SpansManyBatchesAndManyShards) {
+TEST_P(Reading, SpansManyBatchesAndManyShards) {
   fill(sample::make_job(60'000, 30'000, 6));
   EXPECT_EQ(read({0, 60'000}, Extent::whole), expected({0, 60'000}));
   EXPECT_GT(client.network.frames_sent(), 10);
 }
 
-TEST_F(Reading, LocatesShardsAFewHundredAtATime) {
+TEST_P(Reading, LocatesShardsAFewHundredAtATime) {
   fill(sample::make_job(1200, 1, 1));
   EXPECT_EQ(read({0, 1200}, Extent::whole), expected({0, 1200}));
 }
 
-TEST_F(Reading, AsksAgainForLegsThatDidNotFitInAReply) {
+TEST_P(Reading, AsksAgainForLegsThatDidNotFitInAReply) {
   fill(sample::make_job(100, 100, 700));
   EXPECT_EQ(read({0, 1}, Extent::whole), expected({0, 1}));
   EXPECT_GT(client.network.frames_sent(), 1);
 }
 
-TEST_F(Reading, APausedOrDeadHolderCostsAFractionOfASecond) {
+TEST_P(Reading, APausedOrDeadHolderCostsAFractionOfASecond) {
   fill();
   cluster.machine(0).running()->loop.pause();
   cluster.machine(3).kill();
@@ -175,14 +202,14 @@ TEST_F(Reading, APausedOrDeadHolderCostsAFractionOfASecond) {
   }
 }
 
-TEST_F(Reading, PiecesTogetherWhatEachHolderStillHas) {
+TEST_P(Reading, PiecesTogetherWhatEachHolderStillHas) {
   fill();
   cluster.damage(0, {sample::id, 0, 1});
   cluster.damage(2, {sample::id, 0, 2});
   EXPECT_EQ(read({0, 400}, Extent::whole), expected({0, 400}));
 }
 
-TEST_F(Reading, SurvivesFramesThatAreLostOrGarbled) {
+TEST_P(Reading, SurvivesFramesThatAreLostOrGarbled) {
   fill();
   cluster.world.conditions.network.loss_chance = 0.2;
   cluster.world.fabric.tap = [&](auto, auto, auto, Bytes& frame) {
@@ -192,7 +219,7 @@ TEST_F(Reading, SurvivesFramesThatAreLostOrGarbled) {
   for (int i = 0; i < 10; ++i) EXPECT_EQ(read({0, 1000}, Extent::whole, 60s), expected({0, 1000}));
 }
 
-TEST_F(Reading, APrefixStopsAtAHole) {
+TEST_P(Reading, APrefixStopsAtAHole) {
   for (const std::uint32_t leg : {0, 1, 3}) ASSERT_TRUE(cluster.keep(0, {sample::id, 0, leg}));
   survey();
   EXPECT_EQ(read({0, 400}, Extent::prefixes), expected({0, 400}, 2));
@@ -201,7 +228,7 @@ TEST_F(Reading, APrefixStopsAtAHole) {
   EXPECT_EQ(read({0, 1}, Extent::prefixes), expected({0, 1}, 1));
 }
 
-TEST_F(Reading, AWholeReadWaitsForARepairOrFails) {
+TEST_P(Reading, AWholeReadWaitsForARepairOrFails) {
   fill();
   constexpr store::ChunkKey last = {sample::id, 0, 3};
   for (const NodeId node : {0, 2}) cluster.damage(node, last);
@@ -214,7 +241,47 @@ TEST_F(Reading, AWholeReadWaitsForARepairOrFails) {
   EXPECT_EQ(read({0, 1000}, Extent::whole, 7s), expected({0, 1000}));
 }
 
-TEST_F(Reading, VerifyCountsIntactCopiesAndDropsTheOthers) {
+INSTANTIATE_TEST_SUITE_P(Either, Reading, testing::Bool());
+
+using Selecting = Reading;
+
+TEST_F(Selecting, OnlyWhatIsSelectedCrossesTheNetwork) {
+  fill(sample::make_job(20'000, 8000, 10));
+  const job::Selection selection{
+      job::Trajectories({{5, 6}, {7000, 9000}, {19'999, 20'000}}), {{60, 65}}, {0}};
+  std::size_t bytes = 0;
+  cluster.world.fabric.tap = [&](auto, auto, auto, Bytes& frame) { return bytes += frame.size(), true; };
+  const Tracks tracks = select(selection, Extent::whole).value();
+  ASSERT_EQ(tracks.size(), 2002);
+  for (std::size_t place = 0; place < tracks.size(); ++place) {
+    job::Track track{selection.trajectories.run_at(place).first, job::Ending::reached_end, {60}};
+    append(track.values, bytes_of(track.trajectory + 0.5));
+    ASSERT_EQ(tracks[place], track);
+  }
+  EXPECT_LT(bytes, tracks.size() * 14);
+}
+
+TEST_F(Selecting, FindsTrajectoriesThatLieManyShardsApart) {
+  fill(sample::make_job(1200, 1, 1));
+  const job::Selection selection{job::Trajectories({{1, 2}, {600, 601}, {1199, 1200}}), {{0, 30}}, {0, 1, 2}};
+  EXPECT_EQ(select(selection, Extent::whole),
+            (Tracks{expected({1, 2})[0], expected({600, 601})[0], expected({1199, 1200})[0]}));
+}
+
+TEST_F(Selecting, NoGarbledBitOfAQueryOrItsAnswerIsBelieved) {
+  fill();
+  cluster.world.fabric.tap = [&](auto, auto, auto, Bytes& frame) {
+    sim::Dice& dice = cluster.world.dice;
+    if (dice.chance(0.4)) frame[dice.below(frame.size())] ^= std::byte(1 << dice.below(8));
+    return true;
+  };
+  const job::Selection selection{job::Trajectories({{398, 402}}), {{0, 120}}, {0, 1, 2}};
+  for (int i = 0; i < 2000; ++i) ASSERT_EQ(select(selection, Extent::whole, 60s), expected({398, 402})) << i;
+}
+
+using Verifying = Reading;
+
+TEST_F(Verifying, CountsIntactCopiesAndDropsTheOthers) {
   fill(sample::make_job(600, 1, 2));
   EXPECT_TRUE(verify().sound());
   EXPECT_EQ(verify().intact_copies, 2400);
@@ -229,7 +296,7 @@ TEST_F(Reading, VerifyCountsIntactCopiesAndDropsTheOthers) {
   EXPECT_EQ(cluster.holders({sample::id, 0, 0}), store::Nodes{2});
 }
 
-TEST_F(Reading, VerifyTrustsNeitherASilentNodeNorAClonedDisk) {
+TEST_F(Verifying, TrustsNeitherASilentNodeNorAClonedDisk) {
   fill();
   cluster.machine(2).kill();
   EXPECT_EQ(verify().silent, std::vector<std::string>{"n2:1"});
@@ -238,7 +305,7 @@ TEST_F(Reading, VerifyTrustsNeitherASilentNodeNorAClonedDisk) {
   EXPECT_EQ(verify().chunks_on_one_disk, 8);
 }
 
-TEST_F(Reading, VerifyFindsCopiesThatDiffer) {
+TEST_F(Verifying, FindsCopiesThatDiffer) {
   fill();
   cluster.begin_keep(1, {sample::id, 0, 0}, 1);
   cluster.world.run_for(1s);

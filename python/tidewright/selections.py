@@ -1,0 +1,145 @@
+"""A part of a job's results, as Python gives it and as the program takes it."""
+
+import contextlib
+import datetime
+import math
+import re
+import tempfile
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .command import BadInput
+from .exports import Array
+from .times import bare, moment_text
+
+Time = float | str | datetime.datetime | np.datetime64
+Times = Time | slice | Iterable[Time | slice]
+Numbers = range | Array  # of trajectories; a range stays small for billions of them
+
+_MOMENT = re.compile(
+    r"-?\d+-\d\d?-\d\d?"
+    r"(([T_]| +)([01]?\d|2[0-3])(:[0-5]?\d(:[0-5]?\d(\.\d*)?)?)? *([+-]\d\d?(:?\d\d)?)?)? *(Z|UTC|GMT)?",
+    re.IGNORECASE,
+)
+
+
+@dataclass(frozen=True)
+class Selection:
+    trajectory: int | slice | Iterable[int] | None = None
+    member: int | Iterable[int] | None = None
+    time: Times | None = None
+    variables: str | Iterable[str] | None = None
+
+    def numbers(self, trajectories: int, members: int) -> Numbers:
+        chosen: Numbers = range(trajectories)
+        if isinstance(self.trajectory, slice):
+            chosen = chosen[self.trajectory]
+        elif self.trajectory is not None:
+            chosen = _checked("trajectory", self.trajectory, trajectories)
+        if self.member is not None:
+            wanted, count = _checked("member", self.member, members), trajectories // members
+            parts = [_within(chosen, member * count, (member + 1) * count) for member in wanted.tolist()] or [range(0)]
+            chosen = parts[0] if len(parts) == 1 else np.concatenate([np.asarray(p, np.int64) for p in parts])
+        if len(chosen) == 0:
+            raise BadInput("the selection has no trajectory in it")
+        return chosen
+
+
+def _as_array(given: Any) -> Array:
+    given = bare(given)
+    return np.atleast_1d(list(given) if isinstance(given, Iterable) and not hasattr(given, "dtype") else given)
+
+
+def _are_whole(numbers: Array) -> bool:
+    return bool(numbers.ndim == 1 and numbers.dtype.kind in "iuf" and np.all(numbers == np.floor(numbers)))
+
+
+def _checked(name: str, given: int | Iterable[int], end: int) -> Array:
+    numbers = _as_array(given := bare(given))
+    if numbers.dtype == bool and numbers.shape == (end,) and isinstance(given, Iterable):
+        return np.flatnonzero(numbers)
+    if not _are_whole(numbers) or len(numbers) == 0 or numbers.min() < 0 or numbers.max() >= end:
+        raise BadInput(f"{name}: give whole numbers from 0 to {end - 1}, or a mask of {end} truths")
+    return numbers.astype(np.int64)
+
+
+def _within(numbers: Numbers, first: int, end: int) -> Numbers:
+    if isinstance(numbers, range) and numbers.step == 1:
+        return range(max(numbers.start, first), min(numbers.stop, end))
+    listed = np.asarray(numbers, np.int64)
+    return listed[(listed >= first) & (listed < end)]
+
+
+def ascending(numbers: Numbers) -> Numbers:
+    """Each of them once, as an export has them. They are a range if they have no gaps."""
+    if isinstance(numbers, range):
+        return numbers if numbers.step > 0 else numbers[::-1]
+    if np.any(numbers[1:] <= numbers[:-1]):
+        numbers = np.unique(numbers)
+    has_gaps = len(numbers) == 0 or numbers[-1] - numbers[0] >= len(numbers)
+    return numbers if has_gaps else range(numbers[0], numbers[-1] + 1)
+
+
+def _listed(name: str, given: int | Iterable[int]) -> Numbers:
+    if isinstance(given, range):
+        return ascending(given)
+    numbers = _as_array(given)
+    if not _are_whole(numbers) or np.any((numbers < 0) | (numbers > 2.0**53)):
+        raise BadInput(f"{name}: give whole numbers from 0")
+    return ascending(numbers.astype(np.int64))
+
+
+def several(given: Any) -> list[Any] | None:
+    """One thing or many, as a list."""
+    if given is None:
+        return None
+    is_one = isinstance(given, str) or not isinstance(given, Iterable) or getattr(given, "ndim", 1) == 0
+    return [given] if is_one else list(given)
+
+
+def _time_text(time: Time | slice) -> str:
+    if isinstance(time, slice):
+        if time.step is not None:
+            raise BadInput("time: a slice has no step here; give a list of times")
+        return "/".join("" if end is None else _time_text(end) for end in (time.start, time.stop))
+    text = moment_text("time", time)
+    if isinstance(text, float) and math.isfinite(text):
+        return repr(text)
+    if not _MOMENT.fullmatch(str(text).strip()):
+        raise BadInput(f'time: {time!r} is not understood; write it as "2020-01-02" or "2020-01-02T12:00"')
+    return str(text).replace("_", "T")
+
+
+@contextlib.contextmanager
+def options_for(
+    ids: int | Iterable[int] | None,
+    member: int | Iterable[int] | None,
+    time: Times | None,
+    variables: str | Iterable[str] | None,
+) -> Iterator[list[str]]:
+    """For a command that is run within it."""
+    options = []
+    if member is not None:
+        options.append(f"--members={','.join(map(str, _listed('member', member))) or '0:0'}")
+    if (times := several(time)) is not None:
+        if not times:
+            raise BadInput("time: the list has no time in it")
+        options += [f"--time={_time_text(each)}" for each in times]
+    if (names := several(variables)) is not None:
+        options += [f"--variables={name}" for name in names or ["trajectory"]]
+    with contextlib.ExitStack() as stack:
+        numbers = None if ids is None else _listed("ids", ids)
+        if isinstance(numbers, range) and numbers.step == 1:
+            options.append(f"--ids={numbers.start}:{numbers.stop}")
+        elif numbers is not None:
+            file = stack.enter_context(tempfile.NamedTemporaryFile("w", prefix="tidewright-ids-"))
+            file.writelines(f"{number}\n" for number in numbers)
+            file.flush()
+            options.append(f"--ids-from={file.name}")
+        try:
+            yield options
+        except BadInput as error:
+            raise type(error)(re.sub(r"^--(time|variables) ", r"\1: ", str(error))) from None

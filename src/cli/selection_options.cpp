@@ -1,0 +1,172 @@
+#include "cli/selection_options.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <fstream>
+#include <set>
+
+#include "export/layout.hpp"
+#include "job/times.hpp"
+#include "physics/calls/complaint.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+using Ranges = std::vector<job::TrajectoryRange>;
+
+template <class T>
+std::optional<T> number_in(std::string_view text) {
+  T number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+// Each is N, or A:B for A to B-1.
+Result<Ranges> ranges_in(const std::vector<std::string>& texts, std::string_view option,
+                         std::string_view things, std::uint64_t count) {
+  Ranges ranges;
+  for (const std::string_view text : texts) {
+    const std::size_t colon = text.find(':');
+    const auto first = number_in<std::uint64_t>(text.substr(0, colon));
+    const auto end =
+        colon == text.npos ? first.value_or(0) + 1 : number_in<std::uint64_t>(text.substr(colon + 1));
+    if (!first || !end || *first > *end || *end > count) {
+      return bad_input(
+          fmt::format("{} {}: give A:B, for {} A to B-1, within 0:{}; or a list such as 3,7,10:20", option,
+                      text, things, count));
+    }
+    ranges.push_back({*first, *end});
+  }
+  return ranges;
+}
+
+// A number on each line; or CSV, whose column `trajectory` has them.
+Result<Ranges> ids_in_file(const std::string& path, std::uint64_t count) {
+  const auto refuse = [&](const std::string& why) {
+    return bad_input(fmt::format("--ids-from {}: {}", path, why));
+  };
+  std::ifstream file(path == "-" ? "/dev/stdin" : path);
+  if (!file) return refuse(std::generic_category().message(errno));
+  Ranges ranges;
+  std::optional<std::size_t> column;
+  std::vector<char> room(MiB);
+  for (std::uint64_t number = 1; file.getline(room.data(), std::ssize(room)); ++number) {
+    std::string line(room.data(), file.gcount() - (file.eof() ? 0 : 1));
+    if (number == 1 && line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);
+    if (CLI::detail::trim(line).empty() || line[0] == '#') continue;
+    std::vector<std::string> cells = CLI::detail::split(line, ',');
+    for (std::string& cell : cells) CLI::detail::trim(cell, " \t\"");
+    if (const auto named = std::ranges::find(cells, "trajectory"); named != cells.end() && ranges.empty()) {
+      column = named - cells.begin();
+      continue;
+    }
+    const bool has_it = column ? *column < cells.size() : cells.size() == 1;
+    const auto id = has_it ? number_in<double>(cells[column.value_or(0)]) : std::nullopt;
+    if (!id || !(*id >= 0 && *id < static_cast<double>(count)) || *id != std::floor(*id)) {
+      return refuse(
+          fmt::format("line {} is `{}`; give a trajectory from 0 to {} on each line, or CSV with a column "
+                      "called trajectory",
+                      number, physics::quotable(line, 80), count - 1));
+    }
+    const auto trajectory = static_cast<Trajectory>(*id);
+    if (ranges.empty() || ranges.back().first != trajectory) ranges.push_back({trajectory, trajectory + 1});
+  }
+  if (!file.eof()) return refuse("it cannot be read as lines of text");
+  return ranges;
+}
+
+Result<job::Trajectories> trajectories_in(const SelectionOptions& options, const job::Job& job) {
+  Result<Ranges> ids = options.ids_file ? ids_in_file(*options.ids_file, job.trajectories())
+                       : options.ids.empty()
+                           ? Ranges{{0, job.trajectories()}}
+                           : ranges_in(options.ids, "--ids", "trajectories", job.trajectories());
+  TW_TRY(ids);
+  job::Trajectories chosen(std::move(*ids));
+  if (options.members.empty()) return chosen;
+  Result<Ranges> members = ranges_in(options.members, "--members", "members", job.field.members);
+  TW_TRY(members);
+  for (auto& [first, end] : *members) first *= job.seeding.count, end *= job.seeding.count;
+  return chosen.among(job::Trajectories(std::move(*members)));
+}
+
+Result<job::Periods> periods_in(const std::vector<std::string>& texts, const job::Job& job) {
+  const job::Timeline& timeline = job.timeline;
+  const auto time_in = [&](std::string_view text, double if_open) -> std::optional<double> {
+    if (text.empty()) return if_open * timeline.dt;
+    std::optional<double> time = job::moment_of(text, job.field);
+    if (!time) time = number_in<double>(text);
+    return time && std::isfinite(*time) ? time : std::nullopt;
+  };
+  job::Periods periods;
+  for (const std::string_view text : texts) {
+    const std::size_t slash = text.find('/');
+    const std::optional<double> from = time_in(text.substr(0, slash), -INFINITY);
+    const std::optional<double> to = slash == text.npos ? from : time_in(text.substr(slash + 1), INFINITY);
+    if (!from || !to) {
+      return bad_input(fmt::format("--time {}: give a time such as {}, or FROM/TO", text,
+                                   job::moment_text(timeline.start, job.field)));
+    }
+    const Result<std::optional<job::Period>> period = job::period_between(job, *from, *to);
+    if (!period) return bad_input(fmt::format("--time {}: {}", text, period.error().message));
+    if (*period) periods.push_back(**period);
+    if (!*period || ((*period)->last < timeline.steps &&
+                     (*period)->last / timeline.record_every * timeline.record_every < (*period)->first))
+      fmt::print(stderr, "note: --time {} falls between the times at which the job records\n", text);
+  }
+  periods = job::joined(std::move(periods));
+  if (periods.size() <= job::Selection::periods_max) return periods;
+  return bad_input(
+      fmt::format("--time: give {} at most, or a period as FROM/TO", job::Selection::periods_max));
+}
+
+// By their names in an export, or else as recorded. The variables that every export has need no column.
+Result<std::vector<std::uint32_t>> columns_in(const std::vector<std::string>& names, const job::Job& job) {
+  const std::vector<exports::Variable> exported = exports::Layout(job, {}).variables;
+  const std::vector<job::Column>& recorded = job.physics.columns;
+  std::set<std::uint32_t> columns;
+  for (const std::string& name : names) {
+    const std::size_t variable =
+        std::ranges::find(exported, name, &exports::Variable::name) - exported.begin();
+    const std::size_t column = std::ranges::find(recorded, name, &job::Column::name) - recorded.begin();
+    if (variable >= exports::Layout::first_column && variable < exported.size()) {
+      columns.insert(variable - exports::Layout::first_column);
+    } else if (column < recorded.size()) {
+      columns.insert(column);
+    } else if (variable == exported.size()) {
+      std::vector<std::string_view> known;
+      for (const job::Column& each : recorded) known.push_back(each.name);
+      return bad_input(fmt::format("--variables {}: the job records only {}", name, fmt::join(known, ", ")));
+    }
+  }
+  return std::vector(columns.begin(), columns.end());
+}
+
+}  // namespace
+
+std::vector<CLI::Option*> add_selection_options(CLI::App& command, SelectionOptions& options) {
+  const auto add_list = [&](const char* name, std::vector<std::string>& to, const char* form,
+                            const char* meaning) {
+    return command.add_option(name, to, meaning)->type_name(form)->delimiter(',')->allow_extra_args(false);
+  };
+  CLI::Option* ids = add_list("--ids", options.ids, "N,A:B", "Only these trajectories; A:B is A to B-1");
+  return {ids,
+          command.add_option("--ids-from", options.ids_file, "The same from a file, one on each line, or -")
+              ->type_name("FILE")
+              ->excludes(ids),
+          add_list("--members", options.members, "N,A:B", "Only the trajectories of these members"),
+          add_list("--time", options.times, "T,FROM/TO", "Only the records at these times; both ends count"),
+          add_list("--variables", options.variables, "NAME,NAME", "Only these recorded variables")};
+}
+
+Result<job::Selection> selection_in(const SelectionOptions& options, const job::Job& job) {
+  job::Selection selection = job::Selection::all_of(job);
+  const auto into = [](auto& part) { return [&part](auto value) { part = std::move(value); }; };
+  TW_TRY(trajectories_in(options, job).map(into(selection.trajectories)));
+  if (!options.times.empty()) TW_TRY(periods_in(options.times, job).map(into(selection.periods)));
+  if (!options.variables.empty()) TW_TRY(columns_in(options.variables, job).map(into(selection.columns)));
+  return selection;
+}
+
+}  // namespace tidewright::cli

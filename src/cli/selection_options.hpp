@@ -1,0 +1,18 @@
+// The options that choose a part of a job's results.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "job/selection.hpp"
+
+namespace tidewright::cli {
+
+struct SelectionOptions {
+  std::vector<std::string> ids, members, times, variables;
+  std::optional<std::string> ids_file;
+};
+
+std::vector<CLI::Option*> add_selection_options(CLI::App& command, SelectionOptions& options);
+Result<job::Selection> selection_in(const SelectionOptions& options, const job::Job& job);
+
+}  // namespace tidewright::cli

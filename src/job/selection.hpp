@@ -1,0 +1,69 @@
+// A part of a job's results: some trajectories, at some steps, with some of their columns.
+#pragma once
+
+#include "job/job.hpp"
+
+namespace tidewright::job {
+
+// A set of trajectories. Their places count them from 0, in ascending order.
+class Trajectories {
+ public:
+  Trajectories() = default;
+  explicit Trajectories(std::vector<TrajectoryRange> ranges);  // in any order, and they may overlap
+
+  std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
+  const std::vector<TrajectoryRange>& ranges() const { return ranges_; }  // ascending, and none touch
+  // The trajectory at a place below size(), and those that follow it without a gap.
+  TrajectoryRange run_at(std::uint64_t place) const;
+  Trajectories at_places(TrajectoryRange places) const;
+  Trajectories among(const Trajectories& others) const;
+
+  void save(auto& archive) const { archive(ranges_); }
+  void load(auto& archive) {
+    archive(ranges_);
+    *this = Trajectories(std::move(ranges_));
+  }
+
+ private:
+  std::vector<TrajectoryRange> ranges_;
+  std::vector<std::uint64_t> ends_;  // the place after each range
+};
+
+// Steps on the job's clock, both included.
+struct Period {
+  Step first = 0, last = 0;
+
+  bool operator==(const Period&) const = default;
+  void serialize(auto& archive) { archive(first, last); }
+};
+using Periods = std::vector<Period>;  // ascending, and none touch
+
+inline bool includes(const Periods& periods, Step step) {
+  const auto period = std::ranges::lower_bound(periods, step, {}, &Period::last);
+  return period != periods.end() && period->first <= step;
+}
+// The steps between two times, which may be in either order. Nothing if there is none, and bad input if the
+// times lie outside the run.
+Result<std::optional<Period>> period_between(const Job& job, double one, double other);
+Periods joined(Periods periods);
+
+struct Selection {
+  static constexpr std::size_t periods_max = 2048;
+
+  Trajectories trajectories;
+  Periods periods;
+  std::vector<std::uint32_t> columns;  // places among the physics', ascending
+
+  static Selection all_of(const Job& job);
+  bool lies_within(const Job& job) const;
+  bool has_all_times(const Job& job) const { return periods == Periods{{0, job.timeline.steps}}; }
+  // If it is a range of whole trajectories.
+  std::optional<TrajectoryRange> as_range(const Job& job) const;
+  bool is_all_of(const Job& job) const { return as_range(job) && trajectories.size() == job.trajectories(); }
+  // The most that one trajectory can have, and at least 1.
+  std::uint64_t records_max(const Timeline& timeline) const;
+
+  void serialize(auto& archive) { archive(trajectories, periods, columns); }
+};
+
+}  // namespace tidewright::job

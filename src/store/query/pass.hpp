@@ -1,0 +1,45 @@
+// One kind of question, at work on some legs of some trajectories.
+#pragma once
+
+#include "store/query/question.hpp"
+
+namespace tidewright::store::query {
+
+class Pass {
+ public:
+  virtual ~Pass() = default;
+  // Rows of one leg. A row's index is its trajectory's place among the query's chosen ones.
+  virtual Result<> take(std::span<const SliceRow> rows) = 0;
+  virtual void finish(Finding& finding) = 0;
+};
+
+inline auto malformed() { return failure("a node was asked a question that does not fit its job"); }
+
+inline std::size_t records_in(const SliceRow& row) { return row.steps.size() / sizeof(Step); }
+inline Step step_of(const SliceRow& row, std::size_t record) {
+  return load<Step>(row.steps.data() + record * sizeof(Step));
+}
+
+// Tells which of a row's records lie in the periods. Most rows share their steps with the one before.
+class Sieve {
+ public:
+  explicit Sieve(const job::Periods& periods) : periods_(periods) {}
+
+  // Says whether the records differ from the last row's.
+  bool move_to(const SliceRow& row) {
+    if (row.steps.data() == steps_.data() && row.steps.size() == steps_.size()) return false;
+    steps_ = row.steps;
+    records_.clear();
+    for (std::uint32_t record = 0; record < records_in(row); ++record)
+      if (job::includes(periods_, step_of(row, record))) records_.push_back(record);
+    return true;
+  }
+  const std::vector<std::uint32_t>& records() const { return records_; }
+
+ private:
+  const job::Periods& periods_;
+  ByteView steps_;
+  std::vector<std::uint32_t> records_;
+};
+
+}  // namespace tidewright::store::query
