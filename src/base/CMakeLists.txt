@@ -1,2 +1,6 @@
 tidewright_library(base spdlog::spdlog libxxhash.a libzstd.a Threads::Threads)
 target_include_directories(tw_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+if(NOT TIDEWRIGHT_SANITIZE)
+  include(${PROJECT_SOURCE_DIR}/cmake/jemalloc.cmake)
+  link_jemalloc(tw_base)
+endif()

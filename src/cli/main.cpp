@@ -8,9 +8,16 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/heap.hpp"
 #include "cli/commands.hpp"
 
 namespace {
+
+void choose_heap(int argc, char** argv, char**) {
+  if (argc > 1 && std::string_view(argv[1]) == "node") tidewright::use_jemalloc();
+}
+// Before any library's constructors, so that every block is freed where it came from.
+[[gnu::used, gnu::section(".preinit_array")]] void (*const at_start)(int, char**, char**) = choose_heap;
 
 // Declaring every command takes half a millisecond, so if one is named, only that one is declared.
 void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_view named) {

@@ -1,10 +1,10 @@
 #include "dataset/pages.hpp"
 
-#include <malloc.h>
 #include <sys/mman.h>
 
 #include "base/arithmetic.hpp"
 #include "base/bytes.hpp"
+#include "base/heap.hpp"
 
 namespace tidewright::dataset {
 
@@ -12,7 +12,7 @@ void Pages::Unmap::operator()(float* values) const { ::munmap(values, bytes); }
 
 // Otherwise the heap would keep one job's small slabs, beside the next job's large ones.
 Pages::Heap::~Heap() {
-  if (bytes_taken > 16 * MiB) ::malloc_trim(0);
+  if (bytes_taken > 16 * MiB) trim_heaps();
 }
 
 // If none has the right size, it frees as much as the new mapping will take.

@@ -1,0 +1,14 @@
+// Where `new` finds its memory. It is glibc's heap, which catches a double free by a user's physics or a
+// library of file formats. But a node's threads pass most of their buffers to each other, and would spend a
+// sixth of their time in it (journal/the-heap.md).
+#pragma once
+
+namespace tidewright {
+
+// For `new`, and not for `malloc`. Call it before the first `new` of the process.
+void use_jemalloc();
+
+// Gives the free pages of both heaps back to the system.
+void trim_heaps();
+
+}  // namespace tidewright
