@@ -101,14 +101,16 @@ class Cluster:
         *,
         seeds: Any = None,
         release: npt.ArrayLike | None = None,
+        priority: int | None = None,
     ) -> "Job":
         """Checks a job file, or a dict of the same shape, and returns once the job is durable.
 
         `changes` is like --set: {"particles.count": 1000}. `seeds` has a row of x, y, z for each
         particle, and replaces the job's own seeding. `release` has a time for each seed.
+        A job with a higher `priority` than others starts at once, with most of the cores.
         """
         with job_file(job, changes, seeds, release) as path:
-            return Job(self, run("submit", path, "--cluster", self.file).strip())
+            return Job(self, run("submit", path, "--cluster", self.file, *_options(priority=priority)).strip())
 
     def status(self) -> dict[str, Any]:
         """What `tidewright status --json` prints."""

@@ -15,9 +15,11 @@ struct Options {
   std::string cluster_file, job_file, id;
   std::vector<std::string> settings;
   std::optional<double> timeout_s;
+  std::optional<int> priority;
 };
 
-Result<> submit(const Options& options) {
+Result<> submit(Options options) {
+  if (options.priority) options.settings.push_back(fmt::format("priority={}", *options.priority));
   auto submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
   TW_TRY(submission);
@@ -83,6 +85,10 @@ void add_submit(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand("submit", "Check a job, make it durable, and print its id");
   add_job_options(command, options->job_file, options->settings);
   add_cluster_option(command, options->cluster_file);
+  command
+      .add_option("--priority", options->priority,
+                  "From -100 to 100: a higher one starts at once, with most of the cores (default 0)")
+      ->type_name("N");
   command.footer(
       "Examples:\n"
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"

@@ -58,6 +58,7 @@ Json json_of(const JobStatus& job) {
             {"share_done", job.share_done},         {"stored_until", job.stored_until}};
   for (const auto& [key, count] : counts_of(job)) json[key] = count;
   for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
+  json["priority"] = job.priority;
   json["share_stepped"] = job.share_stepped_or_done();
   json["seconds_left"] = job.seconds_left ? Json(*job.seconds_left) : Json();
   add_shortage(json, job.shortage);
@@ -150,10 +151,14 @@ std::string forecast_text(const JobStatus& job) {
 std::string table_of_jobs(const ClusterStatus& cluster) {
   if (cluster.jobs.empty()) return "No jobs.\n";
   std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", "STEPPED", ""}};
+  const bool any_priority =
+      std::ranges::any_of(cluster.jobs, [](const auto& job) { return job.priority != 0; });
+  if (any_priority) rows[0].insert(rows[0].begin() + 3, "PRIORITY");
   for (const JobStatus& job : cluster.jobs) {
     rows.push_back({control::job_id_text(job.id), job.name, std::string(control::name_of(job.state)),
                     percent(job.share_done), std::to_string(job.trajectories), duration_text(job.elapsed_s),
                     forecast_text(job), job.reason});
+    if (any_priority) rows.back().insert(rows.back().begin() + 3, std::to_string(job.priority));
   }
   return table(rows);
 }
@@ -254,6 +259,7 @@ std::string as_text(const JobStatus& job) {
                               bytes_text(static_cast<double>(job.counts.wire_bytes)))},
       {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
+  if (job.priority != 0) rows.push_back({"priority", std::to_string(job.priority)});
   if (job.share_stepped) rows.push_back({"stepped", forecast_text(job)});
   if (job.digest) rows.push_back({"digest", job.digest->hex()});
   return table(rows) + (job.printed.empty() ? "" : "\nThe physics printed:\n" + job.printed);
@@ -295,6 +301,7 @@ std::string as_metrics(const ClusterStatus& cluster) {
   for (const JobStatus& job : cluster.jobs) {
     const std::string labels = fmt::format(R"(id="{}")", control::job_id_text(job.id));
     metrics.add("job_state", fmt::format(R"({},state="{}")", labels, control::name_of(job.state)), 1);
+    metrics.add("job_priority", labels, job.priority);
     metrics.add("job_share_done", labels, job.share_done);
     metrics.add("job_share_stepped", labels, job.share_stepped_or_done());
     if (job.seconds_left) metrics.add("job_seconds_left", labels, *job.seconds_left);

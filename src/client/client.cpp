@@ -8,6 +8,7 @@
 #include "base/wire.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
+#include "client/room.hpp"
 #include "control/keys.hpp"
 #include "physics/seed_sample.hpp"
 
@@ -61,7 +62,7 @@ Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submi
     const Result<> stored = acceptance_in(enquirer.ask(
         ask::UploadSeeds{id, static_cast<std::uint32_t>(first / per_piece),
                          job::pack_seeds(submission.rows_of({first, std::min(first + per_piece, rows)})),
-                         static_cast<std::uint32_t>(divide_up(rows, per_piece))}));
+                         static_cast<std::uint32_t>(divide_up(rows, per_piece)), submission.job.copies}));
     if (stored) continue;
     if (first > 0) std::ignore = enquirer.ask(ask::DropSeeds{id});
     return unavailable(stored.error().message);
@@ -107,6 +108,8 @@ Result<JobId> Client::submit(job::Submission submission) {
   if (control::encode_definition(submission.job).size() > control::definition_bytes_max) {
     return tl::unexpected(control::definition_too_large());
   }
+
+  TW_TRY(check_room(*enquirer_, submission));
 
   const JobId id = connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));

@@ -149,6 +149,7 @@ class Enquirer::Enquiry {
       const auto* error = std::get_if<Error>(&reply.answer);
       if (error != nullptr && error->kind == Error::Kind::unavailable) {
         if (!error->message.empty()) excuse_ = error->message;
+        if (reply.advancing) on_the_link_ = now() - began_;
       } else if (reply.confirmed || never_changes(reply.answer)) {
         return std::move(reply);
       } else if (!fallback_ || reply.version >= fallback_->version) {

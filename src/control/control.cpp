@@ -348,9 +348,7 @@ class Control::Parts final : public platform::Network::Receiver {
       const auto reply = [this, from, number = request.number](Answer answer) {
         links_.reply(from, Reply{number, true, bulletin_.version(), lead_address_, std::move(answer)});
       };
-      if (const Result<> room =
-              coordinator_ && piece->piece == 0 ? coordinator_->check_room(*piece) : Result<>();
-          !room)
+      if (const Result<> room = coordinator_ ? coordinator_->check_room(*piece) : Result<>(); !room)
         return reply(room.error());
       return introduced_ ? intake_.take(*piece, reply) : reply(Error{Error::Kind::unavailable, ""});
     }

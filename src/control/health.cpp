@@ -45,6 +45,9 @@ Health Health::of(const ClusterStatus& cluster) {
        fmt::format("{} chunks have too few copies", all.under_replicated));
   warn([](const JobStatus& job) { return job.state == JobState::repairing && job.shortage == Shortage(); },
        "a done job is being repaired");
+  const auto seed_copies = [](const JobStatus& job) { return job.shortage.value_or(Shortage()).seed_copies; };
+  warn([&](const JobStatus& job) { return seed_copies(job) == 0U; }, "some seeds have no living copy");
+  warn([&](const JobStatus& job) { return seed_copies(job) > 0U; }, "some seeds have too few copies");
   warn(is_uncounted, "copies are not counted until the nodes have checked their disks");
   if (std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
 

@@ -1,5 +1,7 @@
 #include "control/messages.hpp"
 
+#include <fmt/format.h>
+
 #include "base/stored.hpp"
 #include "base/wire.hpp"
 
@@ -15,6 +17,14 @@ Bytes encode_definition(const job::Job& job) { return stored::encode(job); }
 job::SharedJob decode_definition(ByteView bytes) {
   auto job = stored::decode<job::Job>(bytes);
   return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
+}
+
+Error DiskRoom::lacks_room_for_seeds(std::uint64_t bytes, std::uint32_t copies) const {
+  return {
+      Error::Kind::failure,
+      fmt::format("{} copies of the job's seeds take {} MiB more, and the nodes' disks have room for {} MiB: "
+                  "free some, add nodes, or place the particles in the physics' seed()",
+                  copies, divide_up(bytes * copies, MiB), usable_bytes() * copies / MiB)};
 }
 
 std::optional<Glimpse> glimpse_request(ByteView frame) {

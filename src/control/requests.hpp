@@ -20,6 +20,12 @@ namespace ask {
 struct Shape {
   void serialize(auto&) {}
 };
+// Answer: DiskRoom.
+struct Room {
+  std::uint32_t copies = 2;
+
+  void serialize(auto& archive) { archive(copies); }
+};
 // Before Submit, for a job with a seed file: its rows, in pieces, in order. Answer: Accepted, once two disks
 // have it.
 struct UploadSeeds {
@@ -27,8 +33,9 @@ struct UploadSeeds {
   std::uint32_t piece = 0;
   Bytes rows;                // seeds_per_piece() of them, packed; or fewer in the last piece
   std::uint32_t pieces = 1;  // in all
+  std::uint32_t copies = 2;  // that the job asks for
 
-  void serialize(auto& archive) { archive(job, piece, rows, pieces); }
+  void serialize(auto& archive) { archive(job, piece, rows, pieces, copies); }
 };
 // Instead of Submit, if the client gives up. Answer: Accepted.
 struct DropSeeds {
@@ -36,8 +43,8 @@ struct DropSeeds {
 
   void serialize(auto& archive) { archive(job); }
 };
-// Answer: Accepted, once the registry has the job, and two disks its deed and seeds. Its plan must be
-// complete.
+// Answer: Accepted, once the registry has the job, two disks its deed, and its seeds the copies that it asks
+// for. Its plan must be complete.
 struct Submit {
   JobId job = 0;
   job::Job definition;
@@ -122,7 +129,7 @@ struct Drained {
 
 using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
                               ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
-                              ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds>;
+                              ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds, ask::Room>;
 
 struct Accepted {
   void serialize(auto&) {}
@@ -140,9 +147,22 @@ struct Departure {
   void serialize(auto& archive) { archive(hindrance); }
 };
 
+// In bytes of one copy, for a job that asks for so many.
+struct DiskRoom {
+  // Nothing that is refused for lack of room may take these, so they are left for small jobs.
+  static constexpr std::uint64_t kept_bytes = 16 * MiB;
+
+  std::uint64_t free_bytes = 0;
+  std::uint64_t owed_bytes = 0;  // to the jobs that are running
+
+  std::uint64_t usable_bytes() const { return free_bytes - std::min(free_bytes, owed_bytes + kept_bytes); }
+  Error lacks_room_for_seeds(std::uint64_t bytes, std::uint32_t copies) const;
+  void serialize(auto& archive) { archive(free_bytes, owed_bytes); }
+};
+
 // An Error that is `unavailable` means "ask again". Any other is final.
 using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
-                            job::Job, Locations, Confirmed, Departure>;
+                            job::Job, Locations, Confirmed, Departure, DiskRoom>;
 
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply
@@ -157,9 +177,12 @@ struct Reply {
   std::uint64_t version = 0;  // of two unconfirmed answers, the one with the higher version is newer
   std::string coordinator;    // its address, as far as this node knows; or empty
   Answer answer;
-  bool crowded = false;  // this node still hears the coordinator, which is too crowded to answer in time
+  bool crowded = false;    // this node still hears the coordinator, which is too crowded to answer in time
+  bool advancing = false;  // the answer is "not yet", but the work goes on, so the client should not give up
 
-  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer, crowded); }
+  void serialize(auto& archive) {
+    archive(number, confirmed, version, coordinator, answer, crowded, advancing);
+  }
 };
 
 constexpr const char* no_quorum =

@@ -35,12 +35,15 @@ struct Shortage {
   std::uint64_t missing = 0;           // of a job that has been done, with no copy
   std::uint64_t under_replicated = 0;  // with fewer than the job asks for
   bool is_beyond_repair = false;       // some are missing, and cannot be traced again as things are
+  // The fewest living copies of any of its seeds, if it has yet to be traced and asks for more.
+  std::optional<std::uint32_t> seed_copies;
 
   bool operator==(const Shortage&) const = default;
   void fields(auto& visit) {
     visit(1, missing);
     visit(2, under_replicated);
     visit(3, is_beyond_repair);
+    visit(100, seed_copies);
   }
 };
 
@@ -66,6 +69,7 @@ struct JobStatus {
   // The coordinator's estimates, until the job ends. They are never stored.
   std::optional<double> share_stepped, seconds_left;
   std::optional<Shortage> shortage;  // only in a coordinator's answers, once it has counted
+  std::int32_t priority = 0;
 
   double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
   // In a message, roughly.
@@ -93,6 +97,7 @@ struct JobStatus {
     visit(104, share_stepped);
     visit(105, seconds_left);
     visit(120, shortage);
+    visit(121, priority);
   }
 };
 

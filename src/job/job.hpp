@@ -196,7 +196,11 @@ struct Job {
   Physics physics;
   Plan plan;
   std::vector<Grid> grids;
-  std::uint32_t copies = 2;  // of every chunk, before it is done: 2 or 3
+  std::uint32_t copies = 2;   // of every chunk, before it is done: 2 or 3
+  std::int32_t priority = 0;  // a higher one starts at once, and gets most of the threads' time
+  bool overcommit = false;    // it is taken though its results cannot fit on the disks
+  // The room that later jobs should leave for one copy of its results; 0 if that is too little to matter.
+  std::uint64_t result_bytes = 0;
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -255,6 +259,9 @@ struct Job {
     visit(8, plan);
     visit(9, grids);
     visit(120, copies);
+    visit(121, priority);
+    visit(122, overcommit);
+    visit(123, result_bytes);
   }
 };
 

@@ -308,7 +308,8 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
                          const JobReader& read_job) {
   const Section root(table);
-  root.allow_only({"name", "copies", "field", "time", "particles", "release", "physics", "grid", "tuning"});
+  root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
+                   "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
@@ -325,6 +326,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
   job.engine = TIDEWRIGHT_VERSION;
   if (root.has("copies")) job.copies = root.whole("copies", 2, 3);
+  if (root.has("priority")) job.priority = static_cast<std::int32_t>(root.whole("priority", -100, 100));
+  job.overcommit = root.flag("overcommit");
   job.physics = shown_physics_in(physics, folder, on_physics);
   read_any_field(root.section("field"), time, folder, job);
   job.timeline = timeline_in(time, job.field);

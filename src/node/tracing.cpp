@@ -61,8 +61,13 @@ void Tracing::start(JobId id, job::SharedJob job) {
   Run run{.id = id,
           .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
-          .bytes_before = platform_.network.bytes_sent()};
-  for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
+          .bytes_before = platform_.network.bytes_sent(),
+          .priority = job->priority};
+  if (!runs_.empty())
+    run.served =
+        std::ranges::min_element(runs_, {}, [](auto& each) { return each.second.served; })->second.served;
+  for (const auto& [other, running] : runs_)
+    if (running.priority >= run.priority) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, supply_, keeper_, settings_.threads,
@@ -73,6 +78,7 @@ void Tracing::start(JobId id, job::SharedJob job) {
     run.failure = program.error();
   }
   runs_.emplace(id, std::move(run));
+  share_out();
   worked_at_ = platform_.clock.now();
   set_pace();
 }
@@ -81,6 +87,7 @@ void Tracing::stop(JobId id) {
   const auto run = runs_.find(id);
   if (run == runs_.end()) return;
   runs_.erase(run);
+  share_out();
   set_pace();
   announce_load();
 }
@@ -149,11 +156,20 @@ std::size_t Tracing::sum(std::size_t (Traversal::*bytes)() const) const {
   return all;
 }
 
-// An equal share, but an earlier job keeps the shards that it has begun.
-std::size_t Tracing::memory_for(const Traversal& job) const {
+void Tracing::share_out() {
+  std::vector<std::int32_t> priorities;
+  priorities.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) priorities.push_back(run.priority);
+  for (auto& [id, run] : runs_) run.share = JobShare::of(run.priority, priorities);
+}
+
+// Its share, but an earlier job keeps the shards that it has begun.
+std::size_t Tracing::memory_for(const Run& run) const {
+  const Traversal& job = *run.traversal;
   const std::size_t all = settings_.particle_memory_bytes;
   const std::size_t left = all - std::min(all, sum(&Traversal::reserved_bytes) - job.reserved_bytes());
-  return std::min(all / runs_.size(), std::max(left, small_job_bytes));
+  return std::min(static_cast<std::size_t>(static_cast<double>(all) / run.share.memory_divisor),
+                  std::max(left, small_job_bytes));
 }
 
 // Particles wait in whatever the homes leave.
@@ -204,7 +220,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   bool holding_back = false;
   for (Run* run : order) {
     const AtWork at_work(run->id);
-    run->traversal->prepare(memory_for(*run->traversal));
+    run->traversal->prepare(memory_for(*run));
     holding_back |= run->traversal->is_holding_back();
     if (!(work = run->traversal->next_work())) continue;
     // A job that had nothing to do earns no right to keep the others waiting later.
@@ -253,9 +269,9 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   loading_ += work.bricks.time_loading();
   (work.handles_results() ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
-    runs_.at(work.kit->id).served += took;
-    job->finish(work, took);
     Run& run = runs_.at(work.kit->id);
+    run.served += took * run.share.stride;
+    job->finish(work, took);
     if (std::string printed = work.kit->program->printed(); printed != run.printed) {
       run.printed = std::move(printed);
       run.printed_at = platform_.clock.now();

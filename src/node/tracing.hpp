@@ -1,9 +1,10 @@
-// All the jobs that a node is tracing. They share its threads evenly, so a small job does not wait
-// for a large one.
+// All the jobs that a node is tracing. Those of one priority share its threads evenly, so a small job
+// does not wait for a large one.
 #pragma once
 
 #include "control/tracer.hpp"
 #include "node/availability.hpp"
+#include "node/job_shares.hpp"
 #include "node/node.hpp"
 #include "node/restraint.hpp"
 #include "traversal/traversal.hpp"
@@ -40,8 +41,10 @@ class Tracing final : public control::Tracer {
     std::optional<Error> failure;
     std::uint64_t particles = 0;
     std::uint64_t frames_before = 0, bytes_before = 0;
-    platform::Duration served{};
-    std::string printed;  // by the physics
+    std::int32_t priority = 0;
+    JobShare share;
+    platform::Duration served{};  // weighted by its share
+    std::string printed;          // by the physics
     platform::Instant printed_at{};
   };
   struct Inbox final : exchange::Exchange::Reader {
@@ -54,8 +57,9 @@ class Tracing final : public control::Tracer {
   traversal::Traversal* find(JobId id);
   void take(exchange::Topic topic, NodeId from, ByteView letter);
   std::size_t sum(std::size_t (traversal::Traversal::*bytes)() const) const;
-  std::size_t memory_for(const traversal::Traversal& job) const;
+  std::size_t memory_for(const Run& run) const;
   std::size_t waiting_room() const;
+  void share_out();
   void shed();
   void announce_load();
   bool shares_core() const { return threads_per_core_ > 2; }

@@ -38,6 +38,13 @@ class Disk {
   virtual std::uint64_t free_bytes() const = 0;
   // With the room that is spared for others, such as etcd.
   virtual std::uint64_t all_free_bytes() const = 0;
+  struct Volume {
+    std::uint64_t id = 0;  // folders of one machine with the same id share their room, unless it is 0
+    std::uint64_t cache_bytes = 0;  // the most that this node's cache would give back
+
+    bool operator==(const Volume&) const = default;
+  };
+  virtual Volume volume() const { return {}; }
 };
 
 }  // namespace tidewright::platform

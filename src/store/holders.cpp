@@ -95,6 +95,11 @@ Ring::Ring(const View& view) {
   std::ranges::sort(nodes_, {}, by_zone(view));
 }
 
+NodeId Ring::after(const View& view, NodeId node, std::size_t places) const {
+  return node_at(std::ranges::lower_bound(nodes_, by_zone(view)(node), {}, by_zone(view)) - nodes_.begin() +
+                 places);
+}
+
 NodeId Ring::next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
                          const std::function<bool(NodeId)>& usable, std::uint32_t turn, Spread spread) const {
   if (nodes_.empty()) return no_node;

@@ -46,6 +46,12 @@ class Ring {
 
   std::size_t size() const { return nodes_.size(); }
   Spread spread() const { return spread_; }
+  // Numbers go round it evenly, however many ids belong to nodes that have gone. Both give no_node if it is
+  // empty.
+  NodeId node_at(std::uint64_t number) const {
+    return nodes_.empty() ? no_node : nodes_[number % nodes_.size()];
+  }
+  NodeId after(const membership::View& view, NodeId node, std::size_t places) const;
 
   // The best of them for one more copy, or no_node. `anchor` is the shard's home, or any one of its holders,
   // and `turn` chooses its first partner. The node has a disk that none of `holders` has, and another zone

@@ -47,6 +47,7 @@ class Log {
 
   // Why a chunk of this size cannot be written now; empty if it can.
   std::string fault(std::size_t bytes) const;
+  std::uint64_t reserve_bytes() const { return reserve_bytes_; }
   bool failing() const { return !failure_.empty(); }
   std::size_t unsynced_bytes() const { return unsynced_bytes_; }
   platform::Duration busy_for() const;

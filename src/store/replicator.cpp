@@ -84,7 +84,7 @@ bool Replicator::advance(Pending& pending) {
   // All of a job's seeds come through one node.
   const ChunkKey key = pending.ticket.key;
   const NodeId anchor = holds_seeds(load<ChunkHeader>(pending.chunk->data()).tally)
-                            ? static_cast<NodeId>((key.job + key.shard) % view_->members.size())
+                            ? ring_.node_at(key.job + key.shard)
                             : self_;
   while (!stored_twice(*view_, planned, spread)) {
     std::size_t passed_over = 0;

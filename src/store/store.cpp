@@ -278,7 +278,9 @@ DiskHealth Store::health() const {
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.inventory().bytes(),
           .checked = is_checked(),
-          .fault = parts_->disk.has_hung() ? hung : shelf.fault()};
+          .fault = parts_->disk.has_hung() ? hung : shelf.fault(),
+          .reserve_bytes = parts_->shelf.log().reserve_bytes(),
+          .volume = parts_->platform.disk.volume()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

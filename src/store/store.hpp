@@ -20,10 +20,14 @@ struct DiskHealth {
   std::uint64_t held_bytes = 0;
   // Until the files found at start have been read, the inventory lacks some of what is there.
   bool checked = false;
-  std::string fault;  // why it takes no chunks just now; empty if it does. It clears by itself.
+  std::string fault;                // why it takes no chunks just now; empty if it does. It clears by itself.
+  std::uint64_t reserve_bytes = 0;  // of those that are free; chunks never take them
+  platform::Disk::Volume volume;
 
   bool operator==(const DiskHealth&) const = default;
-  void serialize(auto& archive) { archive(free_bytes, held_bytes, checked, fault); }
+  void serialize(auto& archive) {
+    archive(free_bytes, held_bytes, checked, fault, reserve_bytes, volume.id, volume.cache_bytes);
+  }
 };
 
 // Asks a holder to give another node the legs of a shard that it lacks.

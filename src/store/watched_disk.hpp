@@ -36,6 +36,7 @@ class WatchedDisk final : public platform::Disk {
   void remove(const std::string& name, Done<> done) override {
     disk_.remove(name, watched(changes_, std::move(done)));
   }
+  Volume volume() const override { return disk_.volume(); }
   std::uint64_t free_bytes() const override { return disk_.free_bytes(); }
   std::uint64_t all_free_bytes() const override { return disk_.all_free_bytes(); }
 

@@ -192,10 +192,12 @@ def test_a_member_keeps_its_seat_and_its_data_until_it_has_room(root, begin, tmp
     assert not (rig.data(2) / "etcd/data.old").exists()
 
 
-def check_that_etcd_takes_no_seeds(call, folder, databases):
-    """The store takes them or refuses them, and either way etcd is left as it was."""
-    large = call("submit", job_with_seeds(folder, 3_000_000))
-    assert large.returncode == 0 or (large.returncode == 1 and "the job's seeds take" in large.stderr), large.stderr
+def check_that_etcd_takes_no_seeds(call, folder, databases, rows_that_fit):
+    """The store takes those that fit and refuses those that do not, and etcd is left as it was."""
+    large = call("submit", job_with_seeds(folder, 12_000_000), "--set", "overcommit=true")
+    assert large.returncode == 1 and "the job's seeds take" in large.stderr, large.stderr
+    taken = call("submit", job_with_seeds(folder, rows_that_fit))
+    assert taken.returncode == 0, taken.stderr
     sizes = [database.stat().st_size for database in folder.glob(f"{databases}/member/snap/db")]
     assert len(sizes) == 3 and max(sizes) < 4 << 20
     small = call("submit", write_job(folder, particles={"count": 50}))
@@ -206,7 +208,7 @@ def check_that_etcd_takes_no_seeds(call, folder, databases):
 def test_seeds_cannot_fill_the_disks_of_members(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
     accepts_a_job(rig)
-    check_that_etcd_takes_no_seeds(rig.call, tmp_path, "nodes/*/data/etcd/data")
+    check_that_etcd_takes_no_seeds(rig.call, tmp_path, "nodes/*/data/etcd/data", 2_000_000)
     assert not rig.stopped_by_themselves()
 
 
@@ -216,7 +218,7 @@ def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
     try:
         cluster.up(2, 1).trace(write_job(tmp_path, particles={"count": 50}))
         check_that_etcd_takes_no_seeds(
-            lambda *words: cluster(*words, expect=None), tmp_path, "disk/cluster/etcd/*/data"
+            lambda *words: cluster(*words, expect=None), tmp_path, "disk/cluster/etcd/*/data", 200_000
         )
         Etcd(cluster.file).await_votes()
     finally:
@@ -242,11 +244,10 @@ def test_small_seed_files_need_no_room_in_the_log(root, begin, tmp_path):
         taken.append(answer.stdout.strip())
     assert [len(list(rig.data(node).glob("etcd/data/member/wal/*.wal"))) for node in rig.etcd_nodes] == [1, 1, 1]
     assert len(taken) > 40 and "disks" in answer.stderr  # more than a file of the log holds
-    small = write_job(tmp_path, particles={"count": 50})
-    if rig.call("submit", small).returncode != 0:
-        assert all(rig.call("delete", job_id).returncode == 0 for job_id in taken[:10])
-        assert rig.call("submit", small).returncode == 0
-        pytest.xfail("seeds fill the disks, so a small job is refused until others are deleted")
+    small = rig.call("submit", write_job(tmp_path, particles={"count": 50}))
+    assert small.returncode == 0, small.stderr
+    assert rig.call("wait", small.stdout.strip()).returncode == 0
+    assert rig.call("wait", taken[-1]).returncode == 0
 
 
 def test_seeds_that_fit_in_the_log_are_taken_on_a_small_disk(root, tmp_path):

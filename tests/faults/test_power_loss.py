@@ -123,7 +123,7 @@ def test_without_two_disks_with_room_the_job_pauses_and_then_resumes(separate, s
 def test_etcd_members_return_to_disks_that_results_have_filled(separate):
     with separate(3, with_disks=True) as trial:
         rig, job = trial.rig, varied.laden(trial.folder, "laden", 1200, backward=False)
-        job.settings = ("tuning.leg_steps=3",)  # its States then need more than all the disks
+        job.settings = ("tuning.leg_steps=3", "overcommit=true")  # its States then need more than all the disks
         trial.submit(job)
         trial.await_status(job, lambda status: "full" in (status["reason"] or ""), "the disks are full")
         assert trial.clients.read(job, (0, 8))["runs"]

@@ -1,9 +1,12 @@
 #include "control/coordinator/coordinator.hpp"
 
+#include "control/coordinator/disk_room.hpp"
+
 namespace tidewright::control {
 namespace {
 
-constexpr std::size_t traced_jobs_max = 8;
+// Each priority has its own queue. If that makes too many, the last job of the lowest goes back to wait.
+constexpr std::size_t traced_jobs_max = 8, traced_jobs_of_all_priorities_max = 16;
 // Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
 constexpr std::size_t hindered_jobs_max = 8;
 constexpr Duration set_aside_for = 15s;
@@ -150,6 +153,10 @@ void Coordinator::on_request(platform::Peer from, Request request) {
   links_.reply(from, Reply{request.number, false, 0, self_.address, starting});
 }
 
+Result<> Coordinator::check_room(const ask::UploadSeeds& piece) const {
+  return informed_ ? check_upload(piece, room_for(piece.copies, nodes_->census(), supervisors_)) : Result<>();
+}
+
 void Coordinator::on_new_incarnation(NodeId node) {
   for (auto& [id, supervisor] : supervisors_) supervisor.forget(node);
   for (auto& [id, held] : unclaimed_)
@@ -289,20 +296,22 @@ void Coordinator::provide_for(Supervisor& job) {
 // Of the open jobs, or of the repairs. One that is under way goes on, since to stop it would lose its legs.
 // A failure ends an open job. A repair is set aside for it, and so begins afresh: the cause may be mended.
 std::set<JobId> Coordinator::choose_traced(bool open, const Census& census) {
-  std::set<std::tuple<bool, Duration, std::uint64_t, JobId>> line;
+  std::set<std::tuple<std::int64_t, bool, Duration, std::uint64_t, JobId>> line;
   for (const auto& [id, job] : supervisors_) {
     if (job.is_open() != open || !job.can_be_traced()) continue;
-    line.emplace(!job.is_traced(), job.is_traced() ? 0s : job.set_aside_at(), job.place(), id);
+    line.emplace(-std::int64_t{job.outline().priority}, !job.is_traced(),
+                 job.is_traced() ? 0s : job.set_aside_at(), job.place(), id);
   }
   std::set<JobId> chosen;
+  std::map<std::int64_t, std::size_t> of_rank;
   std::size_t hindered = 0;
-  for (const auto& [waits, set_aside_at, place, id] : line) {
+  for (const auto& [rank, waits, set_aside_at, place, id] : line) {
     Supervisor& job = supervisors_.at(id);
-    if (waits) {
-      if (chosen.size() - hindered < traced_jobs_max && census.now - set_aside_at > set_aside_for)
-        chosen.insert(id);
-    } else if (!outlook_.trouble.empty() || !job.is_hindered(census)) {
+    if (waits && (of_rank[rank] >= traced_jobs_max || census.now - set_aside_at <= set_aside_for)) continue;
+    if (waits || !outlook_.trouble.empty() || !job.is_hindered(census)) {
+      if (chosen.size() - hindered >= traced_jobs_of_all_priorities_max) continue;
       chosen.insert(id);
+      ++of_rank[rank];
     } else if (hindered < hindered_jobs_max && (open || !job.was_given_up(census))) {
       chosen.insert(id);
       ++hindered;
@@ -347,7 +356,7 @@ OrdersByNode Coordinator::reconcile() {
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
     leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
     if (informed_ && supervisor.state() != JobState::deleted)
-      seeds_.spread(id, leave.checking, census, orders);
+      seeds_.spread(id, supervisor.outline(), leave.checking && !supervisor.can_be_traced(), census, orders);
     supervisor.reconcile(
         census, leave,
         [&](std::uint32_t shard) {

@@ -14,9 +14,7 @@ class Coordinator final : private Nodes::Listener {
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
   void on_deed(FetchedDeed fetched);
-  Result<> check_room(const ask::UploadSeeds& first) const {
-    return informed_ ? SeedFiles::check_room(first.pieces, nodes_->census()) : Result<>();
-  }
+  Result<> check_room(const ask::UploadSeeds& piece) const;
   bool registry_went_back() const { return tenure_.went_back(); }
   // Its owner should then destroy it. Until then it can do no harm.
   bool deposed() const { return tenure_.deposed(); }

@@ -99,6 +99,15 @@ bool Deeds::is_on_a_living_node(JobId id) const {
          });
 }
 
+std::uint32_t Deeds::copies(JobId id) const {
+  if (!jobs_.contains(id)) return 0;
+  const Census census = nodes_.census();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, filed] : jobs_.at(id).filed)
+    if (census.view.stays(node) && filed.defined) nodes.push_back(node);
+  return store::count_copies(census.view, nodes, census.spread());
+}
+
 // Those that have chunks, seeds or an earlier deed. If they are too few or too slow, others stand in.
 std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stamp) {
   const Census census = nodes_.census();
@@ -120,7 +129,7 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   const auto usable = [&](NodeId node) {
     return census.nodes[node].status.disk.fault.empty() && !involved.contains(node);
   };
-  const auto anchor = static_cast<NodeId>(job.id() % census.view.members.size());
+  const NodeId anchor = census.ring.node_at(job.id());
   for (bool enough = store::stored_twice(census.view, nodes, census.spread()); !enough || spares-- > 0;) {
     NodeId next = census.ring.next_holder(census.view, anchor, nodes, usable);
     if (next == no_node) next = census.ring.next_holder(census.view, anchor, {}, usable);

@@ -30,6 +30,7 @@ class Deeds {
   // The same without the nodes that are draining.
   bool outlasts_drain(JobId id) const { return is_safe(id, &membership::View::stays); }
   bool is_on_a_living_node(JobId id) const;
+  std::uint32_t copies(JobId id) const;  // of its definition, on nodes that stay
   // Whether nodes know better than the registry, which is about to be put right.
   bool is_returning(JobId id) const;
   bool is_any_returning() const { return !returning_.empty(); }

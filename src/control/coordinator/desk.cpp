@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/coordinator/disk_room.hpp"
+
 namespace tidewright::control {
 namespace {
 
@@ -155,7 +157,9 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const auto* drained = std::get_if<ask::Drained>(&question);
   std::optional<Answer> answer =
       drained != nullptr ? judge_departure(ticket, *drained) : look_up(question, waited);
-  if (answer) reply(ticket, std::move(*answer), confirmed);
+  const bool advancing =
+      std::holds_alternative<ask::Submit>(question) && seeds_.is_growing(*id, nodes_.census());
+  if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
   return answer.has_value();
 }
 
@@ -163,6 +167,8 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (std::holds_alternative<ask::Shape>(question)) {
     return outlook_.trouble.empty() ? Answer(shape()) : not_now(outlook_.trouble);
   }
+  if (const auto* room = std::get_if<ask::Room>(&question))
+    return room_for(room->copies, nodes_.census(), supervisors_);
   if (const auto* page = std::get_if<ask::Cluster>(&question)) return cluster(page->first_job);
   if (std::holds_alternative<ask::Load>(question)) return nodes_.load_history();
   if (const auto* change = std::get_if<ask::SetService>(&question))
@@ -179,7 +185,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (std::holds_alternative<ask::Submit>(question)) return judge_submission(supervisor, waited);
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
-    return supervisor.status(nodes_.census());
+    return status_of(supervisor, nodes_.census());
   }
   if (std::holds_alternative<ask::Cancel>(question) && supervisor.state() == JobState::cancelled) {
     const bool is_kept = deeds_.is_safe(id) || waited > erasure_max || !outlook_.trouble.empty();
@@ -209,11 +215,24 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 // A move leaves the registry behind, so a job is taken only once the disks have all of it.
 std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) const {
   const Census census = nodes_.census();
-  if (!seeds_.awaits_copies(job.id(), census) && deeds_.is_safe(job.id()) &&
-      (!job.is_open() || seeds_.has_copies(job.id(), job.outline(), 2, census)))
+  // Seeds are of no use without the deed.
+  const bool needs_seeds = job.is_open() && job.outline().seeding.listed;
+  if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
+      (!needs_seeds || (deeds_.copies(job.id()) >= job.outline().copies &&
+                        seeds_.confirm_copies(job.id(), job.outline(), census))))
     return Accepted{};
   if (waited < fresh_for) return std::nullopt;
-  return not_now(outlook_.trouble.empty() ? "the job is not yet on two nodes' disks" : outlook_.trouble);
+  return not_now(outlook_.trouble.empty()
+                     ? fmt::format("the job is not yet on {} nodes' disks",
+                                   needs_seeds && job.outline().copies > 2 ? "three" : "two")
+                     : outlook_.trouble);
+}
+
+JobStatus Desk::status_of(const Supervisor& job, const Census& census) const {
+  JobStatus status = job.status(census);
+  if (status.shortage && job.can_be_traced())
+    status.shortage->seed_copies = seeds_.shortfall(job.id(), job.outline(), census.now);
+  return status;
 }
 
 // Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
@@ -288,7 +307,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
       status.more_from = each->first;
       break;
     }
-    JobStatus& job = by_place.emplace(each->second.place(), each->second.status(census))->second;
+    JobStatus& job = by_place.emplace(each->second.place(), status_of(each->second, census))->second;
     job.printed.clear();
     bytes += job.bytes();
   }
@@ -304,10 +323,11 @@ void Desk::wait(const Ticket& ticket, Question question) {
   if (waiting_.size() < waiting_max) waiting_.emplace_back(ticket, std::move(question));
 }
 
-void Desk::reply(const Ticket& ticket, Answer answer, bool confirmed) {
+void Desk::reply(const Ticket& ticket, Answer answer, bool confirmed, bool advancing) {
   const membership::View& view = nodes_.view();
-  links_.reply(ticket.from, Reply{ticket.number, confirmed, nodes_.editor().version() + 1,
-                                  view.members[view.coordinator].address, std::move(answer)});
+  links_.reply(ticket.from,
+               Reply{ticket.number, confirmed, nodes_.editor().version() + 1,
+                     view.members[view.coordinator].address, std::move(answer), false, advancing});
 }
 
 }  // namespace tidewright::control

@@ -44,8 +44,10 @@ class Desk {
   job::ClusterShape shape() const;
   ClusterStatus cluster(JobId first_job) const;
 
+  JobStatus status_of(const Supervisor& job, const Census& census) const;
+
   void wait(const Ticket& ticket, Question question);
-  void reply(const Ticket& ticket, Answer answer, bool confirmed = true);
+  void reply(const Ticket& ticket, Answer answer, bool confirmed = true, bool advancing = false);
 
   platform::Platform platform_;
   Links& links_;

@@ -41,6 +41,9 @@ job::Job outline_of(const job::Job& job) {
   job::Job outline{.engine = job.engine, .timeline = job.timeline, .seeding = job.seeding, .plan = job.plan};
   outline.field.members = job.field.members;
   outline.copies = job.copies;
+  outline.priority = job.priority;
+  outline.overcommit = job.overcommit;
+  outline.result_bytes = job.result_bytes;
   outline.seeding.releases = {};  // they may be thousands, and the record is written with every change
   outline.seeding.earlier_sources = {};
   return outline;
@@ -241,7 +244,8 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
                    .submitted_at = platform_.clock.calendar_seconds(),
                    .stored_until = job.timeline.start,
                    .field_bytes = job.field_bytes(),
-                   .calendar = job.field.calendar};
+                   .calendar = job.field.calendar,
+                   .priority = job.priority};
   record.place = ++last_place_;
   record.outline = outline_of(job);
   write_definition({record}, std::move(definition), 0, std::move(done));

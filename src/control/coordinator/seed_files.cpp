@@ -1,7 +1,5 @@
 #include "control/coordinator/seed_files.hpp"
 
-#include <fmt/format.h>
-
 #include "store/seeds.hpp"
 
 namespace tidewright::control {
@@ -16,6 +14,12 @@ constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s, cop
 constexpr std::uint64_t small_share = 16;  // a file is small for a disk that has room for so many
 constexpr std::size_t pieces_on_etcd_nodes_max = 4 * GiB / seed_piece_bytes;
 
+std::uint64_t pieces_of(const job::Job& outline) {
+  return outline.seeding.listed
+             ? divide_up(outline.seed_rows(), seeds_per_piece(outline.seeding.columns.size()))
+             : 0;
+}
+
 // They get all of a file that is not huge. Then whatever etcd outlives, and so the job, its seeds do too.
 std::vector<NodeId> etcd_nodes(std::size_t pieces, const Census& census) {
   std::vector<NodeId> nodes;
@@ -25,21 +29,6 @@ std::vector<NodeId> etcd_nodes(std::size_t pieces, const Census& census) {
 }
 
 }  // namespace
-
-Result<> SeedFiles::check_room(std::uint32_t pieces, const Census& census) {
-  std::uint64_t free_bytes = 0;
-  for (NodeId node = 0; node < census.nodes.size(); ++node) {
-    if (!census.view.stays(node)) continue;
-    if (!census.nodes[node].status.ready) return {};
-    free_bytes += census.nodes[node].status.disk.free_bytes;
-  }
-  const std::uint64_t bytes = 2 * seed_piece_bytes * (std::max(pieces, 1U) - 1);
-  if (bytes <= free_bytes) return {};
-  return failure(fmt::format(
-      "two copies of the job's seeds take {} MiB, and the nodes' disks have {} MiB free: free some, "
-      "add nodes, or place the particles in the physics' seed()",
-      bytes / MiB, free_bytes / MiB));
-}
 
 bool SeedFiles::report(NodeId node, store::ShardKey key, std::span<const store::Holding> holdings,
                        Duration now) {
@@ -93,14 +82,22 @@ bool SeedFiles::has_all(JobId id, const job::Job& outline,
     if (number != in_a_row || !will_do(piece)) break;
     ++in_a_row;
   }
-  return in_a_row >= divide_up(outline.seed_rows(), seeds_per_piece(outline.seeding.columns.size()));
+  return in_a_row >= pieces_of(outline);
 }
 
-bool SeedFiles::has_copies(JobId id, const job::Job& outline, std::uint32_t copies,
-                           const Census& census) const {
-  return has_all(id, outline, [&](const Piece& piece) {
-    return store::count_copies(census.view, counted(piece, census.view), census.spread()) >= copies;
+bool SeedFiles::confirm_copies(JobId id, const job::Job& outline, const Census& census) {
+  const bool has_them = has_all(id, outline, [&](const Piece& piece) {
+    return store::count_copies(census.view, counted(piece, census.view), census.spread()) >= outline.copies;
   });
+  if (has_them && files_.contains(id)) files_.at(id).fewest = files_.at(id).fewest_so_far = outline.copies;
+  return has_them;
+}
+
+std::optional<std::uint32_t> SeedFiles::shortfall(JobId id, const job::Job& outline, Duration now) const {
+  if (!outline.seeding.listed) return std::nullopt;
+  if (has_lacked(id, now) || !files_.contains(id) || files_.at(id).pieces.size() < pieces_of(outline))
+    return 0;
+  return files_.at(id).fewest < outline.copies ? std::optional(files_.at(id).fewest) : std::nullopt;
 }
 
 bool SeedFiles::claim(JobId id, const job::Job& outline, const Census& census) {
@@ -145,26 +142,32 @@ bool SeedFiles::has_lacked(JobId id, Duration now) const {
   return lacked_at_.contains(id) && now - lacked_at_.at(id) < lack_forgotten_after;
 }
 
-std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std::span<const NodeId> members,
-                                       const Census& census) {
+std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std::uint32_t copies,
+                                       std::span<const NodeId> members, const Census& census) {
   const membership::View& view = census.view;
   const std::vector<NodeId> sources = living(piece, view);
-  if (sources.empty()) return {};
+  if (sources.empty() || census.ring.size() == 0) return {};
   const std::size_t nodes = census.ring.size();
   const std::size_t wanted =
       std::min(nodes, std::clamp(pieces_each_node * nodes / file.pieces.size(), copies_min, copies_max));
   std::vector<NodeId> planned = counted(piece, view);
+  // What a node has yet to check is not made again, unless a client waits for it.
+  for (const Copy& copy : piece)
+    if (!file.awaited_since && !copy.synced && view.stays(copy.node) &&
+        !census.nodes[copy.node].status.disk.checked)
+      planned.push_back(copy.node);
   const auto held = std::ssize(planned);
-  // Copies that no job can ask for never take a disk past half full, unless they are small.
+  // Copies that the job has not asked for never take a disk past half full, unless they are small.
   const auto has_room = [&](NodeId node) {
     const NodeStatus& status = census.nodes[node].status;
-    return status.ready && status.disk.fault.empty() &&
-           (planned.size() < store::copies_max ||
-            status.disk.free_bytes >
-                std::min(status.disk.held_bytes, small_share * file.pieces.size() * seed_piece_bytes));
+    const store::DiskHealth& disk = status.disk;
+    return status.ready && disk.fault.empty() &&
+           (disk.free_bytes >
+                disk.reserve_bytes +
+                    std::min(disk.held_bytes, small_share * file.pieces.size() * seed_piece_bytes) ||
+            store::count_copies(view, planned, census.spread()) < copies);
   };
-  const auto anchor =
-      static_cast<NodeId>((sources[0] + file.rounds / rounds_each_target) % view.members.size());
+  const NodeId anchor = census.ring.after(view, sources[0], file.rounds / rounds_each_target);
   // After a move, or a change of zones, there may be enough copies and all in one place.
   const auto apart = static_cast<std::uint32_t>(std::min<std::size_t>(wanted, store::copies_max));
   while (planned.size() < wanted || store::count_copies(view, planned, census.spread()) < apart) {
@@ -179,20 +182,28 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
   return {planned.begin() + held, planned.end()};
 }
 
-bool SeedFiles::awaits_copies(JobId id, const Census& census) {
+bool SeedFiles::is_growing(JobId id, const Census& census) const {
+  return files_.contains(id) && census.now - files_.at(id).grown_at <= copies_awaited_for + census.pace.slack;
+}
+
+bool SeedFiles::awaits_copies(JobId id, const job::Job& outline, const Census& census) {
   if (!files_.contains(id)) return false;
   File& file = files_.at(id);
   if (!file.awaited_since) file.awaited_since = census.now;
-  if (census.now - *file.awaited_since > copies_awaited_for) return false;
+  if (census.now - *file.awaited_since > copies_awaited_for && !is_growing(id, census)) return false;
   const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
-  return std::ranges::any_of(
-      file.pieces, [&](const auto& each) { return !targets(file, each.second, members, census).empty(); });
+  for (auto each = file.pieces.lower_bound(file.awaited); each != file.pieces.end(); ++each) {
+    file.awaited = each->first;
+    if (!targets(file, each->second, outline.copies, members, census).empty()) return true;
+  }
+  return false;
 }
 
-void SeedFiles::spread(JobId id, bool checking, const Census& census, OrdersByNode& orders) {
+void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const Census& census,
+                       OrdersByNode& orders) {
   if (!files_.contains(id)) return;
   File& file = files_.at(id);
-  if (census.now < file.due || (checking && !file.awaited_since)) return;
+  if (census.now < file.due || (can_wait && !file.awaited_since)) return;
   file.due = census.now + round_time + census.pace.slack;
   const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
 
@@ -201,16 +212,19 @@ void SeedFiles::spread(JobId id, bool checking, const Census& census, OrdersByNo
   auto each = file.pieces.lower_bound(file.next);
   for (; each != file.pieces.end() && looked++ < pieces_each_round && tried < orders_each_round; ++each) {
     const std::vector<NodeId> sources = living(each->second, census.view);
+    file.fewest_so_far =
+        std::min(file.fewest_so_far, store::count_copies(census.view, sources, census.spread()));
     if (sources.empty()) continue;
     const NodeId source = sources[(each->first + file.rounds) % sources.size()];
     if (given[source] >= orders_each_node) continue;
-    for (const NodeId target : targets(file, each->second, members, census)) {
+    for (const NodeId target : targets(file, each->second, outline.copies, members, census)) {
       orders[source].copy.push_back({store::seeds_id(id), each->first, 0, 1, target});
       ++given[source];
       ++tried;
     }
   }
   file.next = each == file.pieces.end() ? 0 : each->first;
+  if (each == file.pieces.end()) file.fewest = std::exchange(file.fewest_so_far, store::copies_max);
   file.rounds += tried > 0 ? 1 : 0;
 }
 

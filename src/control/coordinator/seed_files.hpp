@@ -8,18 +8,18 @@ namespace tidewright::control {
 
 class SeedFiles {
  public:
-  // Whether the disks could take two copies of an upload.
-  static Result<> check_room(std::uint32_t pieces, const Census& census);
-
   // Returns false if these are no seeds.
   bool report(NodeId node, store::ShardKey key, std::span<const store::Holding> holdings, Duration now);
   void forget(NodeId node);
 
-  // Whether the living nodes that stay have so many copies of every piece.
-  bool has_copies(JobId id, const job::Job& outline, std::uint32_t copies, const Census& census) const;
-  // For a job that is about to be acknowledged: whether to wait for more copies. That is so for a few seconds
-  // at most, since a node that is to take one may be paused or cut off.
-  bool awaits_copies(JobId id, const Census& census);
+  // These three are for a job that is about to be acknowledged. It must have the copies that it asks for, on
+  // living nodes that stay. The further ones are awaited only while some are being made, since a node that is
+  // to take one may be paused or cut off.
+  bool confirm_copies(JobId id, const job::Job& outline, const Census& census);
+  bool awaits_copies(JobId id, const job::Job& outline, const Census& census);
+  bool is_growing(JobId id, const Census& census) const;
+  // The fewest copies that a piece had when they were last counted, if the job asks for more.
+  std::optional<std::uint32_t> shortfall(JobId id, const job::Job& outline, Duration now) const;
   // For a job that is about to be taken. False unless a living node has each piece, and will go on having it.
   bool claim(JobId id, const job::Job& outline, const Census& census);
   std::vector<NodeId> living_holders(JobId id, const membership::View& view) const;
@@ -35,9 +35,8 @@ class SeedFiles {
   // Whether that has lately been so.
   bool has_lacked(JobId id, Duration now) const;
 
-  // Once a pulse, for each job that is not deleted. A node that is `checking` its disk may yet show copies,
-  // but not of a new job.
-  void spread(JobId id, bool checking, const Census& census, OrdersByNode& orders);
+  // Once a pulse, for each job that is not deleted. One that `can_wait` gets no copies for now.
+  void spread(JobId id, const job::Job& outline, bool can_wait, const Census& census, OrdersByNode& orders);
   // Its client has given up.
   void abandon(JobId id);
   // Once a pulse: has uploads removed that no job came of.
@@ -56,16 +55,19 @@ class SeedFiles {
     Duration grown_at{};
     std::optional<Duration> awaited_since;
     bool is_abandoned = false;
-    Duration due{};            // for the next orders
-    std::uint32_t rounds = 0;  // of orders, since a copy was last made
-    std::uint32_t next = 0;    // the piece with which the next round begins
+    Duration due{};             // for the next orders
+    std::uint32_t rounds = 0;   // of orders, since a copy was last made
+    std::uint32_t next = 0;     // the piece with which the next round begins
+    std::uint32_t awaited = 0;  // the pieces before this have had all their copies
+    // The fewest copies of a piece in the last pass over them all, and so far in this one.
+    std::uint32_t fewest = store::copies_max, fewest_so_far = store::copies_max;
   };
 
   static std::vector<NodeId> living(const Piece& piece, const membership::View& view);
   static std::vector<NodeId> counted(const Piece& piece, const membership::View& view);
   // The nodes that should get the piece yet, with those of etcd's `members` that lack it.
-  static std::vector<NodeId> targets(const File& file, const Piece& piece, std::span<const NodeId> members,
-                                     const Census& census);
+  static std::vector<NodeId> targets(const File& file, const Piece& piece, std::uint32_t copies,
+                                     std::span<const NodeId> members, const Census& census);
   bool has_all(JobId id, const job::Job& outline, const std::function<bool(const Piece&)>& will_do) const;
 
   std::map<JobId, File> files_;

@@ -198,9 +198,11 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(EventLoop& loop, const fs::path& folder, FolderLock lock, std::uint64_t spared_bytes)
+  FolderDisk(EventLoop& loop, const fs::path& folder, FolderLock lock, std::uint64_t spared_bytes,
+             std::uint64_t cache_bytes)
       : folder_(folder),
         spared_bytes_(spared_bytes),
+        cache_bytes_(cache_bytes),
         lock_(std::move(lock)),
         writer_(folder),
         changes_(make_background(loop)),
@@ -232,6 +234,15 @@ class FolderDisk final : public Disk {
     struct statvfs status {};
     return ::fstatvfs(lock_.folder.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
   }
+  Volume volume() const override {
+    struct stat folder {};
+    struct statvfs space {};
+    if (::fstat(lock_.folder.get(), &folder) != 0 ||
+        (cache_bytes_ > 0 && ::fstatvfs(lock_.folder.get(), &space) != 0))
+      return {};
+    return {folder.st_dev,
+            std::min<std::uint64_t>(cache_bytes_, (space.f_blocks - space.f_bfree) * space.f_frsize)};
+  }
 
  private:
   // What has been put at its path may be a backup, or another node's.
@@ -252,7 +263,7 @@ class FolderDisk final : public Disk {
   }
 
   fs::path folder_;
-  std::uint64_t spared_bytes_;
+  std::uint64_t spared_bytes_, cache_bytes_;
   FolderLock lock_;
   Writer writer_;
   std::unique_ptr<Background> changes_, reads_;
@@ -291,10 +302,11 @@ Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
   return file;
 }
 
-Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder, std::uint64_t spared_bytes) {
+Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder, std::uint64_t spared_bytes,
+                                        std::uint64_t cache_bytes) {
   auto lock = lock_folder(folder, lock_patience);
   TW_TRY(lock);
-  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock), spared_bytes);
+  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock), spared_bytes, cache_bytes);
 }
 
 }  // namespace tidewright::platform

@@ -30,7 +30,7 @@ Result<Descriptor> lock_against_other_machines(const std::filesystem::path& fold
 // Creates the folder if need be, and fails if another process is using it. Subfolders are ignored.
 // `spared_bytes` are left for another program, and do not count as free.
 Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const std::filesystem::path& folder,
-                                        std::uint64_t spared_bytes = 0);
+                                        std::uint64_t spared_bytes = 0, std::uint64_t cache_bytes = 0);
 
 // A call that no member of etcd can answer ends as `unavailable`.
 std::unique_ptr<Registry> make_registry(EventLoop& loop, const ClusterFile& cluster);

@@ -1,6 +1,7 @@
 // Seeds lie in the store, and the registry has none of them.
 #include "store/seeds.hpp"
 
+#include "control/health.hpp"
 #include "control/keys.hpp"
 #include "unit/control/cluster.hpp"
 
@@ -17,6 +18,88 @@ job::Job upload(Cluster& cluster, JobId id, std::uint32_t legs) {
 }
 
 int copies(const Cluster& cluster, JobId id) { return cluster.least_copies(store::seeds_id(id), 1, 1); }
+
+Health health(Cluster& cluster) { return Health::of(std::get<ClusterStatus>(cluster.ask(ask::Cluster{}))); }
+
+// Its rows fill so many pieces.
+job::Job upload_large(Cluster& cluster, std::uint32_t pieces, std::uint32_t copies) {
+  job::Job job = Cluster::make_job(1, 1000);
+  job.seeding.listed = true;
+  job.seeding.columns.resize(8000);
+  job.seeding.count = pieces * seeds_per_piece(job.seeding.columns.size());
+  job.plan.shard_size = job.seeding.count;
+  job.copies = copies;
+  for (std::uint32_t piece = 0; piece < pieces; ++piece)
+    EXPECT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(seed_piece_bytes), pieces, copies})));
+  return job;
+}
+
+TEST(Seeds, HaveTheCopiesThatTheirJobAsksForHoweverLongEachTakes) {
+  Cluster cluster(6, 1, 2);
+  const job::Job job = upload_large(cluster, 2, 3);
+  cluster.world.conditions.disk.bytes_per_second = 1e5;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  for (std::size_t host = 0; host < 3; ++host) {
+    std::set<std::uint32_t> pieces;
+    bool has_deed = false;
+    for (const std::size_t node : {2 * host, 2 * host + 1}) {
+      has_deed |= cluster.nodes[node].store->deeds().contains(1);
+      for (const store::Holding& held : cluster.nodes[node].store->holdings())
+        if (held.job == store::seeds_id(1)) pieces.insert(held.shard);
+    }
+    EXPECT_EQ(pieces.size(), 2U) << host;
+    EXPECT_TRUE(has_deed) << host;
+  }
+}
+
+TEST(Seeds, AreNotAcknowledgedWhileNoDiskTakesTheThirdCopyThatTheirJobAsksFor) {
+  Cluster cluster(3);
+  sim::Drive& drive = cluster.nodes[cluster.other(0)].machine->drive;
+  const auto capacity_bytes = std::exchange(drive.capacity_bytes, 0);
+  cluster.world.run_for(5s);
+  const ask::Submit submission{1, upload_large(cluster, 1, 3)};
+  EXPECT_FALSE(accepted(cluster.ask(submission)));
+  EXPECT_FALSE(cluster.reply.value().advancing);
+  EXPECT_EQ(cluster.status(1).shortage.value().seed_copies, 2U);
+  EXPECT_FALSE(health(cluster).is_healthy);
+  drive.capacity_bytes = capacity_bytes;
+  EXPECT_TRUE(accepted(cluster.ask(submission)));
+  EXPECT_EQ(copies(cluster, 1), 3);
+  EXPECT_EQ(cluster.status(1).shortage.value().seed_copies, std::nullopt);
+}
+
+TEST(Seeds, AreAwaitedForAsLongAsCopiesAreBeingMade) {
+  constexpr std::uint32_t pieces = 48;
+  Cluster cluster(7);
+  for (std::size_t node = 0; node < 3; ++node) cluster.nodes[node].etcd_room = {GiB, 3};
+  const job::Job job = upload_large(cluster, pieces, 2);
+  cluster.world.conditions.disk.bytes_per_second = 2e6;
+  cluster.world.run_for(2s);
+  const Duration began = cluster.world.now();
+  EXPECT_TRUE(cluster.ask(cluster.view().coordinator, ask::Submit{1, job}).value().advancing);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  EXPECT_GT(cluster.world.now() - began, 6s);
+  EXPECT_GE(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
+  for (std::size_t node = 3; node < 7; ++node) cluster.nodes[node].machine->kill();
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 3);
+}
+
+TEST(Seeds, OfARunningJobAreMendedByANewCoordinatorWhileANodeChecksItsDisk) {
+  constexpr std::uint32_t pieces = 64;
+  Cluster cluster(8);
+  for (std::uint32_t piece = 1; piece < pieces; ++piece)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, Bytes(KiB), pieces})));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, upload(cluster, 1, 1000)})));
+  cluster.world.conditions.disk.bytes_per_second = 1e5;
+  const NodeId slow = cluster.other(0);
+  for (const NodeId node : {cluster.view().coordinator, slow}) cluster.nodes[node].machine->kill();
+  cluster.nodes[slow].machine->drive.replace_with({});
+  ASSERT_TRUE(cluster.nodes[slow].machine->drive.append("0000000000000009-00000001.chunks", Bytes(8 * MiB)));
+  cluster.start(slow);
+  cluster.world.run_for(40s);
+  ASSERT_FALSE(cluster.nodes[slow].store->is_checked());
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
+}
 
 TEST(Seeds, OutliveAllButTwoNodesAndGoWithTheirJob) {
   Cluster cluster(7);
@@ -97,8 +180,12 @@ TEST(Seeds, ThatNoLivingNodeHasPauseTheJobUntilOneReturns) {
       cluster.await([&] { return cluster.status(1).reason.find("seed file") != std::string::npos; }, 1min));
   cluster.world.run_for(1min);
   EXPECT_EQ(cluster.status(1).state, JobState::paused);
+  EXPECT_FALSE(health(cluster).is_healthy);
+  EXPECT_EQ(health(cluster).warnings,
+            std::vector{"some seeds have no living copy (job " + job_id_text(1) + ")"});
   restart_with(0, files);
   EXPECT_TRUE(cluster.await(1, JobState::done, 1min));
+  EXPECT_TRUE(health(cluster).is_healthy);
 }
 
 TEST(Seeds, OfAClientThatSleptAreRemovedAndItsJobIsNotTaken) {

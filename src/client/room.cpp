@@ -1,0 +1,60 @@
+#include "client/room.hpp"
+
+#include <fmt/format.h>
+
+#include "physics/result_size.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string size_text(double bytes) {
+  return bytes < 10.0 * GiB ? fmt::format("{:.0f} MiB", bytes / MiB) : fmt::format("{:.1f} GiB", bytes / GiB);
+}
+
+}  // namespace
+
+Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
+  job::Job& job = submission.job;
+  const double most = physics::result_bytes_if_all_last(job);
+  if (most <= control::DiskRoom::kept_bytes) {
+    if (job.seeding.listed) job.result_bytes = static_cast<std::uint64_t>(most);
+    return {};
+  }
+  if (job.overcommit) return {};
+  const auto outcome = enquirer.ask(control::ask::Room{job.copies});
+  TW_TRY(outcome);
+  const auto* room = std::get_if<control::DiskRoom>(&outcome->answer);
+  if (room == nullptr) return failure("the cluster runs another version of Tidewright");
+
+  const double seeds = job.seeding.listed
+                           ? static_cast<double>(job.seed_rows()) *
+                                 static_cast<double>(job::packed_seed_bytes(job.seeding.columns.size()))
+                           : 0;
+  const auto usable = static_cast<double>(room->usable_bytes());
+  if (seeds > std::max<double>(usable, control::seed_piece_bytes))
+    return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
+  // One that fits, but may take much of the room, gets a brief look for the sake of later jobs.
+  if (seeds + most <= usable / 16) return {};
+  const double least =
+      physics::sample_result_bytes(submission, usable - seeds, seeds + most <= usable ? 1s : 20s);
+  if (seeds + least <= usable) {
+    job.result_bytes = static_cast<std::uint64_t>(least);
+    return {};
+  }
+
+  const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
+  return failure(fmt::format(
+      "the job cannot fit on the nodes' disks: {} copies of its results{} take at least {} ({} if no "
+      "particle "
+      "stops early), and the disks have room for {}{}. Record less, delete jobs or add nodes; or set "
+      "overcommit = true, and it will pause when they are full",
+      job.copies, seeds > 0 ? " and seeds" : "", all_copies(seeds + least), all_copies(seeds + most),
+      all_copies(usable),
+      room->owed_bytes > 0 ? fmt::format(", beside the {} that running jobs still need",
+                                         all_copies(static_cast<double>(room->owed_bytes)))
+                           : ""));
+}
+
+}  // namespace tidewright::client

@@ -1,0 +1,147 @@
+#include "physics/result_size.hpp"
+
+#include <cmath>
+#include <random>
+
+#include "job/windows.hpp"
+#include "physics/local_bricks.hpp"
+#include "physics/stepper.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The small one gets further where wind is dear to read, and the large one gives a closer bound.
+constexpr std::array<std::uint64_t, 2> sample_sizes{512, 32};
+// So many particles may have gone another way than all of the sample, with a chance of one in 20,000.
+constexpr double unseen_particles = 10, standard_errors = 4;
+
+// A particle's State is stored at the end of each leg that it outlives.
+double bytes_of(const job::Job& job, std::uint64_t records, std::uint64_t legs_outlived) {
+  return static_cast<double>(records * job.record_bytes() + legs_outlived * job.physics.state_bytes);
+}
+
+class Sample final : public Outlet {
+ public:
+  using Place = std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>;  // window, member, brick
+
+  explicit Sample(const job::Job& job) : job_(job) {}
+
+  void take(std::uint32_t member, std::uint32_t window, field::BrickIndex brick, ByteView particle) {
+    member_ = member;
+    lives_.try_emplace(job::ParticleView(particle.data()).trajectory());
+    depart(window, brick, particle);
+  }
+
+  // Of the oldest particles. False if there are none, or it fails.
+  bool make_a_visit(Stepper& stepper, field::BrickProvider& bricks) {
+    if (waiting_.empty()) return false;
+    const auto next = waiting_.extract(waiting_.begin());
+    const auto [window, member, brick] = next.key();
+    member_ = member;
+    const Visit visit{window, brick, next.mapped()};
+    return stepper.advance({member, {&visit, 1}, std::chrono::milliseconds(20)}, bricks, *this).has_value();
+  }
+
+  double bytes_min() const {
+    const auto count = static_cast<double>(lives_.size()), all = static_cast<double>(job_.trajectories());
+    double sum = 0, squares = 0;
+    for (const auto& [trajectory, life] : lives_) {
+      const Step last = std::max(life.last, life.first + 1) - 1;
+      const double bytes = bytes_of(job_, life.records, job_.leg_of(last) - job_.leg_of(life.first));
+      sum += bytes;
+      squares += bytes * bytes;
+    }
+    const double one_record_each = all * bytes_of(job_, 1, 0);
+    if (count == all || count <= unseen_particles) return std::max(sum, one_record_each);
+    const double mean = sum / count,
+                 error = std::sqrt(std::max(squares / count - mean * mean, 0.0) / (count - 1));
+    return std::max(
+        {all * (mean - standard_errors * error) * (1 - unseen_particles / count), sum, one_record_each});
+  }
+
+ private:
+  struct Life {
+    std::uint64_t records = 0;
+    Step first = 0, last = 0;  // of those
+  };
+
+  void record(std::span<const RecordKey> keys, ByteView) override {
+    for (const RecordKey& key : keys) {
+      Life& life = lives_[key.trajectory];
+      if (life.records++ == 0) life.first = key.step;
+      life.last = key.step;
+    }
+  }
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
+    append(waiting_[{window, member_, brick}], particles);
+  }
+  void arrive(ByteView) override {}
+  void add(std::span<const sums::Entry>) override {}
+
+  const job::Job& job_;
+  std::uint32_t member_ = 0;
+  std::map<Trajectory, Life> lives_;
+  std::map<Place, Bytes> waiting_;
+};
+
+double trace_sample(const job::Submission& submission, std::uint64_t sample_size, double enough_bytes,
+                    std::chrono::duration<double> time_max) {
+  const auto deadline = Clock::now() + time_max;
+  const std::uint64_t all = submission.job.trajectories(), size = std::min(all, sample_size);
+  Sample sample(submission.job);
+  auto job = std::make_shared<job::Job>(submission.job);
+  job->plan = {
+      .bricks = local_shape(job->field, job->timeline.dt, job->field.flow == field::Flow::files ? 1 : size),
+      .shard_size = 1,
+      .leg_steps = job->timeline.steps};
+  job->physics.step_seconds_max = std::min(job->physics.step_seconds_max, time_max.count());
+  const auto program = Program::load(job);
+  if (!program) return sample.bytes_min();
+  const std::unique_ptr<Stepper> stepper = (*program)->stepper();
+  const field::Bricks bricks(job->field, job->plan.bricks);
+  const job::Windows windows(*job);
+  LocalBricks provider(bricks, 256 * MiB);
+
+  // One from each of equal ranges, since seeds often follow a pattern in their ids.
+  std::mt19937_64 random(all);
+  for (std::uint64_t nth = 0; nth < size; ++nth) {
+    const auto first_of = [&](std::uint64_t range) { return all / size * range + all % size * range / size; };
+    const Trajectory id = first_of(nth) + random() % (first_of(nth + 1) - first_of(nth));
+    Bytes particle;
+    if (!stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), provider, particle) ||
+        Clock::now() > deadline)
+      return sample.bytes_min();
+    const auto header = load<job::ParticleHeader>(particle.data());
+    sample.take(static_cast<std::uint32_t>(id / job->seeding.count), windows.containing(header.step),
+                bricks.containing(header.position), particle);
+  }
+  // A quick sample goes on to its end, so that a refusal can give the whole figure.
+  const auto soon = Clock::now() + time_max / 8;
+  while (Clock::now() < (sample.bytes_min() > enough_bytes ? soon : deadline) &&
+         sample.make_a_visit(*stepper, provider)) {
+  }
+  return sample.bytes_min();
+}
+
+}  // namespace
+
+double result_bytes_if_all_last(const job::Job& job) {
+  const std::uint64_t records = divide_up(std::uint64_t{job.timeline.steps}, job.timeline.record_every) + 1;
+  return static_cast<double>(job.trajectories()) * bytes_of(job, records, job.legs() - 1);
+}
+
+double sample_result_bytes(const job::Submission& submission, double enough_bytes,
+                           std::chrono::duration<double> time_max) {
+  const auto time_each = time_max / sample_sizes.size();
+  double bytes = 0;
+  for (const std::uint64_t size : sample_sizes) {
+    const auto began = Clock::now();
+    bytes = std::max(bytes, trace_sample(submission, size, enough_bytes, time_each));
+    if (bytes > enough_bytes || Clock::now() - began < time_each) break;
+  }
+  return bytes;
+}
+
+}  // namespace tidewright::physics

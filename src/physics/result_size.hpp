@@ -1,0 +1,18 @@
+// How much room one copy of a job's results will take. Only the physics knows when particles stop.
+#pragma once
+
+#include <chrono>
+
+#include "job/job.hpp"
+
+namespace tidewright::physics {
+
+// For a job with its plan, if every particle lasts from the start to the end. Grids and headers are left out.
+double result_bytes_if_all_last(const job::Job& job);
+
+// A lower bound, from a sample that is traced here. It stops once the bound is over `enough_bytes`, or after
+// `time_max`, or if the physics or the wind fails: the job itself will show that.
+double sample_result_bytes(const job::Submission& submission, double enough_bytes,
+                           std::chrono::duration<double> time_max);
+
+}  // namespace tidewright::physics
