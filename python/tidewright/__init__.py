@@ -5,13 +5,14 @@ from typing import TYPE_CHECKING, Any
 
 from .command import BadInput, TidewrightError
 from .language import imports  # noqa: F401  It notes the modules that are imported from now on.
-from .language.api import Field, Particle, euler, midpoint, rk4
+from .language.api import Field, Particle, Record, euler, midpoint, rk4
 from .language.physics import Physics, physics
 
 if TYPE_CHECKING:
     from . import atmosphere
     from .cluster import Cluster, Job, reference, reference_grid
     from .exports import open_dataset
+    from .language.conditions import condition
     from .pictures import plot
     from .tracing import trace
 
@@ -22,13 +23,14 @@ _LATER = {
     "reference": "cluster",
     "reference_grid": "cluster",
     "open_dataset": "exports",
+    "condition": "language.conditions",
     "plot": "pictures",
     "trace": "tracing",
 }
 
 __all__ = ["BadInput", "Cluster", "Field", "Job", "Particle", "Physics", "TidewrightError"]
 __all__ += ["atmosphere", "euler", "midpoint", "open_dataset", "physics", "plot", "reference", "reference_grid"]
-__all__ += ["rk4", "trace"]
+__all__ += ["Record", "condition", "rk4", "trace"]
 
 
 def __getattr__(name: str) -> Any:

@@ -5,18 +5,20 @@ import json
 import os
 import tempfile
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
 import numpy.typing as npt
+import tomli_w
 import xarray as xr
 
 from . import results
 from .command import BadInput, StrPath, TidewrightError, run
 from .exports import load_dataset
-from .job_file import JobSpec, job_file
+from .job_file import JobSpec, changed, job_file
+from .language.conditions import Condition, compile_condition
 from .selections import Selection, Times, options_for, several
 
 BAR_FORMAT = "{l_bar}{bar}| {elapsed}<{remaining}{postfix}"
@@ -182,6 +184,31 @@ class Job:
             chunks,
         )
 
+    def scan(
+        self,
+        condition: Condition | Callable[..., object] | StrPath,
+        *,
+        trajectory: int | slice | Iterable[int] | None = None,
+        member: int | Iterable[int] | None = None,
+        time: Times | None = None,
+        variables: str | Iterable[str] | None = None,
+        partial: bool = False,  # as in dataset()
+    ) -> xr.Dataset:
+        """The trajectories that meet a condition, each with its first record that does, in memory.
+
+        The nodes give each record of a trajectory in turn to `condition`, such as lambda p: p.lat < 0.
+        The other arguments are as in dataset(), and `time` hides the other records from the condition.
+        """
+        ids = None if trajectory is None else Selection(trajectory).numbers(self.status()["trajectories"], 1)
+        with tempfile.TemporaryDirectory() as folder, options_for(ids, member, time, variables) as selecting:
+            if not isinstance(condition, str | os.PathLike):
+                recorded = results.recorded_in(lambda out, one, _: self.export(out, ids=one, partial=partial), partial)
+                Path(folder, "condition.json").write_text(compile_condition(condition, recorded), encoding="utf-8")
+                condition = Path(folder, "condition.json")
+            out = Path(folder, "matches.nc")
+            run(*self._command("scan"), "-o", out, *selecting, *["--partial"] * partial, "--", condition)
+            return load_dataset(out).isel(obs=0)
+
     def grid(
         self,
         name: str,
@@ -190,9 +217,19 @@ class Job:
         molar_mass: float | None = None,
         member: int | None = None,
         weight_is: str | None = None,
+        from_records: Mapping[str, Any] | None = None,
     ) -> xr.Dataset:
-        """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint."""
-        return _grid(self._command("export"), name, quantity, molar_mass, member=member, weight_is=weight_is)
+        """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint.
+
+        With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
+        """
+        command = self._command("export")
+        with tempfile.TemporaryDirectory() as folder:
+            if from_records is not None:
+                keys = changed(from_records, {"name": name})
+                (file := Path(folder, "from_records")).write_text(tomli_w.dumps({"grid": [keys]}), "utf-8")
+                command += ["--from-records", file]
+            return _grid(command, name, quantity, molar_mass, member=member, weight_is=weight_is)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.

@@ -41,7 +41,7 @@ def load_dataset(path: StrPath) -> xr.Dataset:
     """As open_dataset, in memory."""
     with open_raw(path) as raw:
         dataset = _decoded_export(raw, np.inf)
-        if dataset["time"].dtype.kind == "M" and dataset["time"].dims == ("trajectory", "obs"):
+        if dataset["time"].dtype.kind == "M" and dataset["time"].dims == ("trajectory", "obs") and raw["time"].size:
             dataset["time"].variable.data = _dates_by_rows(raw["time"].variable)
         return dataset.load()
 

@@ -71,7 +71,7 @@ class _Rows:
     def values(self, name: str, key: tuple[int | slice | Array, ...]) -> Array:
         rows, *others = key
         if isinstance(rows, slice):
-            wanted = np.asarray(self.numbers[rows], np.int64)
+            wanted = pd.Index(self.numbers[rows]).to_numpy()
         else:
             wanted = np.array([self.numbers[row] for row in np.atleast_1d(rows).tolist()], np.int64)
         shape = np.empty(self.obs)[others[0]].shape if others else ()
@@ -117,6 +117,12 @@ class _Backend(BackendEntrypoint):
             for name, like in rows.sample.data_vars.items()
         }
         return decoded(xr.Dataset(variables, attrs=rows.sample.attrs), kept)
+
+
+def recorded_in(export: Exporter, partial: bool) -> dict[str, bool]:
+    """A job's recorded variables, and whether each is an integer."""
+    variables = _fetch(export, range(1), partial).data_vars
+    return {str(name): each.dtype.kind == "i" for name, each in variables.items() if each.ndim == 2 and name != "time"}
 
 
 def job_dataset(

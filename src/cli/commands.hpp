@@ -26,6 +26,7 @@ void add_forget(CLI::App& app, Action& action);
 void add_crashed(CLI::App& app, Action& action);
 void add_fingerprint(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);
+void add_scan(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);
 void add_describe(CLI::App& app, Action& action);

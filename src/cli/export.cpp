@@ -5,8 +5,11 @@
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/grid_options.hpp"
+#include "cli/scan.hpp"
 #include "cli/selection_options.hpp"
-#include "client/results.hpp"
+#include "client/mapping.hpp"
+#include "job/grid_of_records.hpp"
+#include "job/grids.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -14,6 +17,7 @@ namespace {
 struct Options {
   std::string cluster_file, id, out;
   SelectionOptions selection;
+  std::optional<std::string> where, grid_file;
   bool partial = false, parallel = false;
   exports::GridRequest grid;
 };
@@ -38,6 +42,21 @@ Result<job::Digest> by_the_nodes(client::Client& client, const client::Results& 
   return exports::write_in_parallel(results.job(), scribes, request);
 }
 
+Result<> export_grid_of_records(const client::Results& results, const std::string& file,
+                                exports::GridRequest request) {
+  const Result<job::Job> job = job::with_grid_of_records(results.job(), file, request.grid);
+  TW_TRY(job);
+  if (job::metres_in(job->grids[0].vertical_units) > 0 &&
+      (request.quantity == exports::Quantity::mixing_ratio ||
+       request.quantity == exports::Quantity::footprint))
+    return bad_input(
+        "--as: records do not say how much air a layer of heights holds; use layers of pressure");
+  request.is_of_records = true;
+  const std::uint32_t first = request.only_member.value_or(0),
+                      end = request.only_member ? first + 1 : job->field.members;
+  return export_grid(results, request, *job, client::sheets_of_records(results, *job, first, end));
+}
+
 Result<> export_job(const Options& options) {
   TW_TRY(exports::check_destination(options.out));
   const Result<JobId> id = job_id_in(options.id);
@@ -48,27 +67,26 @@ Result<> export_job(const Options& options) {
   TW_TRY(results);
   if (exports::GridRequest grid = options.grid; !grid.grid.empty()) {
     grid.out = options.out;
-    return export_grid(*results, grid);
+    return options.grid_file ? export_grid_of_records(*results, *options.grid_file, grid)
+                             : export_grid(*results, grid);
   }
   SelectionOptions wanted = options.selection;
   if (options.grid.only_member) wanted.members.push_back(std::to_string(*options.grid.only_member));
-  const Result<job::Selection> selection = selection_in(wanted, results->job());
+  Result<job::Selection> selection = selection_in(wanted, results->job());
   TW_TRY(selection);
-  if (results->may_be_done()) {
-    return unavailable(fmt::format(
-        "only prefixes are within reach, but job {} may be done: neither etcd nor enough nodes can "
-        "be reached to tell; export it when they can, or use `read` for the prefixes",
-        options.id));
-  }
-  if (!results->complete() && !options.partial) {
-    return failure(fmt::format("job {} is {}, not done; use --partial to export what is stored so far",
-                               options.id, control::name_of(results->status().state)));
+  TW_TRY(check_done(*results, options.partial, "export"));
+  std::optional<std::string> condition;
+  if (options.where) {
+    TW_TRY(keep_where(*options.where, *results, options.partial, *selection).map([&](std::string source) {
+      condition = std::move(source);
+    }));
   }
 
   exports::Request request{.out = options.out,
                            .range = {0, selection->trajectories.size()},
-                           .partial = !results->complete(),
-                           .selection = &*selection};
+                           .partial = !results->complete() || results->has_met_prefixes(),
+                           .selection = &*selection,
+                           .condition = condition};
   if (selection->is_all_of(results->job())) request.digest = results->status().digest;
   if (options.partial && results->complete()) {
     request.on_losses = [&](std::uint64_t prefixes) {
@@ -92,7 +110,8 @@ void add_export(CLI::App& app, Action& action) {
       *app.add_subcommand("export", "Write a job's trajectories, or one of its grids, as CF NetCDF or Zarr");
   command.add_option("ID", options->id, "The job")->required();
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
-  const std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
+  std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
+  selecting.push_back(add_where_option(command, options->where));
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn
   // it on to look at a running job, or to save what a failed one stored, or what survives a loss. No gain was
   // measured. See journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
@@ -105,6 +124,11 @@ void add_export(CLI::App& app, Action& action) {
   command.add_flag("--parallel", options->parallel, "Let the nodes write the Zarr store, in a shared folder");
   CLI::Option* grid = add_grid_options(command, options->grid)->excludes("--partial", "--parallel");
   for (CLI::Option* option : selecting) grid->excludes(option);
+  command
+      .add_option("--from-records", options->grid_file,
+                  "Make the grid now, as this file's [[grid]] describes it")
+      ->type_name("FILE.toml")
+      ->needs(grid);
   command.get_option("--member")->description("Only this member")->remove_needs(grid);
   add_cluster_option(command, options->cluster_file);
   command.footer(

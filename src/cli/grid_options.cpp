@@ -5,16 +5,21 @@
 namespace tidewright::cli {
 
 Result<> export_grid(const client::Results& results, const exports::GridRequest& request) {
-  TW_TRY(exports::check(results.job(), request));
+  return export_grid(results, request, results.job(),
+                     [&](sums::Sheet sheet) { return results.sheet(sheet); });
+}
+
+Result<> export_grid(const client::Results& results, const exports::GridRequest& request, const job::Job& job,
+                     const sums::SheetSource& source) {
+  TW_TRY(exports::check(job, request));
   if (!results.complete()) {
     return failure(fmt::format("job {} is {}, not done; a grid can be exported only once it is",
                                control::job_id_text(results.status().id),
                                control::name_of(results.status().state)));
   }
-  if (const job::Job& job = results.job(); exports::needs_tracks(job, request))
+  if (exports::needs_tracks(job, request))
     TW_TRY(results.source()(exports::trajectories_of(job, request), exports::track_checker(job, request)));
-  const auto source = [&](sums::Sheet sheet) { return results.sheet(sheet); };
-  return exports::write_grid(results.job(), source, request).map([](const job::Digest& digest) {
+  return exports::write_grid(job, source, request).map([](const job::Digest& digest) {
     fmt::print(stderr, "digest {}\n", digest.hex());
   });
 }

@@ -10,6 +10,9 @@ namespace tidewright::cli {
 
 // Of a job that is done.
 Result<> export_grid(const client::Results& results, const exports::GridRequest& request);
+// The same, for a grid that only `job` has, which is otherwise that of the results.
+Result<> export_grid(const client::Results& results, const exports::GridRequest& request, const job::Job& job,
+                     const sums::SheetSource& source);
 
 // `request.grid` stays empty unless --grid is given. `request.out` is left to the caller.
 // Returns the option --grid.

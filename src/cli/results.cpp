@@ -5,6 +5,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/scan.hpp"
 #include "cli/selection_options.hpp"
 #include "export/csv.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 struct Options {
   std::string cluster_file, id;
   SelectionOptions selection;
+  std::optional<std::string> where;
 };
 
 using ResultsAction = Result<> (*)(const Options&, const client::Results&);
@@ -29,8 +31,9 @@ Result<> print_all(const client::Results& results) {
 
 Result<> read(const Options& options, const client::Results& results) {
   const job::Job& job = results.job();
-  const Result<job::Selection> selection = selection_in(options.selection, job);
+  Result<job::Selection> selection = selection_in(options.selection, job);
   TW_TRY(selection);
+  if (options.where) TW_TRY(keep_where(*options.where, results, false, *selection));
   if (!results.complete() && !results.may_be_done()) {
     fmt::print(stderr, "tidewright: job {} is {}, not done: these are prefixes\n", options.id,
                control::name_of(results.status().state));
@@ -101,6 +104,7 @@ void add_read(CLI::App& app, Action& action) {
       *app.add_subcommand("read", "Print a job's records as CSV; while it runs, a prefix of each trajectory");
   const std::shared_ptr<Options> options = declare(command, action, read);
   add_selection_options(command, options->selection);
+  add_where_option(command, options->where);
   command.footer(
       "Examples:\n"
       "  tidewright read $ID --ids 0:10,512\n"

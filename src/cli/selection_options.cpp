@@ -70,8 +70,7 @@ Result<Ranges> ids_in_file(const std::string& path, std::uint64_t count) {
                       "called trajectory",
                       number, physics::quotable(line, 80), count - 1));
     }
-    const auto trajectory = static_cast<Trajectory>(*id);
-    if (ranges.empty() || ranges.back().first != trajectory) ranges.push_back({trajectory, trajectory + 1});
+    job::extend(ranges, static_cast<Trajectory>(*id));
   }
   if (!file.eof()) return refuse("it cannot be read as lines of text");
   return ranges;
@@ -167,6 +166,19 @@ Result<job::Selection> selection_in(const SelectionOptions& options, const job::
   if (!options.times.empty()) TW_TRY(periods_in(options.times, job).map(into(selection.periods)));
   if (!options.variables.empty()) TW_TRY(columns_in(options.variables, job).map(into(selection.columns)));
   return selection;
+}
+
+Result<> check_done(const client::Results& results, bool partial, std::string_view verb) {
+  const std::string id = control::job_id_text(results.status().id);
+  if (results.may_be_done()) {
+    return unavailable(fmt::format(
+        "only prefixes are within reach, but job {} may be done: neither etcd nor enough nodes can "
+        "be reached to tell; {} it when they can, or use `read` for the prefixes",
+        id, verb));
+  }
+  if (results.complete() || partial) return {};
+  return failure(fmt::format("job {} is {}, not done; use --partial to {} what is stored so far", id,
+                             control::name_of(results.status().state), verb));
 }
 
 }  // namespace tidewright::cli

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "job/selection.hpp"
+#include "client/results.hpp"
 
 namespace tidewright::cli {
 
@@ -14,5 +14,7 @@ struct SelectionOptions {
 
 std::vector<CLI::Option*> add_selection_options(CLI::App& command, SelectionOptions& options);
 Result<job::Selection> selection_in(const SelectionOptions& options, const job::Job& job);
+// Refuses a job that is not done, unless --partial was given. `verb` is the command.
+Result<> check_done(const client::Results& results, bool partial, std::string_view verb);
 
 }  // namespace tidewright::cli

@@ -10,8 +10,7 @@
 namespace tidewright::client {
 namespace {
 
-constexpr std::size_t leg_bytes_wanted = 2 * MiB, answer_bytes_wanted = 2 * MiB,
-                      carried_bytes_wanted = 48 * KiB;
+constexpr std::size_t leg_bytes_wanted = 2 * MiB, answer_bytes_wanted = 2 * MiB;
 constexpr std::size_t batches_at_once = 256;
 constexpr std::uint32_t skipped_slices_max = 4;  // reading so few costs less than another query
 
@@ -60,8 +59,8 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
   batch_slices_ =
       fitting(leg_bytes_wanted, format_.trajectories * (records * job.record_bytes() + sizeof(field::Vec)),
               store::Query::trajectories_max / format_.trajectories);
-  batch_trajectories_ =
-      fitting(carried_bytes_wanted, inquiry.carried_bytes, std::size_t{batch_slices_} * format_.trajectories);
+  batch_trajectories_ = fitting(store::Query::carried_bytes_max, inquiry.carried_bytes,
+                                std::size_t{batch_slices_} * format_.trajectories);
   if (inquiry.answer_bytes_max > answer_bytes_wanted)
     batch_trajectories_ = fitting(answer_bytes_wanted, inquiry.answer_bytes, batch_trajectories_);
   if (batch_trajectories_ > format_.trajectories)

@@ -48,20 +48,47 @@ job::TrackSource Results::selected(job::Selection selection, Terms terms) const 
   };
 }
 
-Result<> Results::read_excerpts(const Inquiry& inquiry, std::size_t kept_bytes, bool survivors,
-                                const job::TrackSink& sink) const {
+job::TrackSource Results::matching(job::Selection selection, store::query::Condition condition,
+                                   Terms terms) const {
+  auto question = store::query::Question::about(*job_, selection);
+  const std::size_t carried_bytes = condition.carried_bytes();
+  question.kind = std::move(condition);
+  return [=, *this, all = std::move(selection.trajectories)](job::TrajectoryRange places,
+                                                             const job::TrackSink& sink) {
+    const job::Trajectories trajectories = all.at_places(places);
+    Inquiry inquiry(*job_, trajectories, question);
+    inquiry.with_endings = terms.with_endings;
+    inquiry.carried_bytes = carried_bytes;
+    inquiry.answer_bytes = question.kept_bytes() + store::query::lone_row_bytes;
+    return read_excerpts(inquiry, question.kept_bytes(), terms.survivors, [&](std::span<job::Track> tracks) {
+      auto end = tracks.begin();  // swapping keeps the room that each track has
+      for (job::Track& track : tracks)
+        if (!track.steps.empty()) std::swap(track, *end++);
+      return end == tracks.begin() ? Result<>() : sink({tracks.begin(), end});
+    });
+  };
+}
+
+Result<> Results::ask(const Inquiry& inquiry, bool survivors,
+                      const std::function<Result<>(const Answers&)>& take) const {
   TW_TRY(fetch_ends());
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, inquiry,
                 complete() ? Reader::Extent::whole : Reader::Extent::prefixes, &*proofs_->ends);
-  std::vector<job::Track> tracks;
-  const auto take = [&]() -> Result<> {
-    const Result<Answers> answers = reader.take_answers();
-    TW_TRY(answers);
-    TW_TRY(assemble(inquiry, *answers, kept_bytes, tracks));
-    return sink(tracks);
+  const auto note_and_take = [&](const Answers& answers) {
+    *has_met_prefixes_ |= !answers.is_whole;
+    return take(answers);
   };
-  return drive(reader, take, survivors && complete());
+  return drive(
+      reader, [&] { return reader.take_answers().and_then(note_and_take); }, survivors && complete());
+}
+
+Result<> Results::read_excerpts(const Inquiry& inquiry, std::size_t kept_bytes, bool survivors,
+                                const std::function<Result<>(std::span<job::Track>)>& sink) const {
+  std::vector<job::Track> tracks;
+  return ask(inquiry, survivors, [&](const Answers& answers) {
+    return assemble(inquiry, answers, kept_bytes, tracks).and_then([&] { return sink(tracks); });
+  });
 }
 
 job::TrackSource Results::ends() const {

@@ -2,15 +2,14 @@
 #pragma once
 
 #include "client/client.hpp"
+#include "client/inquiry.hpp"
 #include "client/verifier.hpp"
-#include "job/selection.hpp"
 #include "job/track.hpp"
 #include "sums/table.hpp"
 
 namespace tidewright::client {
 
 class Reader;
-struct Inquiry;
 
 // The client must outlive it, and any source made from it.
 class Results {
@@ -37,6 +36,15 @@ class Results {
     bool with_endings = true;  // or else they may be wrong, and the holders need not look for them
   };
   job::TrackSource selected(job::Selection selection, Terms terms) const;
+  // Gives only the trajectories that meet the condition, each with the first of its selected records that
+  // does.
+  job::TrackSource matching(job::Selection selection, store::query::Condition condition, Terms terms) const;
+  // Gives `take` the holders' answers, in the order of their trajectories.
+  Result<> ask(const Inquiry& inquiry, bool survivors,
+               const std::function<Result<>(const Answers&)>& take) const;
+  // Whether any answer so far was of less than whole trajectories.
+  bool has_met_prefixes() const { return *has_met_prefixes_; }
+  bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;
   // For a job that is complete. Like the source, it waits at any chunk that is being made again.
@@ -60,7 +68,7 @@ class Results {
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const;
   Result<> read_excerpts(const Inquiry& inquiry, std::size_t kept_bytes, bool survivors,
-                         const job::TrackSink& sink) const;
+                         const std::function<Result<>(std::span<job::Track>)>& sink) const;
 
   // Calls `take` whenever the reader is ready, until it has finished.
   Result<> drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle = false) const;
@@ -71,6 +79,7 @@ class Results {
   job::SharedJob job_;
   bool may_be_done_;
   std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
+  std::shared_ptr<bool> has_met_prefixes_ = std::make_shared<bool>();
 };
 
 }  // namespace tidewright::client

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 Result<Format> check(const job::Job& job, const Request& request) {
   const job::TrajectoryRange range = request.range;
+  if (request.condition) return format_of_destination(request.out);
   if (request.selection != nullptr && range.size() == 0)
     return bad_input("--ids: the selection must name at least one trajectory, and has none");
   if (range.first >= range.end || range.end > job.trajectories()) {
@@ -54,6 +55,7 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   Attributes global = request.selection != nullptr ? provenance(job, *request.selection, digest, is_partial)
                                                    : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
+  if (request.condition) global.emplace_back("tidewright_condition", *request.condition);
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish());
   if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);

@@ -28,6 +28,8 @@ struct Request {
   std::function<void(std::uint64_t prefixes)> on_losses;
   // If given, the source gives only this, and the range has all the places of its trajectories.
   const job::Selection* selection = nullptr;
+  std::optional<std::string>
+      condition;  // the source of one that chose the trajectories, which may then be none
 };
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.

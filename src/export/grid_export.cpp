@@ -144,6 +144,7 @@ class GridWriter {
     Attributes global = provenance(job_, digest_, false);
     global.emplace_back("tidewright_grid", grid_.name);
     global.emplace_back("tidewright_variable", scaling_.name);
+    if (request_.is_of_records) global.emplace_back("tidewright_from_records", 1);
     if (request_.only_member)
       global.emplace_back("tidewright_member", static_cast<std::int32_t>(*request_.only_member));
     if (request_.only_class)

@@ -20,7 +20,8 @@ struct GridRequest {
   std::optional<job::Grid::WeightKind> weight_is;  // overrules the grid's
   // Each of these takes a dimension away, which CDO needs.
   std::optional<std::uint32_t> only_member, only_class;
-  bool summary = false;  // only the mean and the spread
+  bool summary = false;        // only the mean and the spread
+  bool is_of_records = false;  // and not of every step
 };
 
 // Whether it could be met. For commands that would otherwise find out after a long run.

@@ -98,6 +98,7 @@ std::optional<TrajectoryRange> Selection::as_range(const Job& job) const {
 }
 
 std::uint64_t Selection::records_max(const Timeline& timeline) const {
+  if (one_record_each) return 1;
   // A release, or an ending, may add a record between two multiples of the interval.
   std::uint64_t records = 0;
   const std::uint64_t every = timeline.record_every;

@@ -29,6 +29,13 @@ class Trajectories {
   std::vector<std::uint64_t> ends_;  // the place after each range
 };
 
+// Adds a trajectory to some ranges, and makes no new one if it lies in the last or follows it.
+inline void extend(std::vector<TrajectoryRange>& ranges, Trajectory trajectory) {
+  if (ranges.empty() || trajectory < ranges.back().first || trajectory > ranges.back().end)
+    ranges.push_back({trajectory, trajectory});
+  ranges.back().end = std::max(ranges.back().end, trajectory + 1);
+}
+
 // Steps on the job's clock, both included.
 struct Period {
   Step first = 0, last = 0;
@@ -53,6 +60,7 @@ struct Selection {
   Trajectories trajectories;
   Periods periods;
   std::vector<std::uint32_t> columns;  // places among the physics', ascending
+  bool one_record_each = false;        // as a scan gives them
 
   static Selection all_of(const Job& job);
   bool lies_within(const Job& job) const;
@@ -63,7 +71,7 @@ struct Selection {
   // The most that one trajectory can have, and at least 1.
   std::uint64_t records_max(const Timeline& timeline) const;
 
-  void serialize(auto& archive) { archive(trajectories, periods, columns); }
+  void serialize(auto& archive) { archive(trajectories, periods, columns, one_record_each); }
 };
 
 }  // namespace tidewright::job

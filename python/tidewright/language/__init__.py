@@ -10,5 +10,6 @@ library      the functions of math, numpy and the builtins that may be called
 expressions  expressions, and calls
 compiler     statements
 program      a whole physics as the text that nodes get
+conditions   a condition on stored records as such a text; condition_command takes one from a command line
 plain        the same functions, run by Python itself
 """

@@ -8,17 +8,24 @@ OUT gets a line each for the name of the physics and the evidence for it, and th
 import json
 import sys
 import traceback
+from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 from ..command import BadInput
 from .loading import load_with_evidence
 from .program import compile_physics
 
 
-def main(source: str, parameters: str, out: str) -> int:
+def _compiled(source: str, parameters: Mapping[str, Any]) -> str:
+    physics, choice = load_with_evidence(source)
+    return "\n".join([*(line.replace("\n", " ") for line in choice), compile_physics(physics, parameters)])
+
+
+def hand_over(compiled: Callable[[str, Any], str], source: str, parameters: str, out: str) -> int:
+    """Writes what is compiled, or why it is refused, to `out`. Returns the exit code."""
     try:
-        physics, choice = load_with_evidence(source)
-        program = compile_physics(physics, json.loads(Path(parameters).read_text(encoding="utf-8")))
+        text = compiled(source, json.loads(Path(parameters).read_text(encoding="utf-8")))
     except BadInput as error:
         Path(out).write_text(str(error), encoding="utf-8")
         return 2
@@ -28,9 +35,9 @@ def main(source: str, parameters: str, out: str) -> int:
             trace = trace.tb_next
         Path(out).write_text("".join(traceback.format_exception(type(error), error, trace)).rstrip(), encoding="utf-8")
         return 2
-    Path(out).write_text("\n".join([*(line.replace("\n", " ") for line in choice), program]), encoding="utf-8")
+    Path(out).write_text(text, encoding="utf-8")
     return 0
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    sys.exit(hand_over(_compiled, *sys.argv[1:]))

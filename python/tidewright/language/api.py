@@ -89,6 +89,48 @@ class Particle:
         self.x, self.y, self.z = self._engine.call("moved", "ffffff>fff", self.x, self.y, self.z, dx, dy, dz)
 
 
+class Record(Particle):
+    """What a condition sees: the recorded variables, time, id, member, and the keywords of the condition."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return self._engine.get(name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        self._engine.set(name, value)
+
+    @property
+    def first(self) -> Any:
+        """The trajectory's first record, of those that are scanned."""
+        return _Earlier(self._engine, "first")
+
+    @property
+    def previous(self) -> Any:
+        """The record before this one, or this one if it is the first."""
+        return _Earlier(self._engine, "1")
+
+    def history(self, name: str, count: int) -> tuple[Any, ...]:
+        """A variable in the `count` records before this one, oldest first. The first stands in for any before it."""
+        if not isinstance(name, str) or " " in name or not isinstance(count, int) or count < 1:
+            raise Misuse('give a name and a fixed number of records, as in p.history("z", 48)')
+        return tuple(self._engine.get(f"{name} {back}") for back in range(count, 0, -1))
+
+    def recorded(self, name: str) -> Any:
+        """A variable whose name is that of a method, or is no name in Python."""
+        return self._engine.get(str(name).replace(" ", "_"))
+
+
+class _Earlier:
+    def __init__(self, engine: Engine, when: str) -> None:
+        self._engine, self._when = engine, when
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return self._engine.get(f"{name} {self._when}")
+
+
 def _place(where: tuple[Any, ...]) -> tuple[Any, ...]:
     if len(where) == 1 and isinstance(p := where[0], Particle):
         return p.x, p.y, p.z, p.time

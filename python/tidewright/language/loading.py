@@ -36,16 +36,20 @@ def load_with_evidence(source: StrPath) -> tuple[Physics, tuple[str, str]]:
     file, name = python_file(source) or (Path(source), None)
     if not file.is_file():
         raise BadInput(f"physics: there is no file {file}")
-    with importing_from(file.parent):
-        module = sys.modules[_MODULE] = types.ModuleType(_MODULE)
-        module.__file__ = str(file)
-        text = file.read_bytes()
-        exec(compile(text, str(file), "exec", dont_inherit=True), vars(module))
-    names = dict(vars(module))
+    names = names_in(file, text := file.read_bytes())
     if name is not None:
         return _named(file, names, name), (name, "its name in physics.source")
     name = _only_one(file, Script(text), names)
     return names[name], (name, f"being the only physics in {file.name}, which no other step there uses")
+
+
+def names_in(file: Path, text: bytes) -> dict[str, Any]:
+    """Runs a file, which has that text."""
+    with importing_from(file.parent):
+        module = sys.modules[_MODULE] = types.ModuleType(_MODULE)
+        module.__file__ = str(file)
+        exec(compile(text, str(file), "exec", dont_inherit=True), vars(module))
+    return dict(vars(module))
 
 
 def _named(file: Path, names: Mapping[str, Any], name: str) -> Physics:

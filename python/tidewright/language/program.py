@@ -28,13 +28,13 @@ class _Routines:
         owns: dict[str, Methods],
         skips_printing: bool,
     ) -> None:
-        self._physics, self._parameters, self._compiler = physics, parameters, Compiler(skips_printing)
-        self._compiler.has_a_seed = bool(physics.seeds())
-        self.b, self.sources, self.kinds = self._compiler.b, self._compiler.sources, dict(kinds)
+        self._physics, self._parameters, self.compiler = physics, parameters, Compiler(skips_printing)
+        self.compiler.has_a_seed = bool(physics.seeds())
+        self.b, self.kinds = self.compiler.b, dict(kinds)
         self.owns = dict(owns)  # by keyword, as in Value.own
         self.columns: list[dict[str, str]] = []
         self._recording = False
-        with self._compiler.explaining():
+        with self.compiler.explaining():
             self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
 
     def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
@@ -79,7 +79,7 @@ class _Routines:
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]
-        return self._compiler.call(function, arguments, parameters_for(function, self._parameters, len(arguments)))
+        return self.compiler.call(function, arguments, parameters_for(function, self._parameters, len(arguments)))
 
     def _seed(self) -> Block:
         with self.b.routine() as routine:
@@ -181,14 +181,24 @@ def compile_physics(
     while (routines := _Routines(physics, parameters, kinds, owns, skips_printing)).kinds != kinds or routines.owns != owns:
         kinds, owns = routines.kinds, routines.owns
 
-    code = {name: list(_flatten(block)) for name, block in {"setup": routines.b.setup, **routines.code}.items()}
+    program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
+    program |= {"keywords": list(kinds), "columns": routines.columns}
+    if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
+        program["units"] = units
+    return json.dumps(program, separators=(",", ":"))
+
+
+def encoded(what: str, compiler: Compiler, routines: Mapping[str, Block]) -> dict[str, Any]:
+    """A program with these routines, and so far no keywords or columns."""
+    blocks = {"setup": compiler.b.setup, "seed": Block(), "step": Block(), "record": Block(), **routines}
+    code = {name: list(_flatten(block)) for name, block in blocks.items()}
     needed = _needed([each for routine in code.values() for each in routine])
     if len(needed) > INSTRUCTIONS_MAX:
-        Compiler().refuse(f"`{physics.__name__}` is too long once its loops are unrolled; loop over a range instead")
+        Compiler().refuse(f"{what} is too long once its loops are unrolled; loop over a range instead")
     numbers: dict[Value, int] = {}
     texts = {"": 0}
 
-    def encoded(each: Instruction) -> list[Any]:
+    def line(each: Instruction) -> list[Any]:
         arguments = [numbers[value] for value in each.arguments]
         for value in each.results:
             numbers[value] = len(numbers)
@@ -199,18 +209,15 @@ def compile_physics(
             *(texts.setdefault(t, len(texts)) for t in (each.text, each.where)),
         ]
 
-    program = {
+    return {
         "version": VERSION,
-        **{name: [encoded(each) for each in routine if each in needed] for name, routine in code.items()},
-        "keywords": list(kinds),
-        "columns": routines.columns,
-        "tables": [np.frombuffer(table, "<i8").tolist() for table in routines.b.tables],
+        **{name: [line(each) for each in routine if each in needed] for name, routine in code.items()},
+        "keywords": [],
+        "columns": [],
+        "tables": [np.frombuffer(table, "<i8").tolist() for table in compiler.b.tables],
         "texts": list(texts),
-        "source": "\n".join(routines.sources),
+        "source": "\n".join(compiler.sources),
     }
-    if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
-        program["units"] = units
-    return json.dumps(program, separators=(",", ":"))
 
 
 def variables_in(program: str) -> list[str]:

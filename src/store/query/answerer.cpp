@@ -8,7 +8,13 @@ namespace {
 constexpr std::size_t task_bytes_max = 4 * MiB;  // unless one leg is larger
 constexpr std::size_t read_cost_bytes_min = 16 * KiB;
 constexpr std::size_t queued_bytes_max = 4 * MiB;
-constexpr std::size_t tasks_each_worker = 16, bytes_each_worker = 3 * task_bytes_max;
+constexpr std::size_t waiting_bytes_max = 4 * MiB;
+constexpr std::size_t waiting_each_client = 3, begun_each_worker = 2;
+
+// Small ones count for more, which bounds their number.
+std::size_t bytes_in(const Query& query) {
+  return 16 * KiB + query.wanted.size() + query.chosen.size() + query.question.size() + query.carried.size();
+}
 
 std::uint64_t ended_early(const Entry& entry) {
   return entry.tally.finished - entry.tally.endings[job::index_of(job::Ending::reached_end)];
@@ -18,17 +24,29 @@ std::uint64_t ended_early(const Entry& entry) {
 
 void Answerer::serve(platform::Peer from, const Query& query, std::size_t threads) {
   workers_ = workers_of(threads);
-  if (tasks_ >= workers_ * tasks_each_worker || bytes_ >= workers_ * bytes_each_worker ||
+  std::size_t bytes = bytes_in(query), theirs = 0;
+  for (const std::shared_ptr<Task>& task : waiting_) {
+    bytes += bytes_in(task->query);
+    theirs += task->from == from ? 1 : 0;
+  }
+  if (bytes > waiting_bytes_max || theirs >= workers_ * waiting_each_client ||
       platform_.network.queued_bytes(from) >= queued_bytes_max)
     return void(send(platform_.network, from, Busy{query.id}));
-  const auto task = std::make_shared<Task>(Task{.from = from, .query = query});
-  read(task);
-  task->intact = task->legs.size();
-  task->bytes += query.question.size() + query.carried.size();
-  ++tasks_;
-  bytes_ += task->bytes;
-  if (task->reads_left > 0) return;
-  ready_.push_back(task);
+  waiting_.push_back(std::make_shared<Task>(Task{.from = from, .query = query}));
+  begin();
+}
+
+// Clients take turns, so one that asks much or slowly delays another's query by only a few of its own.
+void Answerer::begin() {
+  while (begun_ < workers_ * begun_each_worker && !waiting_.empty()) {
+    const std::shared_ptr<Task> task = std::move(waiting_.front());
+    waiting_.pop_front();
+    std::ranges::stable_partition(waiting_, [&](const auto& other) { return other->from != task->from; });
+    ++begun_;
+    read(task);
+    task->intact = task->legs.size();
+    if (task->reads_left == 0) ready_.push_back(task);
+  }
   work();
 }
 
@@ -80,10 +98,9 @@ void Answerer::work() {
         },
         [this, task = ready_.front()] {
           --working_;
-          --tasks_;
-          bytes_ -= task->bytes;
+          --begun_;
           platform_.network.send(task->from, platform::Channel::store, std::move(task->reply));
-          work();
+          begin();
         });
   }
 }

@@ -25,13 +25,14 @@ class Answerer {
     Bytes reply;
   };
 
+  void begin();
   void read(const std::shared_ptr<Task>& task);
   void work();
 
   platform::Platform platform_;
   Shelf& shelf_;
-  std::deque<std::shared_ptr<Task>> ready_;
-  std::size_t workers_ = 1, working_ = 0, tasks_ = 0, bytes_ = 0;
+  std::deque<std::shared_ptr<Task>> waiting_, ready_;  // to be read, and to be worked on
+  std::size_t workers_ = 1, working_ = 0, begun_ = 0;
 };
 
 }  // namespace tidewright::store::query

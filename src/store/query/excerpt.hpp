@@ -8,6 +8,8 @@
 
 namespace tidewright::store::query {
 
+constexpr std::size_t lone_row_bytes = 11;  // beside its one record, if it has a step of its own
+
 class ExcerptWriter {
  public:
   explicit ExcerptWriter(const Question& question);

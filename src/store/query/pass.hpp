@@ -15,6 +15,16 @@ class Pass {
 
 inline auto malformed() { return failure("a node was asked a question that does not fit its job"); }
 
+// What it brings for its chosen trajectories, which is zeros at the first leg. Nothing, if that does not fit.
+inline std::optional<Bytes> carried_by(const Query& query, std::size_t bytes_each) {
+  std::size_t bytes = 0;
+  for (std::uint32_t row = 0; row < query.trajectories; ++row)
+    bytes += query.has_chosen(row) ? bytes_each : 0;
+  if (bytes > Query::carried_bytes_max || query.carried.size() != (query.first_leg == 0 ? 0 : bytes))
+    return std::nullopt;
+  return query.first_leg == 0 ? Bytes(bytes) : query.carried;
+}
+
 inline std::size_t records_in(const SliceRow& row) { return row.steps.size() / sizeof(Step); }
 inline Step step_of(const SliceRow& row, std::size_t record) {
   return load<Step>(row.steps.data() + record * sizeof(Step));

@@ -2,6 +2,8 @@
 
 #include "base/processor_time.hpp"
 #include "store/query/excerpt.hpp"
+#include "store/query/mapper.hpp"
+#include "store/query/matcher.hpp"
 
 namespace tidewright::store::query {
 namespace {
@@ -20,6 +22,9 @@ bool is_sound(const Question& question) {
 }
 
 Result<std::unique_ptr<Pass>> pass_for(const Question& question, const Query& query) {
+  if (const auto* condition = std::get_if<Condition>(&question.kind))
+    return make_matcher(question, *condition, query);
+  if (const auto* map = std::get_if<Map>(&question.kind)) return make_mapper(question, *map, query);
   return make_excerpter(question, query.with_endings);
 }
 

@@ -27,11 +27,50 @@ struct AllRecords {
   void serialize(auto&) {}
 };
 
+// The answer is an excerpt with the first record of each trajectory at which the program's step calls `stop`.
+struct Condition {
+  static constexpr std::size_t program_bytes_max = 512 * KiB;
+  static constexpr std::size_t readers_program_bytes_max =
+      48 * KiB;  // so that a whole query fits their frame
+
+  std::string program;
+  std::vector<Place> inputs;      // its first keywords are these columns of the record
+  std::uint32_t state_words = 0;  // and the others last along the trajectory
+  double start = 0, dt = 0;
+  std::uint64_t particles = 0;  // of each member
+
+  // For each trajectory: whether it has met the condition, and those words.
+  std::size_t carried_bytes() const { return 1 + state_words * sizeof(std::uint64_t); }
+  void serialize(auto& archive) { archive(program, inputs, state_words, start, dt, particles); }
+};
+
+// The answer is encoded sums, in the cells of a job that has one member and this one job::Grid. Each record
+// but a trajectory's first adds its weight for every step since the one before.
+struct Map {
+  struct Axis {
+    double from = 0, to = 0;
+    std::uint32_t cells = 0;
+
+    void serialize(auto& archive) { archive(from, to, cells); }
+  };
+  std::array<Axis, 2> axes;
+  std::vector<double> layers;  // their edges
+  std::uint32_t classes = 1;
+  Step every = 1, steps = 0;
+  bool is_on_a_sphere = false, is_by_height = false;
+  std::optional<Place> x, y, vertical, weight, class_number;
+
+  void serialize(auto& archive) {
+    archive(axes, layers, classes, every, steps, is_on_a_sphere, is_by_height, x, y, vertical, weight,
+            class_number);
+  }
+};
+
 struct Question {
   std::uint32_t slice_trajectories = 0, record_bytes = 0;  // of the job's SliceFormat
   job::Periods periods;                                    // records at other steps are not seen
   std::vector<Place> columns;                              // that an excerpt keeps, ascending
-  std::variant<AllRecords> kind;
+  std::variant<AllRecords, Condition, Map> kind;
 
   static Question about(const job::Job& job, const job::Selection& selection);
   std::size_t kept_bytes() const;  // of a record

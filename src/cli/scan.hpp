@@ -1,0 +1,15 @@
+// Conditions on records, for the commands that take one.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "client/results.hpp"
+
+namespace tidewright::cli {
+
+CLI::Option* add_where_option(CLI::App& command, std::optional<std::string>& where);
+// Keeps those of the selection's trajectories that meet the condition, at any time. Returns its source.
+Result<std::string> keep_where(const std::string& where, const client::Results& results, bool survivors,
+                               job::Selection& selection);
+
+}  // namespace tidewright::cli
