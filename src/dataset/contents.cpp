@@ -6,6 +6,7 @@
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/layout.hpp"
+#include "dataset/second_store.hpp"
 #include "dataset/zarr/range.hpp"
 
 namespace tidewright::dataset {
@@ -63,11 +64,13 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   TW_TRY(container);
 
   Contents contents{std::move(*file)};
+  const Dimension* passed_over = levels_to_pass_over(**container, request);
+  if (passed_over) contents.levels_passed_over = passed_over->name;
   Pages pages;
   for (const std::string& name : names) {
     std::optional<Contents::Variable>& variable = contents.variables.emplace_back();
     const Array* array = (*container)->find(name);
-    if (array == nullptr) continue;
+    if (array == nullptr || (passed_over && cf::spans(*array, passed_over))) continue;
     Result<cf::Survey> found = cf::survey({{buffered, pages}, **container, *array, path, request});
     TW_TRY(found);
     Needed needed = records_needed(*found, request);
@@ -77,7 +80,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);
     TW_TRY(pin);
     if (!pin->empty()) contents.file.pins[name] = std::move(*pin);
-    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_s3(path));
+    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_in_bucket(path));
     variable = {std::move(*found), layout};
   }
   if (!contents.file.pins.empty()) {

@@ -18,6 +18,7 @@ struct Contents {
   std::vector<std::string> surface_pressures;      // the variables that may be it
   std::vector<std::string> others;                 // that might have been meant
   std::vector<std::string> given_units;            // its arrays that [field.units] names
+  std::string levels_passed_over;                  // as in second_store.hpp
 };
 
 // Safe on any thread. `files` is how many the job has, since they share its room for pins.

@@ -14,6 +14,7 @@
 #include "dataset/mesh/files.hpp"
 #include "dataset/pairing.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/second_store.hpp"
 #include "dataset/series.hpp"
 #include "dataset/shared_levels.hpp"
 #include "dataset/speed.hpp"
@@ -263,6 +264,10 @@ class Describer {
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
+    if (!contents.levels_passed_over.empty())
+      field::add(field_.decisions,
+                 {fmt::format("variables along \"{}\"", contents.levels_passed_over), "not read",
+                  "they are on pressures, and [field] half_levels asks for model levels"});
     has_windless_file_ |= !contents.variables[0] || !contents.variables[1];
     for (std::size_t v = 0; v < names_.size(); ++v) {
       if (!contents.variables[v]) continue;
@@ -493,10 +498,11 @@ class Describer {
 
 }  // namespace
 
-Result<field::Description> describe(platform::Objects& objects, const Request& request) {
+Result<field::Description> describe(platform::Objects& objects, Request request) {
   TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
   const Result<Matches> matches = match_patterns(objects, request);
   if (!matches) return bad_input(matches.error().message);
+  request.model_levels = find_levels_without_ground(objects, request, matches->front().files);
   Describer alone(objects, request);
   Result<field::Description> field = alone.run(*matches);
   // Files that are split by level never pass alone. Looking for those first would have all others read twice.

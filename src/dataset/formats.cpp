@@ -6,6 +6,7 @@
 #include "dataset/grib/scan.hpp"
 #include "dataset/netcdf/classic.hpp"
 #include "dataset/netcdf/hdf5.hpp"
+#include "dataset/references.hpp"
 #include "dataset/zarr/zarr.hpp"
 
 namespace tidewright::dataset {
@@ -20,6 +21,7 @@ Result<Signature> signature_of(platform::Objects& objects, const platform::Objec
   std::string head(std::min<std::uint64_t>(object.bytes, 4 * KiB), '\0');
   if (!head.empty()) TW_TRY(objects.read(object, 0, std::as_writable_bytes(std::span(head))));
   if (head.starts_with("CDF")) return Signature::classic;
+  if (head.starts_with('{') && head.find('\0') == head.npos) return Signature::none;  // JSON may mention GRIB
   // HDF5 may follow a block of the user's, and GRIB the heading of a bulletin.
   for (const std::size_t offset : {0, 512, 1024, 2048})
     if (offset < head.size() && head.compare(offset, hdf5.size(), hdf5) == 0) return Signature::hdf5;
@@ -59,12 +61,14 @@ Result<field::File> find_file(platform::Objects& objects, Format format, const s
   if (format != Format::zarr && (!object || !*object) && zarr::is_store(objects, bare).value_or(false))
     return wrong_format(path, "a Zarr store", "zarr");
   TW_TRY(object);
+  if (!*object) TW_TRY(refuse_references(objects, bare));
   if (!*object)
     return bad_input(
         fmt::format("{} is missing, or is not {}; restore it, or narrow the pattern in [field] files", path,
                     format == Format::zarr ? "a Zarr group" : "a file"));
   const Result<Signature> signature = signature_of(objects, **object);
   TW_TRY(signature);
+  if (*signature == Signature::none) TW_TRY(refuse_references(objects, path));
   if (*signature == Signature::none)
     return bad_input(fmt::format(
         "{} is not NetCDF, GRIB or Zarr; if it is truncated or damaged, fetch it again, or else narrow the "

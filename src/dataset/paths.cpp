@@ -50,7 +50,7 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
 Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
                                const std::string& pattern) {
   std::string whole;
-  if (!pattern.starts_with('/') && !platform::is_url(pattern))
+  if (!pattern.starts_with('/') && !platform::has_scheme(pattern))
     for (const char c :
          (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
       if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';

@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& data, const Settings& settings) {
-  auto source = platform::make_objects({.while_short = 30s, .for_its_time = 3s});
+  auto source = platform::make_objects({.while_short = 30s, .for_its_time = 3s}, 2s);
   if (settings.cache_disk_bytes == 0) {
     platform::DiskCache::remove(data / "cache");  // nothing would make it give way to results
     return source;

@@ -1,5 +1,6 @@
-// The stores in which winds lie: files, and http://, https:// and s3:// URLs. A store only finds objects and
-// reads ranges of them. Unlike the rest of platform/, it blocks, and is called from many threads at once.
+// The stores in which winds lie: files, and http://, https://, s3:// and gs:// URLs. A store only finds
+// objects and reads ranges of them. Unlike the rest of platform/, it blocks, and is called from many threads
+// at once.
 //
 // `unavailable` means that trying again later may work: the store is away or slow, or the object is missing
 // or being restored. `failure` means that the object is no longer the one that was pinned. Both name it.
@@ -39,10 +40,23 @@ struct Globbed {
   std::vector<std::string> missing;  // the alternatives of its braces that match nothing
 };
 
-inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
+inline bool is_in_bucket(std::string_view path) {
+  return path.starts_with("s3://") || path.starts_with("gs://");
+}
 
 inline bool is_url(std::string_view path) {
-  return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
+  return path.starts_with("http://") || path.starts_with("https://") || is_in_bucket(path);
+}
+
+// It begins as a URL does, though perhaps as none that is read.
+inline bool has_scheme(std::string_view path) {
+  return path.find("://") != path.npos && path.find("://") + 1 == path.find_first_of("/{");
+}
+
+// A bucket that may not be listed gives this answer for an absent object too.
+constexpr std::string_view denial_of_an_object = "access is denied (HTTP 403 AccessDenied)";
+inline bool is_denial(const Error& error) {
+  return error.message.find(denial_of_an_object) != std::string::npos;
 }
 
 class Objects {
@@ -52,13 +66,14 @@ class Objects {
   // Nothing only if the store says for certain that there is no such object. A folder is not an object.
   virtual Result<std::optional<Object>> stat(const std::string& path) = 0;
   // All objects whose paths begin with `prefix`, sorted by path.
-  // `bad_input` if the store has no quicker way than to stat each name. Only S3 has.
+  // `bad_input` if the store has no quicker way than to stat each name. Only a bucket that may be listed has.
   virtual Result<std::vector<Object>> list(const std::string& prefix) {
     return bad_input(prefix + " cannot be listed");
   }
   // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
   // A URL with no wildcard is returned as it is, whether it exists or not. It is an error if a folder on the
-  // way cannot be looked into: `bad_input` if that is because a web server has no index page for it.
+  // way cannot be looked into: `bad_input` if that is because a web server has no index page for it, or a
+  // bucket may not be listed.
   virtual Result<Globbed> glob(const std::string& pattern) = 0;
   // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
   // object.bytes is a `failure`. After an error `to` holds anything.

@@ -19,7 +19,9 @@ from ports import free_ports
 
 KEY_ID, SECRET = "AKIDTIDEWRIGHT", "a-secret-that-must-not-leak"
 # Whatever the machine has must not be used.
-NO_AWS = {name: "" for name in os.environ if name.startswith("AWS_")} | {
+NO_AWS = {name: "" for name in os.environ if name.startswith(("AWS_", "GOOGLE_", "GCE_", "CLOUDSDK_"))} | {
+    "CLOUDSDK_CONFIG": "/dev/null",
+    "STORAGE_EMULATOR_HOST": "",
     "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
     "AWS_CONFIG_FILE": "/dev/null",
 }
@@ -126,12 +128,19 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def do_HEAD(self):
         self.do_GET()
 
+    def do_POST(self):
+        self.body = self.rfile.read(int(self.headers["Content-Length"]))
+        return self.server.intercept(self) or self.reply(405)
+
+    def do_PUT(self):
+        self.do_POST()
+
     def reply(self, status, body=b"", length=None, **headers):
         self.send_response(status)
         for name, value in ({"Content-Length": len(body) if length is None else length} | headers).items():
             self.send_header(name.replace("_", "-"), value)
         self.end_headers()
-        if self.command == "GET":
+        if self.command != "HEAD":
             self.wfile.write(body)
         return True
 

@@ -100,6 +100,7 @@ std::vector<Producer> make_table() {
        .upward = {"wz"},
        .omega = {"w"},
        .level_one = End::top},
+      {.name = "ARCO-ERA5", .marks = {{Mark::array, "u_component_of_wind", "hybrid"}}, .level_one = End::top},
       {.name = "NCEP",
        .marks =
            centre("kwbc", {"National Centers for Environmental Prediction", "US National Weather Service"},
@@ -139,8 +140,13 @@ std::string sight_of(const Mark& mark, const Container& container, const Array& 
                ? fmt::format("{} in the history", mark.name)
                : "";
   }
-  if (mark.kind == Mark::array)
-    return container.find(std::string(mark.name)) ? fmt::format("the variable \"{}\"", mark.name) : "";
+  if (mark.kind == Mark::array) {
+    const Array* marked = container.find(std::string(mark.name));
+    return marked && (mark.start.empty() ||
+                      std::ranges::count(marked->dimensions, mark.start, &Dimension::name) > 0)
+               ? fmt::format("the variable \"{}\"", mark.name)
+               : "";
+  }
   for (const Dimension& along : array.dimensions) {
     if (mark.kind == Mark::dimension) {
       if (along.name == mark.name) return fmt::format("the dimension \"{}\"", along.name);

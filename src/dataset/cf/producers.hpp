@@ -15,7 +15,7 @@ struct Mark {
     coordinate_attribute,  // of the coordinate of one of the variable's dimensions
     dimension,             // of the variable
     command,               // part of a command in the file's history
-    array,                 // of the file
+    array,                 // of the file; along the dimension `start`, if that is given
   };
   Kind kind;
   std::string_view name;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 
+#include "dataset/array.hpp"
 #include "field/calendar.hpp"
 #include "field/files.hpp"
 
@@ -40,6 +41,7 @@ struct Request {
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;
+  std::optional<Dimension> model_levels;  // no key, but what describe() finds: see second_store.hpp
 
   std::vector<std::string> time_coordinate;  // none, the valid times, or a forecast's start and its step
   std::optional<double> longest_interval;    // in seconds; without it, the run's snapshots must be even

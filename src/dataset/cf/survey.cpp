@@ -28,13 +28,29 @@ Result<> refuse_staggering(const Variable& variable) {
 Result<> refuse_unstructured(const Variable& variable) {
   const Array& array = variable.array();
   const auto counts_cells = [](const Dimension& d) {
-    return is_any_of(d.name, {"node", "nele", "ncells", "nedges", "nod2", "elem"}) ||
+    return is_any_of(d.name, {"node", "nele", "ncells", "nedges", "nod2", "elem", "ncol", "nvertices"}) ||
            has_any_of(d.name, {"hgrid_node"});
   };
-  if (array.text("mesh").empty() && std::ranges::none_of(array.dimensions, counts_cells)) return {};
+  const bool is_marked =
+      !array.text("mesh").empty() ||
+      (array.text("CDI_grid_type") == "unstructured" && !array.has("grid_mapping") &&
+       std::ranges::none_of(array.dimensions, [&](const Dimension& d) { return variable.role_of(d) == x; }));
+  if (!is_marked && std::ranges::none_of(array.dimensions, counts_cells)) return {};
   return variable.refuse(
       "it is on an unstructured mesh, which is not supported; interpolate it to a grid fine enough for the "
       "coasts, and set [field] land = \"still\"");
+}
+
+Result<> refuse_faces(const Variable& variable) {
+  for (const Dimension& along : variable.array().dimensions)
+    if (along.length > 1 && is_any_of(along.name, {"face", "faces", "tile", "nf"}) &&
+        variable.role_of(along) == unknown)
+      return variable.refuse(
+          fmt::format("its dimension \"{}\" counts the faces of an LLC or cubed-sphere grid, which is not "
+                      "supported; select "
+                      "one face, or interpolate them to one grid",
+                      along.name));
+  return {};
 }
 
 Result<> require_coordinates(const Variable& variable, const Survey& found) {
@@ -94,6 +110,7 @@ Result<Survey> survey(Variable variable) {
     return variable.refuse(packing.error().message);
   TW_TRY(refuse_staggering(variable));
   TW_TRY(refuse_unstructured(variable));
+  TW_TRY(refuse_faces(variable));
   TW_TRY(variable.find_roles());
   TW_TRY(refuse_sigma_of_the_sea(variable));
 

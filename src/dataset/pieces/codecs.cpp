@@ -38,9 +38,16 @@ std::optional<std::size_t> decompress(Codec codec, ByteView from, std::span<std:
   if (codec == Codec::zlib || codec == Codec::gzip) {
     const std::unique_ptr<libdeflate_decompressor, decltype(&libdeflate_free_decompressor)> inflater(
         libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
-    const auto inflate = codec == Codec::zlib ? libdeflate_zlib_decompress : libdeflate_gzip_decompress;
-    if (inflate(inflater.get(), from.data(), from.size(), to.data(), to.size(), &size) != LIBDEFLATE_SUCCESS)
-      return std::nullopt;
+    const auto inflate = codec == Codec::zlib ? libdeflate_zlib_decompress_ex : libdeflate_gzip_decompress_ex;
+    // gzip may have several members.
+    do {
+      std::size_t taken = 0, made = 0;
+      if (inflate(inflater.get(), from.data(), from.size(), to.data() + size, to.size() - size, &taken,
+                  &made) != LIBDEFLATE_SUCCESS)
+        return std::nullopt;
+      from = from.subspan(taken);
+      size += made;
+    } while (codec == Codec::gzip && !from.empty() && from[0] == std::byte{0x1f});
     return size;
   }
   if (codec == Codec::zstd) {

@@ -37,6 +37,7 @@ class Stream {
       if (ZSTD_isError(status)) return std::nullopt;
       ended_ = status == 0;
     } else {
+      if (ended_) inflateReset(&zlib_);  // gzip may have several members
       zlib_.next_in = reinterpret_cast<Bytef*>(const_cast<std::byte*>(from.data()));
       zlib_.avail_in = static_cast<uInt>(from.size());
       zlib_.next_out = reinterpret_cast<Bytef*>(to.data());

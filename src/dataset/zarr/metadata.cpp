@@ -187,6 +187,10 @@ Metadata assemble(const std::string& name, Type type, const Json& lengths, Shape
   Storage& storage = metadata.storage;
   const Shape shape = shape_in(lengths, 0);
   demand(chunk.size() == shape.size(), "its chunks do not fit its shape");
+  for (std::size_t d = 0; d < shape.size(); ++d) {
+    demand(chunk[d] > 0 || shape[d] == 0, "a size makes no sense");
+    chunk[d] = std::max<std::uint64_t>(chunk[d], 1);
+  }
   storage.order.resize(shape.size());
   std::iota(storage.order.begin(), storage.order.end(), 0);
   storage.object_chunks.assign(shape.size(), 1);
@@ -273,7 +277,7 @@ Metadata read_version_2(const std::string& name, const Json& array, const Json& 
     if (const Json& last = array.at("compressor"); !last.is_null())
       add_codec(last.at("id"), last, type, storage.codecs);
   };
-  Metadata metadata = assemble(name, type, array.at("shape"), shape_in(array.at("chunks"), 1),
+  Metadata metadata = assemble(name, type, array.at("shape"), shape_in(array.at("chunks"), 0),
                                attributes.value("_ARRAY_DIMENSIONS", Json()), attributes, read_storage);
   // In this version it is also CF's fill value. A coordinate's 0 is only the library's default.
   const std::optional<double> fill = metadata.storage.fill;
@@ -314,7 +318,7 @@ Metadata read_version_3(const std::string& name, const Json& array) {
     read_codecs(array.at("codecs"), metadata, chunk);
   };
   Metadata metadata = assemble(
-      name, type, array.at("shape"), shape_in(configuration_of(grid).at("chunk_shape"), 1),
+      name, type, array.at("shape"), shape_in(configuration_of(grid).at("chunk_shape"), 0),
       array.value("dimension_names", Json()), array.value("attributes", Json::object()), read_storage);
   decode_fill_attribute(metadata.array);
   return metadata;

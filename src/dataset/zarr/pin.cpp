@@ -88,6 +88,9 @@ Result<> ask_about_absent(platform::Objects& objects, const std::vector<std::str
   };
   in_parallel(unknown.size(), threads_max, ask, platform::is_url(paths.front()) ? 2 : 256);
   for (std::size_t u = 0; u < unknown.size(); ++u) {
+    if (!found[u] && platform::is_denial(found[u].error()))
+      return unavailable(found[u].error().message +
+                         ". If the chunk was never written, only the right to list the bucket can show that");
     TW_TRY(found[u]);
     all[unknown[u]] = std::move(*found[u]);
   }
@@ -208,7 +211,7 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
           found->path +
           " has been written since the job was submitted; restore it with its time, or submit again");
   // A web server's stamps do not tell which is the later.
-  if (is_url && !grid.folder.starts_with("s3://"))
+  if (is_url && !platform::is_in_bucket(grid.folder))
     return unavailable(
         one_from(first) +
         " has been written since the job was submitted; restore it with its time, or submit again");

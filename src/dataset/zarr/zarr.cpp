@@ -12,6 +12,7 @@
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "dataset/recent.hpp"
+#include "dataset/references.hpp"
 #include "dataset/zarr/pin.hpp"
 #include "dataset/zarr/range.hpp"
 
@@ -50,10 +51,10 @@ std::string pattern_within(const std::string& folder) {
   for (const char c : folder.substr(pattern.size())) {
     if (std::string_view("*?[]{}\\").find(c) == std::string_view::npos)
       pattern += c;
-    else if (!is_url)
+    else if (!is_url || platform::is_in_bucket(folder))
       pattern += {'\\', c};
     else
-      pattern += folder.starts_with("s3://") ? fmt::format("[\\{}]", c) : fmt::format("%{:02X}", int{c});
+      pattern += fmt::format("%{:02X}", int{c});
   }
   return pattern + "/*";
 }
@@ -68,10 +69,9 @@ class Store final : public Container {
   explicit Store(std::string path) : path_(std::move(path)) {}
 
   Result<> read_metadata(platform::Objects& objects, const field::File& file, const Purpose& purpose) {
-    const auto root = objects.stat(path_ + "/zarr.json");
+    const auto root = find_document(objects, "zarr.json");
     TW_TRY(root);
     is_version_3_ = root->has_value();
-    if (!is_version_3_) absent_.push_back("zarr.json");
     Result<> added;
     for (const std::string& name : purpose.variables)
       if (added) added = add_array(objects, name);
@@ -151,10 +151,33 @@ class Store final : public Container {
     return unavailable(path_ + " was away for a moment, or is being written; submit again");
   }
 
+  // A bucket that may not be listed denies what is absent. Its consolidated metadata then says what is there.
+  bool is_left_out(platform::Objects& objects, const std::string& key) {
+    if (!std::exchange(has_sought_consolidated_, true) && platform::is_in_bucket(path_)) {
+      const auto listed = objects.glob(pattern_within(path_));
+      if (listed || listed.error().kind != Error::Kind::bad_input) return false;
+      const auto text = read_document(objects, is_version_3_ ? "zarr.json" : ".zmetadata");
+      if (!text || !*text) return false;
+      std::ignore = interpreting(key, [&] {
+        Json root = parse_json(**text);
+        for (const auto& item : (is_version_3_ ? root["consolidated_metadata"] : root)["metadata"].items())
+          consolidated_keys_.insert(item.key() + (is_version_3_ ? "/zarr.json" : ""));
+      });
+    }
+    return !consolidated_keys_.empty() && key != ".zmetadata" && !(is_version_3_ && key == "zarr.json") &&
+           !consolidated_keys_.contains(key);
+  }
+
+  Result<std::optional<platform::Object>> find_document(platform::Objects& objects, const std::string& key) {
+    auto object = objects.stat(path_ + "/" + key);
+    if (!object && platform::is_denial(object.error()) && is_left_out(objects, key)) return std::nullopt;
+    if (object && !*object) absent_.push_back(key);
+    return object;
+  }
+
   Result<std::optional<std::string>> read_document(platform::Objects& objects, const std::string& key) {
-    const auto object = objects.stat(path_ + "/" + key);
+    const auto object = find_document(objects, key);
     TW_TRY(object);
-    if (!*object) absent_.push_back(key);
     if (!*object) return std::nullopt;
     if ((*object)->bytes > document_bytes_max) return damaged((*object)->path, "it is absurdly large");
     std::string text((*object)->bytes, '\0');
@@ -219,14 +242,16 @@ class Store final : public Container {
     const auto text = read_document(objects, key);
     TW_TRY(text);
     Json all;
-    bool is_group = true;
+    bool is_group = true, is_kerchunks = false;
     std::string why_not;
     TW_TRY(interpreting(key, [&] {
       Json root = parse_json(text->value_or("{}"));
       is_group = root.value("node_type", "group") == "group";
+      is_kerchunks = !is_version_3_ && root.contains("record_size");  // its references are in Parquet
       if (is_version_3_) why_not = unknown_extension(root);
       all = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
     }));
+    if (is_kerchunks) return refusal_of_kerchunk(path_);
     if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
     if (!why_not.empty()) return bad_input(path_ + ": " + why_not);
     TW_TRY(add_by_listing(objects, all));
@@ -250,7 +275,7 @@ class Store final : public Container {
 
   // Those that the consolidated copy lacks, if there is one: it may be older than they are.
   Result<> add_by_listing(platform::Objects& objects, const Json& consolidated) {
-    const bool is_web = platform::is_url(path_) && !path_.starts_with("s3://");
+    const bool is_web = platform::is_url(path_) && !platform::is_in_bucket(path_);
     const Result<platform::Globbed> found = objects.glob(pattern_within(path_));
     is_list_checked_ = false;
     if (!found && consolidated.is_object()) return {};
@@ -270,7 +295,7 @@ class Store final : public Container {
       if (added) continue;
       // What is being added to a consolidated store does no harm, unless something needs it.
       // A web server may answer anything about a link that leads to no array.
-      const bool may_pass = path_.starts_with("s3://") && added.error().kind == Error::Kind::unavailable;
+      const bool may_pass = platform::is_in_bucket(path_) && added.error().kind == Error::Kind::unavailable;
       if (!consolidated.is_object() || is_telling(name) || may_pass) return added;
       tried_.erase(name);
     }
@@ -392,8 +417,8 @@ class Store final : public Container {
   }
 
   const std::string path_;
-  bool is_version_3_ = false;
-  std::set<std::string> tried_, without_attributes_;
+  bool is_version_3_ = false, has_sought_consolidated_ = false;
+  std::set<std::string> tried_, without_attributes_, consolidated_keys_;
   std::vector<std::string> absent_;  // the documents that were not found, while the store is being opened
   std::vector<Stored> stored_;
   std::size_t pin_bytes_ = 0;
@@ -403,12 +428,14 @@ class Store final : public Container {
 }  // namespace
 
 Result<bool> is_store(platform::Objects& objects, const std::string& path) {
+  Result<bool> otherwise = false;
   for (const char* key : {"/zarr.json", "/.zgroup", "/.zmetadata"}) {
     const auto object = objects.stat(path + key);
-    TW_TRY(object);
-    if (*object) return true;
+    if (object && *object) return true;
+    if (!object) otherwise = tl::unexpected(object.error());
+    if (!object && !platform::is_denial(object.error())) break;
   }
-  return false;
+  return otherwise;
 }
 
 OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose) {

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -15,7 +16,7 @@ namespace {
 
 constexpr long connect_seconds_max = 5;
 constexpr long buffer_bytes = 256 * KiB;  // the default of 16 KiB costs a third of the speed
-constexpr std::size_t headers_max = 256;
+constexpr std::size_t headers_max = 256, error_bytes_max = 16 * KiB;
 constexpr const char* empty_body_sha256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
 struct Curl {
@@ -33,6 +34,9 @@ struct Curl {
   TW_FIND(easy_getinfo);
   TW_FIND(easy_strerror);
   TW_FIND(easy_cleanup);
+  TW_FIND(share_init);
+  TW_FIND(share_setopt);
+  TW_FIND(share_cleanup);
   TW_FIND(slist_append);
   TW_FIND(slist_free_all);
 #undef TW_FIND
@@ -83,19 +87,21 @@ std::size_t on_header(char* text, std::size_t /*one*/, std::size_t size, void* c
 std::size_t on_body(char* bytes, std::size_t /*one*/, std::size_t size, void* context) {
   Transfer& transfer = *static_cast<Transfer*>(context);
   curl().easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
-  transfer.ended_by_sink = !transfer.sink(transfer.response, std::as_bytes(std::span(bytes, size)));
+  transfer.ended_by_sink = transfer.response.status >= 300
+                               ? transfer.response.error_body.append(bytes, size).size() > error_bytes_max
+                               : !transfer.sink(transfer.response, std::as_bytes(std::span(bytes, size)));
   return transfer.ended_by_sink ? CURL_WRITEFUNC_ERROR : size;
 }
 
 // Returns the list of headers, which must outlive the transfer.
-curl_slist* configure(const HttpRequest& request, Transfer& transfer) {
+curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* cookies) {
   const auto set = [&](CURLoption option, auto value) { curl().easy_setopt(transfer.handle, option, value); };
   curl().easy_reset(transfer.handle);
   set(CURLOPT_URL, request.url.c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_REDIR_PROTOCOLS_STR, request.url.starts_with("https:") ? "https" : "http,https");
-  set(CURLOPT_FOLLOWLOCATION, long{request.follows_redirects});
-  set(CURLOPT_MAXREDIRS, 8L);
+  set(CURLOPT_FOLLOWLOCATION, long{request.browses});
+  set(CURLOPT_MAXREDIRS, 12L);
   set(CURLOPT_NOBODY, long{request.head});
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_USERAGENT, "tidewright");
@@ -110,33 +116,70 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer) {
   if (!request.range.empty()) set(CURLOPT_RANGE, request.range.c_str());
   set(CURLOPT_CAINFO, ca_file_for(request));
   if (const char* folder = variable("SSL_CERT_DIR")) set(CURLOPT_CAPATH, folder);
-  if (!request.signing) {
+  if (request.browses) {
+    TW_CHECK(request.headers.empty() && !request.signing);
     set(CURLOPT_NETRC, long{CURL_NETRC_OPTIONAL});
-    return nullptr;
+    set(CURLOPT_COOKIEFILE, "");  // turns cookies on
   }
+  set(CURLOPT_SHARE, request.browses ? cookies : nullptr);
 
-  const AwsSigning& aws = *request.signing;
-  set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", aws.region).c_str());
-  set(CURLOPT_USERNAME, aws.key_id.c_str());
-  set(CURLOPT_PASSWORD, aws.secret.c_str());
-  curl_slist* headers =
-      curl().slist_append(nullptr, fmt::format("x-amz-content-sha256: {}", empty_body_sha256).c_str());
-  if (!aws.session_token.empty())
-    headers = curl().slist_append(headers, ("x-amz-security-token: " + aws.session_token).c_str());
+  std::string body;
+  for (const auto& [name, value] : request.form)
+    if (!value.empty()) body += fmt::format("{}{}={}", body.empty() ? "" : "&", name, percent_encoded(value));
+  if (request.put || !body.empty()) set(CURLOPT_COPYPOSTFIELDS, body.c_str());
+  if (request.put) set(CURLOPT_CUSTOMREQUEST, "PUT");
+
+  curl_slist* headers = nullptr;
+  const auto add = [&](const std::string& header) {
+    headers = curl().slist_append(headers, header.substr(0, header.find_first_of("\r\n")).c_str());
+  };
+  for (const std::string& header : request.headers) add(header);
+  if (request.signing) {
+    const auto& [service, region, keys] = *request.signing;
+    set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:{}", region, service).c_str());
+    set(CURLOPT_USERNAME, keys.id.c_str());
+    set(CURLOPT_PASSWORD, keys.secret.c_str());
+    if (body.empty()) add(fmt::format("x-amz-content-sha256: {}", empty_body_sha256));
+    if (!keys.session_token.empty()) add("x-amz-security-token: " + keys.session_token);
+  }
   set(CURLOPT_HTTPHEADER, headers);
   return headers;
 }
 
 }  // namespace
 
+struct Http::Jar {
+  CURLSH* share = curl().share_init();
+  std::array<std::mutex, CURL_LOCK_DATA_LAST> mutexes;
+
+  Jar() {
+    const curl_lock_function lock = [](CURL*, curl_lock_data kind, curl_lock_access, void* jar) {
+      static_cast<Jar*>(jar)->mutexes.at(kind).lock();
+    };
+    const curl_unlock_function unlock = [](CURL*, curl_lock_data kind, void* jar) {
+      static_cast<Jar*>(jar)->mutexes.at(kind).unlock();
+    };
+    curl().share_setopt(share, CURLSHOPT_SHARE, CURL_LOCK_DATA_COOKIE);
+    curl().share_setopt(share, CURLSHOPT_LOCKFUNC, lock);
+    curl().share_setopt(share, CURLSHOPT_UNLOCKFUNC, unlock);
+    curl().share_setopt(share, CURLSHOPT_USERDATA, this);
+  }
+  Jar(const Jar&) = delete;
+  ~Jar() { curl().share_cleanup(share); }
+};
+
 Http::~Http() {
   if (process_ != ::getpid()) return;
   for (void* handle : idle_) curl().easy_cleanup(handle);
+  delete jar_;
 }
 
 void* Http::take_handle() {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(process_, ::getpid()) != ::getpid()) idle_.clear();  // their connections are the parent's
+  if (std::exchange(process_, ::getpid()) != ::getpid()) {
+    idle_.clear();  // their connections are the parent's, and so are the old jar's locks
+    jar_ = new Jar;
+  }
   if (idle_.empty()) return curl().easy_init();
   void* handle = idle_.back();
   idle_.pop_back();
@@ -148,7 +191,7 @@ Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& s
     return unavailable("libcurl cannot be loaded; install " TIDEWRIGHT_CURL_SONAME ", or use the bundle");
   Transfer transfer{take_handle(), sink};
   TW_CHECK(transfer.handle != nullptr);
-  curl_slist* headers = configure(request, transfer);
+  curl_slist* headers = configure(request, transfer, jar_->share);
   std::array<char, CURL_ERROR_SIZE> reason{};
   curl().easy_setopt(transfer.handle, CURLOPT_ERRORBUFFER, reason.data());
   const CURLcode code = curl().easy_perform(transfer.handle);
@@ -160,13 +203,33 @@ Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& s
   response.final_url = final_url != nullptr ? final_url : "";
   if (code != CURLE_OK && !transfer.ended_by_sink)
     response.broken = reason[0] != 0 ? reason.data() : curl().easy_strerror(code);
+  curl_off_t retry_after = 0;
+  curl().easy_getinfo(transfer.handle, CURLINFO_RETRY_AFTER, &retry_after);
+  response.retry_after = std::chrono::seconds(retry_after);
   response.timed_out = code == CURLE_OPERATION_TIMEDOUT;
 
+  curl().easy_setopt(transfer.handle, CURLOPT_COOKIEFILE, nullptr);  // or libcurl 7.88's reset leaks the name
   curl().easy_reset(transfer.handle);
   curl().slist_free_all(headers);
   const std::lock_guard lock(mutex_);
   idle_.push_back(transfer.handle);
   return std::move(response);
+}
+
+std::string HttpResponse::error_code() const {
+  const std::string code = xml_element(error_body, "Code");
+  return code.size() <= 40 && std::ranges::all_of(code, boost::is_alpha(std::locale::classic())) ? code : "";
+}
+
+std::string HttpResponse::summary() const {
+  return boost::trim_copy(fmt::format("HTTP {} {}", status, error_code()));
+}
+
+std::string xml_element(std::string_view document, std::string_view name) {
+  const std::size_t tag = document.find(fmt::format("<{}>", name));
+  if (tag == document.npos) return "";
+  document.remove_prefix(tag + name.size() + 2);
+  return boost::trim_copy(std::string(document.substr(0, document.find('<'))));
 }
 
 std::string percent_encoded(std::string_view text, std::string_view kept) {

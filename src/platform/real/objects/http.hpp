@@ -8,22 +8,33 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
 
 namespace tidewright::platform {
 
+struct AwsKeys {
+  std::string id, secret, session_token;
+};
+
 struct AwsSigning {
-  std::string region, key_id, secret, session_token;
+  std::string service, region;
+  AwsKeys keys;
 };
 
 struct HttpRequest {
   std::string url;
-  bool head = false;
-  std::string range;  // such as "0-99"
-  bool follows_redirects = true;
+  bool head = false, put = false;           // a PUT has no body
+  std::map<std::string, std::string> form;  // makes it a POST, of the values that are not empty
+  std::string range;                        // such as "0-99"
+  // It follows redirects, and gives each host its own cookies and its password from ~/.netrc. It must then
+  // have no headers or signing, which would go along.
+  bool browses = true;
+  std::vector<std::string> headers;
   std::optional<AwsSigning> signing;
+  bool avoids_proxies = false;
   std::string ca_file;                 // empty for the system's
   std::chrono::seconds silence_max{};  // before it is given up
 };
@@ -34,14 +45,18 @@ struct HttpResponse {
   std::string final_url;
   std::string broken;  // why the transfer did not reach its end, unless it did or the caller ended it
   bool timed_out = false;
+  std::chrono::seconds retry_after{};
+  std::string error_body;  // its beginning. It may repeat a secret, so it must not be shown
 
   std::string header(const std::string& name) const {
     const auto found = headers.find(name);
     return found == headers.end() ? "" : found->second;
   }
+  std::string error_code() const;  // as buckets give them, such as "SlowDown"; or empty
+  std::string summary() const;     // such as "HTTP 503 SlowDown"
 };
 
-// Takes the body a piece at a time, once the status and headers are known. False ends the transfer.
+// Takes the body a piece at a time, unless the status is 300 or more. False ends the transfer.
 using BodySink = std::function<bool(const HttpResponse&, ByteView)>;
 
 // Safe on any thread, and in a child process after a fork.
@@ -59,11 +74,15 @@ class Http {
 
   std::mutex mutex_;
   std::vector<void*> idle_;
-  int process_ = 0;  // that made them
+  struct Jar;
+  Jar* jar_ = nullptr;  // the cookies, which all handles share. They are never written down
+  int process_ = 0;     // that made them
 };
 
 // As in a URL. Only letters, digits, "-._~" and `kept` stay as they are.
 std::string percent_encoded(std::string_view text, std::string_view kept = "");
 std::string percent_decoded(std::string_view text);
+// The text of the first element of that name, as it stands, or "". The document may be cut short.
+std::string xml_element(std::string_view document, std::string_view name);
 
 }  // namespace tidewright::platform

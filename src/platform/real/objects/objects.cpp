@@ -8,13 +8,19 @@ namespace {
 
 class AllStores final : public Objects {
  public:
-  explicit AllStores(RestorePatience patience) : files_(patience), web_(patience) {}
+  AllStores(RestorePatience patience, std::chrono::seconds while_throttled)
+      : files_(patience), web_(patience, while_throttled) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override { return store_of(path).stat(path); }
   Result<std::vector<Object>> list(const std::string& prefix) override {
     return store_of(prefix).list(prefix);
   }
-  Result<Globbed> glob(const std::string& pattern) override { return store_of(pattern).glob(pattern); }
+  Result<Globbed> glob(const std::string& pattern) override {
+    const std::size_t end = pattern.find("://");
+    if (!has_scheme(pattern) || is_url(pattern)) return store_of(pattern).glob(pattern);
+    return bad_input("field.files: " + pattern.substr(0, end) +
+                     ":// is not supported; give a path, or an http://, https://, s3:// or gs:// URL");
+  }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     return store_of(object.path).read(object, offset, to);
   }
@@ -31,8 +37,8 @@ class AllStores final : public Objects {
 
 }  // namespace
 
-std::unique_ptr<Objects> make_objects(RestorePatience patience) {
-  return std::make_unique<AllStores>(patience);
+std::unique_ptr<Objects> make_objects(RestorePatience patience, std::chrono::seconds while_throttled) {
+  return std::make_unique<AllStores>(patience, while_throttled);
 }
 
 }  // namespace tidewright::platform

@@ -14,7 +14,8 @@ struct RestorePatience {
   std::chrono::milliseconds while_short{}, for_its_time{};
 };
 
-// Files and URLs, each by its path.
-std::unique_ptr<Objects> make_objects(RestorePatience patience = {});
+// Files and URLs, each by its path. A call that a server throttles is `unavailable` after that long.
+std::unique_ptr<Objects> make_objects(RestorePatience patience = {},
+                                      std::chrono::seconds while_throttled = std::chrono::minutes(5));
 
 }  // namespace tidewright::platform

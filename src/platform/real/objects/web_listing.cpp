@@ -16,10 +16,19 @@ namespace {
 
 // Where the first wildcard is. The host has none, and neither has a query such as "?version=2".
 std::size_t first_wildcard(const std::string& url) {
-  const std::size_t at = url.find_first_of("*?[", url.find('/', url.find("//") + 2));
-  const bool is_query =
-      at != std::string::npos && !is_s3(url) && url[at] == '?' && url.find('=', at) < url.find('/', at);
+  const char* const signs = is_in_bucket(url) ? "*?[\\" : "*?[";
+  std::size_t at = url.find_first_of(signs, url.find('/', url.find("//") + 2));
+  while (at != std::string::npos && url[at] == '\\') at = url.find_first_of(signs, at + 2);
+  const bool is_query = at != std::string::npos && !is_in_bucket(url) && url[at] == '?' &&
+                        url.find('=', at) < url.find('/', at);
   return is_query ? std::string::npos : at;
+}
+
+// In a bucket, as in a path, a backslash makes the next sign plain.
+std::string unescaped(std::string url) {
+  if (!is_in_bucket(url)) return url;
+  for (std::size_t at = url.find('\\'); at < url.size() - 1; at = url.find('\\', at + 1)) url.erase(at, 1);
+  return url;
 }
 
 // The names of the links that lead one level down.
@@ -71,7 +80,7 @@ bool is_index(const std::string& page, const std::string& title, const std::vect
 
 Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool recursively) {
   const auto [bucket, start] = bucket_and_key(prefix);
-  const std::string root = "s3://" + bucket + "/";
+  const std::string root = prefix.substr(0, prefix.find("//") + 2) + bucket + "/";
   Listing listing;
   for (std::string token;;) {
     // The signature needs the parameters in this order.
@@ -103,7 +112,7 @@ Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool 
 }
 
 Result<std::vector<Object>> WebStore::list(const std::string& prefix) {
-  if (!is_s3(prefix)) return Objects::list(prefix);  // a web server need not show all that it has
+  if (!is_in_bucket(prefix)) return Objects::list(prefix);  // a web server need not show all that it has
   Result<Listing> listing = list_bucket(prefix, true);
   TW_TRY(listing);
   for (Object& object : listing->objects) {
@@ -119,9 +128,10 @@ Result<std::vector<Object>> WebStore::list(const std::string& prefix) {
 Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, const std::string& part) {
   std::vector<std::string> names;
   const auto differs = [&](const std::string& name) {
-    return ::fnmatch(part.c_str(), (is_s3(folder) ? name : percent_decoded(name)).c_str(), FNM_PERIOD) != 0;
+    return ::fnmatch(part.c_str(), (is_in_bucket(folder) ? name : percent_decoded(name)).c_str(),
+                     FNM_PERIOD) != 0;
   };
-  if (!is_s3(folder)) {
+  if (!is_in_bucket(folder)) {
     const std::string title =
         percent_decoded(std::filesystem::path(folder).parent_path().filename().string());
     const Result<std::string> page = get_text(folder, "", [&](const std::string& text, bool is_astray) {
@@ -146,10 +156,12 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
 
 Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
   const std::size_t wildcard = first_wildcard(pattern);
-  if (wildcard == std::string::npos) return std::vector{pattern};
-  const auto plain = [&](const std::string& name) { return is_s3(pattern) ? name : percent_decoded(name); };
+  if (wildcard == std::string::npos) return std::vector{unescaped(pattern)};
+  const auto plain = [&](const std::string& name) {
+    return is_in_bucket(pattern) ? name : percent_decoded(name);
+  };
   std::size_t from = pattern.rfind('/', wildcard);
-  std::vector<std::string> paths{pattern.substr(0, from)};
+  std::vector<std::string> paths{unescaped(pattern.substr(0, from))};
   for (std::size_t to = 0; ++from < pattern.size(); from = to) {
     to = std::min(pattern.find('/', from), pattern.size());
     const std::string part = plain(pattern.substr(from, to - from));

@@ -5,21 +5,15 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <ctime>
 #include <random>
-#include <thread>
 
 #include "platform/pulse.hpp"
 
 namespace tidewright::platform {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr int failures_max = 8, timeouts_max = 3;
 // An excuse can look just like a changed object, but it passes.
 constexpr int signs_of_change_min = 3;
-constexpr auto first_rest = 20ms;
 constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB;
 // From a server that ignores ranges, an object is read from its start each time.
 constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
@@ -125,14 +119,20 @@ bool keeps_name(const HttpRequest& request, const HttpResponse& response, std::s
   return last_name_of(response.final_url) == last_name_of(request.url).append(more);
 }
 
-// S3 refuses a signature that is dated over 15 minutes from its own time.
-std::string advice_on_denial(const HttpRequest& request, const HttpResponse& response) {
-  if (!request.signing) return "this machine has no AWS keys";
-  std::tm date{};
-  if (::strptime(response.header("date").c_str(), "%a, %d %b %Y %T", &date) != nullptr)
-    if (const std::time_t minutes = std::abs(::timegm(&date) - std::time(nullptr)) / 60; minutes >= 15)
-      return fmt::format("this machine's clock is {} minutes from the server's; set it right", minutes);
-  return "check this machine's AWS keys";
+// Buckets answer some faults of credentials with 400.
+bool is_denied(const HttpResponse& response) {
+  const std::string code = response.error_code();
+  return response.status == 401 || response.status == 403 ||
+         (response.status == 400 && (boost::contains(code, "Token") || code.starts_with("UserProject")));
+}
+
+// Some stores keep the "aws-chunked" of an upload, and send it back with the plain bytes.
+bool is_encoded(const HttpResponse& response) {
+  std::vector<std::string> encodings;
+  boost::split(encodings, response.header("content-encoding"), boost::is_any_of(", "));
+  return std::ranges::any_of(encodings, [](const std::string& each) {
+    return !each.empty() && each != "identity" && each != "aws-chunked";
+  });
 }
 
 // Where the body begins in the object, if it can be trusted to hold the object's byte at `offset`.
@@ -149,9 +149,8 @@ Result<std::uint64_t> vet(const HttpResponse& response, ByteView body, const Obj
         fmt::format("{} has changed since the job was submitted (its {} differs); submit again once the "
                     "objects are final",
                     object.path, size_differs ? "size" : "ETag or time"));
-  const std::string encoding = response.header("content-encoding");
   if (!claim.first || *claim.first > offset || size_differs || claim.stamp != object.stamp ||
-      (!claim.object_bytes && claim.stamp == 0) || (!encoding.empty() && encoding != "identity"))
+      (!claim.object_bytes && claim.stamp == 0) || is_encoded(response))
     return unavailable("the server answered with something other than the bytes asked for");
   if (response.header("content-range").empty() && object.bytes > unranged_bytes_max)
     return unavailable("the server ignores ranges, and the object is too large to read whole each time");
@@ -159,39 +158,6 @@ Result<std::uint64_t> vet(const HttpResponse& response, ByteView body, const Obj
 }
 
 }  // namespace
-
-// Decides whether to ask again, and waits a little longer each time.
-class WebStore::Tries {
- public:
-  explicit Tries(const std::string& path) : path_(path) {}
-
-  // A server that is merely slow is given longer each time.
-  std::chrono::seconds silence_max() const { return 4s * (1 << 2 * timeouts_); }
-  void note(std::string reason, bool may_pass, bool timed_out = false) {
-    reason_ = std::move(reason);
-    may_pass_ = may_pass;
-    // A transfer that was given up for its slowness has still brought something.
-    const bool has_progressed = std::exchange(has_progressed_, false);
-    timeouts_ += timed_out && !has_progressed ? 1 : 0;
-  }
-  void note_progress() {
-    failures_ = 0;
-    has_progressed_ = true;
-    Pulse::beat();
-  }
-  bool rest() {
-    if (!may_pass_ || ++failures_ == failures_max || timeouts_ >= timeouts_max) return false;
-    std::this_thread::sleep_for(first_rest * (1 << (failures_ - 1)));
-    return true;
-  }
-  auto error() const { return unavailable(fmt::format("{} cannot be read: {}", path_, reason_)); }
-
- private:
-  const std::string& path_;
-  std::string reason_;
-  bool may_pass_ = true, has_progressed_ = false;
-  int failures_ = 0, timeouts_ = 0;
-};
 
 std::pair<std::string, std::string> bucket_and_key(const std::string& path) {
   const std::size_t start = std::strlen("s3://"), slash = std::min(path.find('/', start), path.size());
@@ -215,36 +181,48 @@ Result<> check_for_secrets(std::string_view url) {
   return bad_input(
       "field.files: a URL holds a password or a signature, which would be stored with the job; put the "
       "password "
-      "in ~/.netrc on each machine, or use s3:// with AWS's usual variables or files");
+      "in ~/.netrc on each machine, or use s3:// or gs:// with their usual variables or files");
+}
+
+Cloud* WebStore::cloud_of(const std::string& path) {
+  if (!is_in_bucket(path)) return nullptr;
+  return path.starts_with("s3://") ? static_cast<Cloud*>(&aws_) : &google_;
 }
 
 Result<HttpRequest> WebStore::request_for(const std::string& path) {
   TW_TRY(check_for_secrets(path));
   const auto [bucket, key] = bucket_and_key(path);
-  Result<HttpRequest> request =
-      is_s3(path) ? aws_.request(bucket, key) : HttpRequest{percent_encoded(path, "%:/?[]@!$&'()*+,;=")};
+  Result<HttpRequest> request = is_in_bucket(path) ? cloud_of(path)->request(bucket, key)
+                                                   : HttpRequest{percent_encoded(path, "%:/?[]@!$&'()*+,;=")};
   if (!request) return unavailable(fmt::format("{} cannot be read: {}", path, request.error().message));
   return request;
 }
 
 Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                        Tries& tries) {
+  if (!tries.wait_for_turn()) return tries.error();
   request.silence_max = tries.silence_max();
   Result<HttpResponse> response = http_.perform(request, sink);
   TW_TRY(response);
   const long status = response->status;
-  const std::string region = is_s3(path) ? response->header("x-amz-bucket-region") : "";
-  if (!region.empty()) aws_.learn_region(bucket_and_key(path).first, region);
+  Cloud* const cloud = cloud_of(path);
+  const bool has_learnt =
+      cloud && status >= 300 && cloud->learn(bucket_and_key(path).first, request, *response);
+  if (is_success(*response) || status == 404) throttles_.note_served(path);
 
-  if (status == 401 || status == 403) {
-    tries.note(fmt::format("access is denied (HTTP {}){}", status,
-                           is_s3(path) ? "; " + advice_on_denial(request, *response) : ""),
-               false);
+  if (is_denied(*response)) {
+    tries.note(fmt::format("access is denied ({}); {}", response->summary(),
+                           cloud ? cloud->advice(request, *response)
+                                 : "if it needs a login, check this machine's ~/.netrc"),
+               has_learnt);
+  } else if (status == 429 || (status == 503 && (cloud || response->headers.contains("retry-after") ||
+                                                 response->error_code() == "SlowDown"))) {
+    tries.note_throttled(fmt::format("the server is throttling requests ({})", response->summary()),
+                         response->retry_after);
   } else if (status == 404 || status == 410) {
     tries.note(fmt::format("there is no such object (HTTP {})", status), false);
   } else if (status >= 300) {
-    tries.note(fmt::format("the server answered HTTP {}", status),
-               status >= 500 || status == 408 || status == 429 || !region.empty());
+    tries.note("the server answered " + response->summary(), status >= 500 || status == 408 || has_learnt);
   } else if (!response->broken.empty()) {
     tries.note(response->broken, true, response->timed_out);
   } else {
@@ -254,7 +232,7 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
 }
 
 Result<std::optional<Object>> WebStore::stat(const std::string& path) {
-  Tries tries(path);
+  Tries tries(path, throttles_);
   std::optional<std::uint64_t> last_bytes;
   for (bool by_head = true;;) {
     Result<HttpRequest> request = request_for(path);
@@ -268,6 +246,9 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     };
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
+    if (is_success(*response) && response->header("x-goog-stored-content-encoding") == "gzip")
+      return bad_input(path +
+                       " is stored with Content-Encoding: gzip, so it has no ranges; upload it without that");
     const bool is_astray = !response->final_url.empty() && !keeps_name(*request, *response);
     // An archive may keep its objects under other names, such as their hashes.
     const bool is_binary = response->header("content-type").find("octet-stream") != std::string::npos;
@@ -307,7 +288,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
   int signs_of_change = 0;
-  for (Tries tries(object.path); !to.empty();) {
+  for (Tries tries(object.path, throttles_); !to.empty();) {
     Result<HttpRequest> request = request_for(object.path);
     TW_TRY(request);
     request->range = fmt::format("{}-{}", offset, offset + to.size() - 1);
@@ -337,7 +318,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
       } else if (position->error().kind == Error::Kind::failure && ++signs_of_change >= signs_of_change_min) {
         // S3 shows only whole objects. An answer about a short one may lack its stamp.
         const std::uint64_t bytes = claim.object_bytes.value_or(object.bytes);
-        if (!is_s3(object.path))
+        if (!is_in_bucket(object.path))
           TW_TRY(
               restorations_.wait_for(object, {object.path, bytes, bytes < object.bytes ? 0 : claim.stamp}));
         return tl::unexpected(position->error());
@@ -352,7 +333,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
 
 Result<std::string> WebStore::get_text(const std::string& path, const std::string& query,
                                        const std::function<bool(const std::string&, bool)>& will_do) {
-  for (Tries tries(path);;) {
+  for (Tries tries(path, throttles_);;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
     request->url += query;
@@ -369,14 +350,15 @@ Result<std::string> WebStore::get_text(const std::string& path, const std::strin
     bool has_none = status >= 400 && status <= 501 && status != 408 && status != 429;
     if (status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
       const bool is_list = will_do(text, !keeps_name(*request, *response));
-      if (is_list && (is_s3(path) || is_closed(text))) return text;
+      if (is_list && (is_in_bucket(path) || is_closed(text))) return text;
       tries.note(is_list ? "the index is incomplete, as it lacks its closing tag"
                          : "the server's answer is incomplete, or not a list of what it holds",
                  true);
       has_none = true;
     }
     if (tries.rest()) continue;
-    return has_none && !is_s3(path) ? bad_input(tries.error().value().message) : tries.error();
+    const Error error = tries.error().value();
+    return (is_in_bucket(path) ? is_denial(error) : has_none) ? bad_input(error.message) : tries.error();
   }
 }
 

@@ -1,16 +1,19 @@
-// Objects at http://, https:// and s3:// URLs. Errors that may pass are tried again for a few seconds, and a
-// body that is cut short is resumed. No byte is taken unless its response names the pinned object and the
-// range.
+// Objects at http://, https://, s3:// and gs:// URLs. Errors that may pass are tried again for a few seconds,
+// and a body that is cut short is resumed. No byte is taken unless its response names the pinned object and
+// the range.
 #pragma once
 
-#include "platform/real/objects/aws.hpp"
+#include "platform/real/objects/clouds/aws.hpp"
+#include "platform/real/objects/clouds/google.hpp"
 #include "platform/real/objects/restorations.hpp"
+#include "platform/real/objects/tries.hpp"
 
 namespace tidewright::platform {
 
 class WebStore final : public Objects {
  public:
-  explicit WebStore(RestorePatience patience) : restorations_(patience) {}
+  WebStore(RestorePatience patience, std::chrono::seconds while_throttled)
+      : restorations_(patience), throttles_(while_throttled) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override;
   Result<std::vector<Object>> list(const std::string& prefix) override;
@@ -18,18 +21,18 @@ class WebStore final : public Objects {
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
 
  private:
-  class Tries;
   struct Listing {
     std::vector<Object> objects;
     std::vector<std::string> folders;
   };
 
+  Cloud* cloud_of(const std::string& path);  // null for a web server
   Result<HttpRequest> request_for(const std::string& path);
   // Notes in `tries` why it failed, if the status or the transfer says that it did.
   Result<HttpResponse> attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                Tries& tries);
   // It asks again until the text `will_do`, which is told whether a redirect led to another name.
-  // `bad_input` if a web server has no such text to give.
+  // `bad_input` if a web server has no such text to give, or a bucket denies it to sound credentials.
   Result<std::string> get_text(const std::string& path, const std::string& query,
                                const std::function<bool(const std::string&, bool)>& will_do);
   Result<Listing> list_bucket(const std::string& prefix, bool recursively);
@@ -38,11 +41,13 @@ class WebStore final : public Objects {
   Result<std::vector<std::string>> match(const std::string& pattern);
 
   Http http_;
-  Aws aws_;
+  Aws aws_{http_};
+  Google google_{http_};
   Restorations restorations_;
+  Throttles throttles_;
 };
 
-// Of an s3:// URL.
+// Of an s3:// or gs:// URL.
 std::pair<std::string, std::string> bucket_and_key(const std::string& path);
 std::int64_t stamp_of(std::string_view etag_or_date);
 // `bad_input`, with a message that does not repeat it, if the URL holds a password or a signature.
