@@ -17,6 +17,7 @@ Boost's INI parser knows no nesting and no colons, and minds capitals. AWS's fil
 - **The program never picks a metadata address.** It asks only one that a setting spells out. So ECS's relative URI, and `credential_source` alone, are not enough.
 - **Only an error's code is shown,** and only if it is all letters, since the rest of the body may repeat the token.
 - **A request either browses or has credentials of ours.** libcurl passes custom headers along a redirect, so one with headers follows none. An anonymous request to a bucket used to get the `default` password of `~/.netrc`.
+- **Each hop of a redirect is a request of its own.** We had trusted libcurl to keep a password from `~/.netrc` to its host. A test with two hosts showed 7.88 sending the login's password on to the archive.
 - **A bucket's own profile ignores the variables,** or AWS's keys would go to the other endpoint. A key in the job was rejected: it would let a job choose where a node's keys go.
 - **Google is told the paying project only once a bucket asks,** since naming one can bill it for any bucket.
 - A denied request is not tried again anonymously. That would turn wrong keys into a puzzle about rights. The message names the variable.

@@ -370,5 +370,16 @@ def test_a_login_on_another_host_is_made_once_and_each_host_gets_only_its_own(jo
     (tmp_path / ".netrc").write_text("machine 127.0.0.1 login made password up\n" + entry)
     server.intercept = log_in
     assert trace(job(f"{archive}/wind/w.nc")) == trace(job("wind/w.nc"))
-    assert seen.pop(1) == ("127.0.0.1", "Basic " + base64.b64encode(b"made:up").decode(), None)
-    assert set(seen) == {("localhost", None, None), ("localhost", None, "session=1")}
+    login = ("127.0.0.1", "Basic " + base64.b64encode(b"made:up").decode(), None)
+    assert seen.count(login) == 2  # to check the job, and to run it
+    assert set(seen) == {login, ("localhost", None, None), ("localhost", None, "session=1")}
+
+
+def test_a_password_does_not_follow_a_redirect_to_a_mirror(job, server, tmp_path):
+    (tmp_path / ".netrc").write_text("machine 127.0.0.1 login made password up\n")
+    seen = set()
+    with stores.unreliable(tmp_path) as mirror:
+        mirror.intercept = lambda request: seen.add(request.headers["Authorization"])
+        server.intercept = lambda it: it.reply(302, Location=mirror.url.replace("127.0.0.1", "localhost") + it.path)
+        trace(job(f"{server.url}/wind/w.nc"))
+    assert seen == {None}

@@ -16,7 +16,8 @@ namespace {
 
 constexpr long connect_seconds_max = 5;
 constexpr long buffer_bytes = 256 * KiB;  // the default of 16 KiB costs a third of the speed
-constexpr std::size_t headers_max = 256, error_bytes_max = 16 * KiB;
+constexpr std::size_t headers_max = 256, error_bytes_max = 256 * KiB;
+constexpr int redirects_max = 12;
 constexpr const char* empty_body_sha256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
 struct Curl {
@@ -99,9 +100,6 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* co
   curl().easy_reset(transfer.handle);
   set(CURLOPT_URL, request.url.c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
-  set(CURLOPT_REDIR_PROTOCOLS_STR, request.url.starts_with("https:") ? "https" : "http,https");
-  set(CURLOPT_FOLLOWLOCATION, long{request.browses});
-  set(CURLOPT_MAXREDIRS, 12L);
   set(CURLOPT_NOBODY, long{request.head});
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_USERAGENT, "tidewright");
@@ -187,6 +185,21 @@ void* Http::take_handle() {
 }
 
 Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& sink) {
+  Result<HttpResponse> response = ask(request, sink);
+  // Each hop is a request of its own, since libcurl 7.88 takes one host's password along to the next.
+  for (int hop = 0; hop < redirects_max && request.browses && response && response->status / 100 == 3;
+       ++hop) {
+    HttpRequest next = request;
+    next.url = encoded_url(response->next_url.substr(0, response->next_url.find('#')));
+    if (!next.url.starts_with("https://") &&
+        (!next.url.starts_with("http://") || request.url.starts_with("https:")))
+      break;
+    response = ask(next, sink);
+  }
+  return response;
+}
+
+Result<HttpResponse> Http::ask(const HttpRequest& request, const BodySink& sink) {
   if (!curl().usable)
     return unavailable("libcurl cannot be loaded; install " TIDEWRIGHT_CURL_SONAME ", or use the bundle");
   Transfer transfer{take_handle(), sink};
@@ -201,6 +214,9 @@ Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& s
   curl().easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &response.status);
   curl().easy_getinfo(transfer.handle, CURLINFO_EFFECTIVE_URL, &final_url);
   response.final_url = final_url != nullptr ? final_url : "";
+  const char* next_url = nullptr;
+  curl().easy_getinfo(transfer.handle, CURLINFO_REDIRECT_URL, &next_url);
+  response.next_url = next_url != nullptr ? next_url : "";
   if (code != CURLE_OK && !transfer.ended_by_sink)
     response.broken = reason[0] != 0 ? reason.data() : curl().easy_strerror(code);
   curl_off_t retry_after = 0;
@@ -243,6 +259,8 @@ std::string percent_encoded(std::string_view text, std::string_view kept) {
   }
   return encoded;
 }
+
+std::string encoded_url(std::string_view url) { return percent_encoded(url, "%:/?[]@!$&'()*+,;="); }
 
 std::string percent_decoded(std::string_view text) {
   std::string decoded;

@@ -42,7 +42,7 @@ struct HttpRequest {
 struct HttpResponse {
   long status = 0;
   std::map<std::string, std::string> headers;  // by name, in lower case
-  std::string final_url;
+  std::string final_url, next_url;             // the latter, if it is a redirect
   std::string broken;  // why the transfer did not reach its end, unless it did or the caller ended it
   bool timed_out = false;
   std::chrono::seconds retry_after{};
@@ -70,6 +70,7 @@ class Http {
   Result<HttpResponse> perform(const HttpRequest& request, const BodySink& sink);
 
  private:
+  Result<HttpResponse> ask(const HttpRequest& request, const BodySink& sink);  // with no redirect
   void* take_handle();
 
   std::mutex mutex_;
@@ -81,6 +82,7 @@ class Http {
 
 // As in a URL. Only letters, digits, "-._~" and `kept` stay as they are.
 std::string percent_encoded(std::string_view text, std::string_view kept = "");
+std::string encoded_url(std::string_view url);  // leaves what a URL may have
 std::string percent_decoded(std::string_view text);
 // The text of the first element of that name, as it stands, or "". The document may be cut short.
 std::string xml_element(std::string_view document, std::string_view name);

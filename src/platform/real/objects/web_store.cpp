@@ -192,8 +192,8 @@ Cloud* WebStore::cloud_of(const std::string& path) {
 Result<HttpRequest> WebStore::request_for(const std::string& path) {
   TW_TRY(check_for_secrets(path));
   const auto [bucket, key] = bucket_and_key(path);
-  Result<HttpRequest> request = is_in_bucket(path) ? cloud_of(path)->request(bucket, key)
-                                                   : HttpRequest{percent_encoded(path, "%:/?[]@!$&'()*+,;=")};
+  Result<HttpRequest> request =
+      is_in_bucket(path) ? cloud_of(path)->request(bucket, key) : HttpRequest{encoded_url(path)};
   if (!request) return unavailable(fmt::format("{} cannot be read: {}", path, request.error().message));
   return request;
 }
