@@ -70,6 +70,14 @@ std::string Courier::complaints() const {
   return named < complaints.size() ? fmt::format("{}; and {} more", text, complaints.size() - named) : text;
 }
 
+Courier::Backlog Courier::backlog(NodeId node) const {
+  Backlog found;
+  for (auto at = deliveries_.lower_bound({node, {}}); at != deliveries_.end() && at->first.first == node;
+       ++at)
+    found = {found.chunks + 1, std::max(found.oldest_ticks, at->second.ticks)};
+  return found;
+}
+
 void Courier::on_answer(const Answer& answer) {
   const Ticket& ticket = answer.ticket;
   if (!view_ || !view_->alive(ticket.to)) return;

@@ -30,6 +30,11 @@ class Courier {
   bool usable(NodeId node);
   // Which those are and why, in words.
   std::string complaints() const;
+  // What a node has yet to answer for.
+  struct Backlog {
+    std::uint32_t chunks = 0, oldest_ticks = 0;
+  };
+  Backlog backlog(NodeId node) const;
 
   void on_answer(const Answer& answer);
   void on_broken(platform::Peer peer);

@@ -7,8 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t orders_max = 1024;
 constexpr std::size_t flights_max = 32;
-constexpr std::size_t flying_bytes_max = 4 * MiB;
-constexpr auto spare_rest_each_kib = 250us;  // 4 MiB a second
+constexpr std::size_t top_up_bytes_max = 4 * MiB;  // in flight
+constexpr auto spare_rest_each_kib = 250us;        // 4 MiB a second
 // While jobs run, a rest is also this many times as long as the copy took, so busy disks get the longest.
 constexpr int spare_rest_while_tracing = 4;
 constexpr auto spare_rest_while_tracing_max = 5s;
@@ -17,8 +17,12 @@ constexpr auto standing_order_lasts = 2500ms;
 
 }  // namespace
 
-Repairer::Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier)
-    : clock_(clock), shelf_(shelf), courier_(courier), rest_(clock.alarm([this] { advance(); })) {}
+Repairer::Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier, std::size_t flying_bytes_max)
+    : clock_(clock),
+      shelf_(shelf),
+      courier_(courier),
+      flying_bytes_max_(flying_bytes_max),
+      rest_(clock.alarm([this] { advance(); })) {}
 
 void Repairer::set_view(std::shared_ptr<const membership::View> view) { view_ = std::move(view); }
 
@@ -61,8 +65,8 @@ void Repairer::on_verdict(const Ticket& ticket, const Verdict& verdict) {
 }
 
 void Repairer::advance() {
-  while (flights_.size() < flights_max && flying_bytes_ < flying_bytes_max &&
-         (send_next(urgent_) || send_next(top_ups_))) {
+  while (flights_.size() < flights_max && flying_bytes_ < flying_bytes_max_ &&
+         (send_next(urgent_) || (flying_bytes_ < top_up_bytes_max && send_next(top_ups_)))) {
   }
   if (flights_.empty() && !rest_->is_set()) send_next(spare_);
 }

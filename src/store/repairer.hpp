@@ -9,7 +9,7 @@ namespace tidewright::store {
 
 class Repairer {
  public:
-  Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier);
+  Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier, std::size_t flying_bytes_max);
 
   void set_view(std::shared_ptr<const membership::View> view);
   void copy(const CopyOrder& order);
@@ -37,6 +37,7 @@ class Repairer {
   platform::Clock& clock_;
   const Shelf& shelf_;
   Courier& courier_;
+  const std::size_t flying_bytes_max_;
   std::shared_ptr<const membership::View> view_;
   std::deque<Task> urgent_, top_ups_, spare_;
   std::map<std::pair<NodeId, ChunkKey>, Flight> flights_;

@@ -12,6 +12,7 @@ constexpr std::uint32_t blocked_ticks_reported = 10;
 constexpr std::size_t shunned_at_first = 40, shunned_max = 256;
 // Smaller chunks are not worth more connections.
 constexpr std::size_t bulk_bytes = 256 * KiB;
+constexpr std::uint32_t partners = 3, late_ticks = 2;
 
 bool has(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
@@ -48,6 +49,7 @@ void Replicator::keep(SharedBytes chunk, std::function<void()> done, bool confir
 
 void Replicator::stop(JobId job) {
   std::erase_if(pending_, [job](const auto& entry) { return entry.first.job == job; });
+  std::erase_if(turns_, [job](const auto& entry) { return entry.first.first == job; });
   if (blocked_.erase(job) > 0) changed_();
 }
 
@@ -75,18 +77,15 @@ Spread Replicator::spread_for(const Pending& pending) const {
   return pending.blocked_ticks < blocked_ticks_before_one_host ? ring_.spread() : Spread();
 }
 
-// Starts deliveries until those under way would be enough. False if they cannot be.
-bool Replicator::advance(Pending& pending) {
-  std::vector<NodeId> planned = pending.holders;
-  planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
-  const Spread spread = spread_for(pending);
-  const std::uint32_t turn = pending.ticket.bytes < bulk_bytes ? 0 : turn_of(pending.ticket.key.shard);
+// A shard keeps to one partner, so that inventories stay short. But it leaves one that is far behind, or the
+// job would end by waiting for that.
+NodeId Replicator::next_holder(const Pending& pending, std::span<const NodeId> planned) {
   // All of a job's seeds come through one node.
   const ChunkKey key = pending.ticket.key;
   const NodeId anchor = holds_seeds(load<ChunkHeader>(pending.chunk->data()).tally)
                             ? ring_.node_at(key.job + key.shard)
                             : self_;
-  while (!stored_twice(*view_, planned, spread)) {
+  const auto in_turn = [&](std::uint32_t turn) {
     std::size_t passed_over = 0;
     const auto usable = [&](NodeId candidate) {
       if (passed_over < std::min(shunned_at_first + 2 * ticks_blocked_, shunned_max) &&
@@ -95,7 +94,28 @@ bool Replicator::advance(Pending& pending) {
       ++passed_over;
       return false;
     };
-    const NodeId node = ring_.next_holder(*view_, anchor, planned, usable, turn, spread);
+    return ring_.next_holder(*view_, anchor, planned, usable, turn, spread_for(pending));
+  };
+  if (pending.ticket.bytes < bulk_bytes) return in_turn(0);
+  const auto moved = turns_.find({key.job, key.shard});
+  const std::uint32_t turn = moved == turns_.end() ? turn_of(key.shard) : moved->second;
+  const NodeId usual = in_turn(turn);
+  const Courier::Backlog backlog = courier_.backlog(usual);
+  for (std::uint32_t later = 1; later < partners && backlog.oldest_ticks >= late_ticks; ++later) {
+    const NodeId other = in_turn(turn + later);
+    if (other == no_node || 2 * courier_.backlog(other).chunks + 1 >= backlog.chunks) continue;
+    turns_[{key.job, key.shard}] = turn + later;
+    return other;
+  }
+  return usual;
+}
+
+// Starts deliveries until those under way would be enough. False if they cannot be.
+bool Replicator::advance(Pending& pending) {
+  std::vector<NodeId> planned = pending.holders;
+  planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
+  while (!stored_twice(*view_, planned, spread_for(pending))) {
+    const NodeId node = next_holder(pending, planned);
     if (node == no_node) return false;
     planned.push_back(node);
     pending.trying.push_back(node);

@@ -32,6 +32,7 @@ class Replicator {
   };
 
   Spread spread_for(const Pending& pending) const;
+  NodeId next_holder(const Pending& pending, std::span<const NodeId> planned);
   bool advance(Pending& pending);
   void settle(ChunkKey key);
   void tick();
@@ -44,6 +45,7 @@ class Replicator {
   Ring ring_;
   NodeId self_ = no_node;
   std::map<ChunkKey, Pending> pending_;
+  std::map<ShardKey, std::uint32_t> turns_;  // of the shards that have left their first partner
   std::map<JobId, std::string> blocked_;
   std::size_t ticks_blocked_ = 0;  // in all
 };

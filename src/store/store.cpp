@@ -35,7 +35,7 @@ struct Store::Parts final : platform::Network::Receiver {
         courier(platform, shelf,
                 [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
         replicator(platform.clock, courier, [this] { changed(); }),
-        repairer(platform.clock, shelf, courier),
+        repairer(platform.clock, shelf, courier, unstored_bytes / 2),
         finder(platform, shelf),
         server(platform.network, shelf),
         answerer(platform, shelf),

@@ -69,6 +69,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
     const Duration first_ordered_at =
         std::exchange(shard.first_ordered_at, std::nullopt).value_or(census.now);
     const std::size_t turn = turn_since(first_ordered_at, census);
+    // A done job's copies leave the links to a node's other partners to running jobs.
+    const std::uint32_t partner = catalog.is_done() ? 0 : store::turn_of(index);
     for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.spread())) {
       if (stretch.copies != 1 || awaits_check(stretch, census, 2)) continue;
       shard.first_ordered_at = first_ordered_at;
@@ -77,7 +79,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       if (orders[source].copy.size() >= orders_max) continue;
       const NodeId target =
           choose_target(turn / stretch.holders.size(), census, [&](const auto& usable, bool is_first) {
-            const NodeId next = census.ring.next_holder(census.view, source, stretch.holders, usable);
+            const NodeId next =
+                census.ring.next_holder(census.view, source, stretch.holders, usable, partner);
             // If it can reach no other host, a neighbour that can will be a later turn's source.
             if (next != no_node || is_first) return next;
             return census.ring.next_holder(census.view, source, stretch.holders, usable, 0, store::Spread());

@@ -139,6 +139,21 @@ TEST(Keep, WaitsForASlowDiskButNotForAStalledOne) {
   EXPECT_EQ(cluster.durable_on(second), (Nodes{1, 3}));
 }
 
+TEST(Keep, APartnerThatFallsBehindGetsFewLargeChunks) {
+  constexpr std::uint32_t shards = 60;
+  Cluster cluster(8);
+  cluster.job = sample::make_job(shards * 5000, 5000);
+  cluster.machine(4).running()->disk.slow_down(300);
+  for (std::uint32_t shard = 0; shard < shards; ++shard) {
+    cluster.begin_keep(0, {sample::id, shard, 0});
+    cluster.world.run_for(30ms);
+  }
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.kept.size() == shards; }, 5s));
+  EXPECT_LE(cluster[4].holdings().size(), shards / 8);
+  EXPECT_EQ(cluster[2].holdings().size() + cluster[4].holdings().size() + cluster[6].holdings().size(),
+            shards);
+}
+
 TEST(Keep, SendsALostChunkAgain) {
   Cluster cluster(2);
   int dropped = 0;
