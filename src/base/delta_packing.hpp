@@ -1,9 +1,9 @@
-// Lossless packing of fixed-width items for a link. Each word of 32 bits goes as its difference from the same
-// word of an earlier item, in 0, 2, 3 or 4 bytes. Nothing is stored in this form.
+// Lossless packing of fixed-width items for a link. Each word of 32 bits goes as its difference from a like
+// one, in as few bits as that word needs in a block of 32 items. Nothing is stored in this form.
 //
-// After the distance back to that item, in 32 bits, come pieces. Each has a byte that counts plain bytes, and
-// one that counts groups of four words; then the plain bytes, a byte of lengths for each group, and the
-// groups.
+// The packed form is four streams of bits, interleaved by words, which always take fields of the same width.
+// So one vector holds a field of each. It is a row of pieces, each with a head, some plain bytes, and blocks.
+// For every four words of an item, a block has their widths, and then their differences.
 #pragma once
 
 #include <optional>
@@ -14,28 +14,31 @@ namespace tidewright {
 
 class DeltaPacker {
  public:
-  // The most that packing can write, with this many calls of `pack`.
-  static std::size_t room_for(std::size_t bytes, std::size_t runs);
+  // `room` must be as large as the whole.
+  DeltaPacker(ByteView whole, std::byte* room) : whole_(whole), room_(room), from_(whole.data()) {}
 
-  // Items are compared with one that lies at least `distance_min` bytes before them. A near one is likelier
-  // to be alike, and one 64 bytes back is quicker to unpack.
-  DeltaPacker(ByteView whole, std::size_t item_bytes, std::size_t distance_min, std::byte* room);
   // `run` is items that lie in the whole, after the last run. What lies between runs goes as it is.
-  void pack(ByteView run);
+  // A word is compared with the same one of the item before. If items have parts of one size, it may instead
+  // be compared with that of an earlier part.
+  void pack(ByteView run, std::size_t item_bytes, std::size_t part_bytes = 0);
   // The packed whole, in the room. Nothing if that saves too little to be worth unpacking.
   std::optional<ByteView> finish();
 
  private:
-  void write(std::size_t plain_bytes, std::size_t groups);
+  void write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes, std::size_t distance);
 
   ByteView whole_;
-  std::size_t distance_;
-  std::byte *room_, *to_;
+  std::byte* room_;
   const std::byte* from_;
+  std::size_t bits_ = 0;  // in each stream
+  bool is_too_large_ = false;
 };
+
+// The same, for a whole that is one run. The room grows as needed.
+std::optional<ByteView> pack_deltas(ByteView items, std::size_t item_bytes, Bytes& room);
 
 // Safe on any bytes. False unless they fill `whole` exactly.
 bool unpack_deltas(ByteView packed, std::span<std::byte> whole);
-constexpr std::size_t unpacked_bytes_max(ByteView packed) { return 16 * packed.size(); }
+constexpr std::size_t unpacked_bytes_max(ByteView packed) { return 147 * packed.size(); }
 
 }  // namespace tidewright

@@ -144,6 +144,37 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
   return rows;
 }
 
+// Neighbouring rows of one shape are packed as items: the records, the position, and the byte that follows.
+class RowPacker {
+ public:
+  RowPacker(DeltaPacker& packer, std::size_t record_bytes) : packer_(packer), record_bytes_(record_bytes) {}
+
+  void add(const Row& row) {
+    const bool has_position = row.position.data() == row.values.data() + row.values.size();
+    const std::size_t stride = row.values.size() + (has_position ? row.position.size() : 0) + 1;
+    if (stride != stride_ || row.values.size() != first_.size() ||
+        row.values.data() != first_.data() + count_ * stride) {
+      flush();
+      first_ = row.values;
+      stride_ = stride;
+    }
+    ++count_;
+  }
+  // The first item is not packed, so a few long rows are better taken one by one.
+  void flush() {
+    const std::size_t count = std::exchange(count_, 0);
+    if (count >= 4 + first_.size() / record_bytes_ / 3)
+      return packer_.pack({first_.data(), count * stride_}, stride_, record_bytes_);
+    for (std::size_t i = 0; i < count; ++i)
+      packer_.pack({first_.data() + i * stride_, first_.size()}, record_bytes_);
+  }
+
+ private:
+  DeltaPacker& packer_;
+  std::size_t record_bytes_, stride_ = 0, count_ = 0;
+  ByteView first_;  // its values
+};
+
 std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) {
   return divide_up(trajectories, format.trajectories);
 }
@@ -276,12 +307,18 @@ SharedBytes ChunkBuilder::seal(const Tally& tally, std::uint64_t before) && {
 }
 
 SharedView packed_for_link(const SharedView& chunk) {
-  const auto header = load<ChunkHeader>(chunk.view().data());
-  if (header.format.record_bytes == 0) return chunk;
-  auto room =
-      std::make_shared_for_overwrite<std::byte[]>(DeltaPacker::room_for(chunk.size(), header.trajectories));
-  DeltaPacker packer(chunk.view(), header.format.record_bytes, 0, room.get());
-  for_each_row(chunk.view(), [&](const Row& row, std::uint32_t) { packer.pack(row.values); });
+  const ByteView whole = chunk.view();
+  const SliceFormat format = load<ChunkHeader>(whole.data()).format;
+  if (format.record_bytes == 0) return chunk;
+  auto room = std::make_shared_for_overwrite<std::byte[]>(chunk.size());
+  DeltaPacker packer(whole, room.get());
+  RowPacker rows(packer, format.record_bytes);
+  for_each_row(whole, [&](const Row& row, std::uint32_t) { rows.add(row); });
+  const ByteView states = whole.subspan(slice_offsets(whole).back());
+  if (!states.empty()) rows.flush();
+  // The last row has taken one byte of the first State.
+  if (format.state_bytes > 0 && states.size() > format.state_bytes)
+    packer.pack(states.subspan(format.state_bytes), format.state_bytes);
   const std::optional<ByteView> packed = packer.finish();
   return packed ? SharedView(std::move(room), *packed) : chunk;
 }

@@ -47,15 +47,11 @@ Task::Effort Work::run() {
 
 // Those that will cross a link. Results of one task lie close together, so they differ little.
 void Work::pack_results() {
-  constexpr std::size_t bytes_min = 256, bytes_max = 32 * KiB, distance_min = 64;
   for (Bins::Bin& bin : bench->results) {
     const Bundle bundle = Bundle::of(bin.key);
-    if (bundle.home == self || bin.used < bytes_min || bin.used > bytes_max) continue;
-    bench->packed.resize(DeltaPacker::room_for(bytes_max, 1));
-    DeltaPacker packer(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), distance_min,
-                       bench->packed.data());
-    packer.pack(bin.contents());
-    const std::optional<ByteView> packed = packer.finish();
+    if (bundle.home == self || bin.used > std::numeric_limits<decltype(bin.unpacked_bytes)>::max()) continue;
+    const auto packed =
+        pack_deltas(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), bench->packed);
     if (!packed) continue;
     std::memcpy(bin.place, packed->data(), packed->size());
     bin.unpacked_bytes = static_cast<std::uint16_t>(std::exchange(bin.used, packed->size()));

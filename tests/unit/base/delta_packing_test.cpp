@@ -9,12 +9,13 @@ namespace {
 
 // Each word differs from the item before by a number of 0 to 32 bits, of either sign.
 Bytes wandering_items(std::size_t count, std::size_t item_bytes, std::mt19937_64& random) {
-  std::vector<std::uint32_t> words(item_bytes / 4 + 1);
+  std::vector<std::uint32_t> words(item_bytes / 4 + 1), shifts(words.size());
   Bytes items;
   for (std::size_t i = 0; i < count; ++i) {
-    for (std::uint32_t& word : words) {
-      const auto change = static_cast<std::uint32_t>(random() >> 32 >> random() % 48);
-      word += random() % 2 == 0 ? change : -change;
+    for (std::size_t word = 0; word < words.size(); ++word) {
+      if (i % 70 == 0) shifts[word] = random() % 40;
+      const auto change = static_cast<std::uint32_t>(random() >> 32 >> shifts[word]);
+      words[word] += random() % 2 == 0 ? change : -change;
     }
     append(items, std::as_bytes(std::span(words)).first(item_bytes));
   }
@@ -22,10 +23,8 @@ Bytes wandering_items(std::size_t count, std::size_t item_bytes, std::mt19937_64
 }
 
 std::optional<Bytes> packed(ByteView items, std::size_t item_bytes) {
-  Bytes room(DeltaPacker::room_for(items.size(), 1));
-  DeltaPacker packer(items, item_bytes, 0, room.data());
-  packer.pack(items);
-  const auto bytes = packer.finish();
+  Bytes room;
+  const auto bytes = pack_deltas(items, item_bytes, room);
   return bytes ? std::optional(Bytes(bytes->begin(), bytes->end())) : std::nullopt;
 }
 
@@ -34,7 +33,7 @@ TEST(DeltaPacking, RunsOfAnyItemsAndWhatLiesBetweenThemComeBackExactly) {
   for (std::size_t item_bytes = 1; item_bytes <= 300; ++item_bytes) {
     Bytes whole;
     std::vector<std::pair<std::size_t, std::size_t>> runs;
-    for (const std::size_t count : {0, 1, 2, 9, 700, 3}) {
+    for (const std::size_t count : {0, 1, 2, 4, 9, 33, 700, 3, 34}) {
       append(whole, wandering_items(random() % 600, 1, random));
       runs.emplace_back(whole.size(), count * item_bytes);
       append(whole, wandering_items(count, item_bytes, random));
@@ -43,11 +42,45 @@ TEST(DeltaPacking, RunsOfAnyItemsAndWhatLiesBetweenThemComeBackExactly) {
                       whole.size() / item_bytes * item_bytes);  // of zeros, so that packing pays
     whole.resize(whole.size() + runs.back().second);
 
-    Bytes room(DeltaPacker::room_for(whole.size(), runs.size())), back(whole.size());
-    DeltaPacker packer(whole, item_bytes, random() % 2 * 64, room.data());
-    for (const auto& [at, size] : runs) packer.pack(ByteView(whole).subspan(at, size));
+    Bytes room(whole.size()), back(whole.size());
+    DeltaPacker packer(whole, room.data());
+    for (const auto& [at, size] : runs)
+      packer.pack(ByteView(whole).subspan(at, size), item_bytes, random() % 40);
     ASSERT_TRUE(unpack_deltas(packer.finish().value(), back)) << item_bytes;
     ASSERT_EQ(back, whole) << item_bytes;
+  }
+}
+
+TEST(DeltaPacking, AWordTakesOnlyTheBitsInWhichItDiffersFromTheItemOrThePartBefore) {
+  std::mt19937 random(4);
+  std::vector<std::uint32_t> words;
+  for (int item = 0; item < 1000; ++item) {
+    std::uint32_t walker = random();
+    for (std::uint32_t part = 0; part < 10; ++part)
+      words.insert(words.end(), {walker += random() % 8, part * 0x9e3779b9, 7, 0});
+  }
+  const ByteView whole = std::as_bytes(std::span(words));
+  Bytes room(whole.size()), back(whole.size());
+  DeltaPacker packer(whole, room.data());
+  packer.pack(whole, 160, 16);
+  const ByteView bytes = packer.finish().value();
+  EXPECT_LT(bytes.size(), 1000 * (32 + 9 * 4) / 8 * 1.2);
+  ASSERT_TRUE(unpack_deltas(bytes, back));
+  EXPECT_TRUE(std::ranges::equal(back, whole));
+}
+
+TEST(DeltaPacking, LongRunsAndGapsComeBackExactlyAndWithinTheBound) {
+  std::mt19937_64 random(5);
+  for (const std::size_t gap : {0, 65'535, 140'000}) {
+    Bytes whole = wandering_items(gap, 1, random);
+    whole.resize(gap + 140'000 * 16, std::byte{9});
+    Bytes room(whole.size()), back(whole.size());
+    DeltaPacker packer(whole, room.data());
+    packer.pack(ByteView(whole).subspan(gap), 16);
+    const ByteView bytes = packer.finish().value();
+    EXPECT_LE(whole.size(), unpacked_bytes_max(bytes));
+    ASSERT_TRUE(unpack_deltas(bytes, back));
+    EXPECT_TRUE(back == whole) << gap;
   }
 }
 
@@ -56,11 +89,11 @@ TEST(DeltaPacking, NoiseIsLeftAsItIsAndStaysInItsRoom) {
   Bytes noise(100'000);
   for (std::byte& byte : noise) byte = static_cast<std::byte>(random());
   for (const std::size_t run_bytes : {32, 160, 100'000}) {
-    const std::size_t room_bytes = DeltaPacker::room_for(noise.size(), noise.size() / run_bytes);
+    const std::size_t room_bytes = noise.size();
     Bytes room(2 * room_bytes);
-    DeltaPacker packer(noise, 16, 0, room.data());
+    DeltaPacker packer(noise, room.data());
     for (std::size_t at = 0; at < noise.size(); at += run_bytes)
-      packer.pack(ByteView(noise).subspan(at, run_bytes));
+      packer.pack(ByteView(noise).subspan(at, run_bytes), 16);
     EXPECT_FALSE(packer.finish());
     EXPECT_EQ(Bytes(room.begin() + room_bytes, room.end()), Bytes(room_bytes));
   }

@@ -24,10 +24,8 @@ struct Gathered : testing::Test {
       append(items, bytes_of(store::sample::position(id, step)));
       sent.insert({home, id / job.plan.shard_size, step, Bytes(items.end() - size, items.end())});
     }
-    Bytes room(DeltaPacker::room_for(items.size(), 1));
-    DeltaPacker packer(items, size, 0, room.data());
-    packer.pack(items);
-    const auto packed = packer.finish();
+    Bytes room;
+    const auto packed = pack_deltas(items, size, room);
     add_addressed(addressed, home, {.step = step, .unpacked_bytes = std::uint16_t(packed ? items.size() : 0)},
                   packed.value_or(items));
   }

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
+#include "base/delta_packing.hpp"
 #include "unit/store/sample.hpp"
 
 namespace tidewright::store {
@@ -74,6 +76,46 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     checkpoint.tally.bytes += chunk->size();
     EXPECT_EQ(read_checkpoint(*chunk)->tally, checkpoint.tally);
   }
+}
+
+TEST(Chunk, ComesBackFromItsPackedFormWhateverTheShapesOfItsRows) {
+  std::mt19937_64 random(2);
+  int packed_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    job::Job job = sample::make_job(1 + random() % 300, 300);
+    job.physics.state_bytes = random() % 3 * (random() % 20);
+    job.physics.columns.resize(random() % 6);
+    Bytes particles;
+    std::map<Trajectory, std::size_t> records;
+    for (std::uint64_t trajectory = 0, shape = random(); trajectory < job.seeding.count; ++trajectory) {
+      if (random() % (1 + round) == 0) shape = random();
+      if (shape % 7 == 0) continue;
+      records[trajectory] = shape % 13;
+      append(particles, bytes_of(job::ParticleHeader{.position = {0, 0, double(shape % 2)},
+                                                     .trajectory = trajectory,
+                                                     .ending = job::Ending(shape % 3 / 2)}));
+      particles.resize(particles.size() + job.physics.state_bytes, std::byte(random() % 2));
+    }
+    ChunkBuilder builder(job, key, particles);
+    for (const auto& [trajectory, count] : records) {
+      std::vector<Step> steps(count);
+      std::iota(steps.begin(), steps.end(), 31);
+      Bytes values(count * job.record_bytes());
+      for (std::size_t at = 0; at + job.record_bytes() < values.size(); at += 8)
+        values[at] = std::byte(random());
+      builder.add(trajectory, steps, values);
+    }
+    const SharedBytes chunk = std::move(builder).seal({}, round % 2);
+    const SharedView packed = packed_for_link(SharedView(Bytes(*chunk)));
+    Bytes back(packed.view().begin(), packed.view().end());
+    if (packed.size() < chunk->size()) {
+      ++packed_count;
+      back.resize(chunk->size());
+      ASSERT_TRUE(unpack_deltas(packed.view(), back)) << round;
+    }
+    ASSERT_EQ(back, *chunk) << round;
+  }
+  EXPECT_GT(packed_count, 150);
 }
 
 TEST(Chunk, TrajectoriesWithNoPartInTheLegCostAlmostNothing) {
