@@ -25,6 +25,9 @@ class Buffered final : public platform::Objects {
   }
   ~Buffered() override;
 
+  // The same, where the header is thought to be short.
+  void expect_head(std::uint64_t bytes) { head_bytes_ = bytes; }
+
   platform::Objects& store() const { return store_; }
 
   Result<std::optional<platform::Object>> stat(const std::string& path) override { return store_.stat(path); }

@@ -22,7 +22,7 @@ namespace {
 
 using field::SlabKey;
 
-constexpr std::size_t containers_bytes_max = 32 * MiB;
+constexpr std::size_t containers_bytes_max = 32 * MiB, plain_head_bytes = 4 * KiB;
 
 Identity hash_of(const auto&... parts) {
   Bytes bytes;
@@ -171,10 +171,13 @@ Result<std::vector<field::SharedSlab>> Dataset::read(platform::Objects& objects,
   std::vector<field::SharedSlab> all(slabs.size());
   for (const auto& [where, places] : by_file_and_variable) {
     const std::uint32_t file = where[0];
+    const SlabKey first = slabs[places.front()];
     const auto open = [&] {
       Purpose purpose;
       for (const field::Variable& variable : field_->variables) purpose.variables.push_back(variable.name);
       Buffered buffered(objects);
+      // Every node opens every file, and of a plain one may need only a few rows.
+      if (field::Slabs(*field_, first).layout().seams) buffered.expect_head(plain_head_bytes);
       return open_container(buffered, files.format, files.files[file], purpose);
     };
     const OpenContainer container = open_->get(file, open, std::mem_fn(&Container::memory_bytes));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
+#include "field/slab.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -22,6 +23,10 @@ constexpr std::uint64_t slab_bytes_max = 4 * MiB, band_bytes = 512 * KiB;
 constexpr std::uint64_t slab_values_min = 256;
 // A variable without levels is the same at all of them.
 constexpr std::int32_t every_level = 1 << 30;
+
+// The points that two bricks share, with the usual halo of one cell.
+constexpr std::int32_t seam = 3;
+constexpr std::int32_t seamed_row_max = 8192;  // with longer ones, a brick's rows would be too large a slab
 
 // The size of equal parts of `whole`, if none may be larger than `most`.
 std::uint64_t even_share(std::uint64_t whole, std::uint64_t most) {
@@ -47,6 +52,17 @@ Shape cut(Shape shape, const Shape& lengths, std::uint64_t values_max) {
     if (is_last_cut) break;
   }
   return shape;
+}
+
+// For bands of whole rows. Short rows go in bands of several bricks.
+void follow_bricks(field::Layout& layout, std::uint64_t row_bytes, std::uint64_t levels) {
+  std::array<std::int32_t, 3>& seams = layout.seams.emplace();
+  layout.slab[1] = field::read_brick_rows;
+  while (2 * layout.slab[1] * row_bytes < request_bytes) layout.slab[1] *= 2;
+  seams[1] = seam;
+  if (levels - 1 <= field::read_brick_levels_max) return;
+  layout.slab[2] = static_cast<std::int32_t>(even_share(levels - 1, field::read_brick_levels_max));
+  seams[2] = seam;
 }
 
 }  // namespace
@@ -110,6 +126,12 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   // The stored bytes, and the decoded ones.
   const std::uint64_t decoded = array.access == Access::whole ? values_in(array.piece) : 0;
   layout.scratch_bytes = 2 * std::max(values_at_once, decoded) * value_bytes;
+
+  const int last = static_cast<int>(unit.size()) - 1;
+  if (array.access == Access::ranges && !is_in_bucket && is_band && dimension[0] == last &&
+      dimension[1] == last - 1 && unit[last] == lengths[last] && piece[last - 1] == lengths[last - 1] &&
+      lengths[last] <= seamed_row_max)
+    follow_bricks(layout, lengths[last] * value_bytes, dimension[2] < 0 ? 1 : lengths[dimension[2]]);
   return layout;
 }
 

@@ -62,7 +62,7 @@ Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Descript
   for (std::uint32_t axis = 0; axis < field.wind_components; ++axis) {
     if (field.axes[axis].points.size() < 2) continue;
     const field::Slabs slabs(field, {0, snapshot, axis});
-    const std::uint64_t count = slabs.count(), affordable = bytes_sampled_max / slabs.bytes();
+    const std::uint64_t count = slabs.count(), affordable = bytes_sampled_max / slabs.usual_bytes();
     const std::uint64_t sampled =
         std::min(count, std::clamp<std::uint64_t>(affordable, 2, slabs_sampled_max));
     for (std::uint64_t i = 0; i < sampled; ++i) {

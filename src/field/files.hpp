@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct Layout {
   // Which of its own dimensions are x, y, z, time and the member; -1 if none.
   std::array<std::int8_t, 5> dimension{-1, -1, -1, -1, -1};
   std::array<std::int32_t, 3> slab{};  // points along x, y and z
+  // Plain files may be cut anywhere, so their slabs follow the bricks: see Division. `slab` is the period.
+  std::optional<std::array<std::int32_t, 3>> seams;
   // How many slabs along x, y and z, snapshots and members are decoded together.
   std::array<std::int32_t, 3> piece_slabs{1, 1, 1};
   std::uint32_t slab_snapshots = 1, slab_members = 1;
@@ -56,6 +59,7 @@ struct Layout {
     visit(6, slab_members);
     visit(7, scratch_bytes);
     visit(8, levels);
+    visit(9, seams);
   }
 };
 

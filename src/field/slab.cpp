@@ -22,7 +22,7 @@ struct Span {
 };
 
 std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int a, const Box& box,
-                           std::int32_t slab_size, std::int32_t size_max) {
+                           const Division& division, std::int32_t size_max) {
   const Axis& axis = field.axes[a];
   const Offsets offsets = field.variables[variable].offsets.value_or(Offsets{});
   const auto n = static_cast<std::int32_t>(axis.points.size());
@@ -38,11 +38,9 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
     const std::int32_t shifted = box.first[a] + place + offsets.shifts[a];
     const std::int32_t point =
         goes_round ? begin + (shifted % count + count) % count : std::clamp(shifted, 0, end - 1);
-    const std::int32_t in_file = axis.reversed ? own_length - 1 - point : point;
-    const std::int32_t in_slab = in_file % slab_size;
-    const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;
+    const std::int32_t slab = division.place_of(point), to_slab_end = division.points_of(slab).end - point;
     const bool is_cut_off = !goes_round && shifted < 0;  // across a fold. The first point stands in for it
-    spans.push_back({in_file / slab_size, point,
+    spans.push_back({slab, point,
                      std::min({to_slab_end, end - point, box.size[a] - place, is_cut_off ? 1 : size_max}),
                      place});
   }
@@ -57,11 +55,11 @@ std::int32_t row_across_fold(const Description& field, const Box& box) {
 
 // Along x in that row, which runs backward through the files' last.
 std::vector<Span> spans_across_fold(const Description& field, std::uint32_t variable, const Box& box,
-                                    std::int32_t slab_size) {
+                                    const Division& division) {
   std::vector<Span> spans;
   for (std::int32_t place = 0; place < box.size[0]; ++place) {
     const Box point{{*field.mesh->source.fold - box.first[0] - place}, {1}};
-    spans.push_back(spans_of(field, variable, 0, point, slab_size, 1)[0]);
+    spans.push_back(spans_of(field, variable, 0, point, division, 1)[0]);
     spans.back().place = place;
   }
   return spans;
@@ -138,26 +136,45 @@ template <std::size_t components>
 
 Slabs::Slabs(const Description& field, SlabKey any)
     : field_(field), key_(any), stretch_(field.files.stretch(any.member, any.variable, any.snapshot)) {
-  for (int a = 0; a < 3; ++a) counts_[a] = (length(field, any.variable, a) - 1) / layout().slab[a] + 1;
+  for (int a = 0; a < 3; ++a) counts_[a] = division(a).count();
   if (field.variables[any.variable].on_surface) counts_[2] = 1;
 }
 
-Box Slabs::box_in_file(std::uint32_t slab) const {
-  Box box;
-  for (int a = 0; a < 3; slab /= counts_[a++]) {
-    box.first[a] = static_cast<std::int32_t>(slab % counts_[a]) * layout().slab[a];
-    box.size[a] = std::min(layout().slab[a], length(field_, key_.variable, a) - box.first[a]);
-  }
-  if (field_.variables[key_.variable].on_surface) box.size[2] = 1;
-  return box;
+Index Slabs::place_of(std::uint32_t slab) const {
+  Index place{};
+  for (int a = 0; a < 3; slab /= counts_[a++]) place[a] = static_cast<std::int32_t>(slab % counts_[a]);
+  return place;
+}
+
+Division Slabs::division(int axis) const {
+  return {length(field_, key_.variable, axis), layout().slab[axis], layout().seams.value_or(Index{})[axis],
+          field_.axes[axis].reversed};
 }
 
 Box Slabs::box(std::uint32_t slab) const {
-  Box box = box_in_file(slab);
-  for (int a = 0; a < 3; ++a)
-    if (field_.axes[a].reversed) box.first[a] = length(field_, key_.variable, a) - box.first[a] - box.size[a];
-  if (field_.variables[key_.variable].on_surface) box.first[2] = 0;
+  const Index place = place_of(slab);
+  Box box{.size = {1, 1, 1}};
+  for (int a = 0; a < (field_.variables[key_.variable].on_surface ? 2 : 3); ++a) {
+    const auto [first, end] = division(a).points_of(place[a]);
+    box.first[a] = first;
+    box.size[a] = end - first;
+  }
   return box;
+}
+
+Box Slabs::box_in_file(std::uint32_t slab) const {
+  Box own = box(slab);
+  for (int a = 0; a < (field_.variables[key_.variable].on_surface ? 2 : 3); ++a)
+    if (field_.axes[a].reversed) own.first[a] = length(field_, key_.variable, a) - own.first[a] - own.size[a];
+  return own;
+}
+
+std::size_t Slabs::usual_bytes() const {
+  const Box first = box(0);
+  std::size_t bytes = sizeof(float);
+  for (int a = 0; a < 3; ++a)
+    bytes *= division(a).seam == 0 || counts_[a] == 1 ? first.size[a] : layout().slab[a] / 2;
+  return bytes;
 }
 
 std::array<std::uint32_t, 2> Slabs::inflated_together() const {
@@ -180,11 +197,8 @@ bool Slabs::shares_pieces_with(std::uint32_t member) const {
 }
 
 Index Slabs::first_of_piece() const {
-  Index place{};
-  std::uint32_t slab = key_.slab;
-  for (int a = 0; a < 3; slab /= counts_[a++])
-    place[a] =
-        static_cast<std::int32_t>(slab % counts_[a]) / layout().piece_slabs[a] * layout().piece_slabs[a];
+  Index place = place_of(key_.slab);
+  for (int a = 0; a < 3; ++a) place[a] -= place[a] % layout().piece_slabs[a];
   return place;
 }
 
@@ -260,13 +274,13 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t cou
     std::array<std::vector<Span>, 3> spans;
     std::int32_t room = part_bytes_max / sizeof(float);
     for (int a = 0; a < 3; ++a) {
-      spans[a] = spans_of(field, variable, a, box, slabs.layout().slab[a], room);
+      spans[a] = spans_of(field, variable, a, box, slabs.division(a), room);
       room /= std::ranges::max(spans[a], {}, &Span::size).size;
     }
     if (field.variables[variable].on_surface) spans[2] = {{.size = 1}};
     const std::int32_t added_row = row_across_fold(field, box);
     const std::vector<Span> backward =
-        added_row < 0 ? std::vector<Span>() : spans_across_fold(field, variable, box, slabs.layout().slab[0]);
+        added_row < 0 ? std::vector<Span>() : spans_across_fold(field, variable, box, slabs.division(0));
     for (const Span& z : spans[2])
       for (const Span& y : spans[1])
         for (const Span& x : y.place == added_row ? backward : spans[0])
@@ -275,9 +289,9 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t cou
                            {x.place, y.place, z.place}});
     const std::optional<Twice> twice = held_twice(field, variable, box);
     if (!twice) continue;
-    const Span y = spans_of(field, variable, 1, twice->other, slabs.layout().slab[1], 1)[0];
+    const Span y = spans_of(field, variable, 1, twice->other, slabs.division(1), 1)[0];
     const std::int32_t longest = std::ranges::max(spans[0], {}, &Span::size).size;
-    for (const Span& x : spans_of(field, variable, 0, twice->other, slabs.layout().slab[0], longest))
+    for (const Span& x : spans_of(field, variable, 0, twice->other, slabs.division(0), longest))
       for (const Span& z : spans[2])
         parts.push_back({{key.member, key.snapshot, variable, slabs.at({x.slab, y.slab, z.slab})},
                          {{x.first, y.first, z.first}, {x.size, 1, z.size}},

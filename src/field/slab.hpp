@@ -3,8 +3,12 @@
 #pragma once
 
 #include "field/brick.hpp"
+#include "field/division.hpp"
 
 namespace tidewright::field {
+
+// The cells of the usual brick of a dataset. Plain files are cut to suit it, and its multiples.
+constexpr std::int32_t read_brick_rows = 16, read_brick_levels_max = 6;
 
 struct SlabKey {
   std::uint32_t member = 0;
@@ -27,9 +31,13 @@ class Slabs {
   std::uint32_t record() const { return stretch_.record_of(key_.snapshot); }
   std::uint32_t count() const { return counts_[0] * counts_[1] * counts_[2]; }
   std::uint32_t at(Index place) const { return place[0] + counts_[0] * (place[1] + counts_[1] * place[2]); }
+  const Index& counts() const { return counts_; }
+  Index place_of(std::uint32_t slab) const;
+  Division division(int axis) const;
   Box box(std::uint32_t slab) const;
   Box box_in_file(std::uint32_t slab) const;  // differs along the axes that the file has reversed
   std::size_t bytes() const { return box(key_.slab).points() * sizeof(float); }
+  std::size_t usual_bytes() const;  // of the slabs that no edge cuts short, on average
   // The slabs of all members, snapshots and boxes that are decoded along with this one, itself among them.
   std::vector<SlabKey> together() const;
   // Only about `most` of them, nearby, and of the snapshots between `from` and `to` and this one's own.

@@ -16,7 +16,8 @@ constexpr std::uint64_t brick_cells_max = 64 * 32 * 32;
 constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 // Files are read by rows, so a long brick costs no more reading. A thin one spares the rows and levels
 // that no particle is in.
-constexpr std::int32_t read_brick_cells = 128 * 16 * 6, read_rows = 16, read_levels = 6, column_rows = 8;
+constexpr std::int32_t read_brick_cells = 128 * 16 * 6, column_rows = 8;
+constexpr std::int32_t read_rows = field::read_brick_rows, read_levels = field::read_brick_levels_max;
 constexpr std::int32_t read_side_min = 16;  // along x
 constexpr std::uint64_t bricks_per_node = 8;
 constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split finely between two nodes

@@ -32,13 +32,13 @@ Readers::Readers(const job::Job& job) : field_(job.field), grid_(job.plan.grid),
 std::uint64_t Readers::turn_of(const field::Slabs& slabs, double nodes) const {
   const field::SlabKey leader = slabs.leader();
   const field::Layout& layout = slabs.layout();
-  const field::Box own = slabs.box_in_file(leader.slab), last = slabs.box_in_file(slabs.count() - 1);
+  const field::Index place = slabs.place_of(leader.slab);
   std::uint64_t piece = 0, pieces = 1;
   for (int axis = 0; axis < 3; ++axis) {
-    piece += pieces * (own.first[axis] / layout.slab[axis] / layout.piece_slabs[axis]);
-    pieces *= last.first[axis] / layout.slab[axis] / layout.piece_slabs[axis] + 1;
+    piece += pieces * (place[axis] / layout.piece_slabs[axis]);
+    pieces *= (slabs.counts()[axis] - 1) / layout.piece_slabs[axis] + 1;
   }
-  const std::size_t slab_bytes = slabs.box(0).points() * sizeof(float);
+  const std::size_t slab_bytes = slabs.usual_bytes();
   const std::size_t run =
       std::max<std::size_t>(std::min(run_bytes_max / slab_bytes, pieces / runs_per_snapshot_min), 1);
   // Where slabs are many and small, the variables stay together, so that a brick has fewer readers.
@@ -70,6 +70,13 @@ std::optional<field::Index> Readers::cell_in_tile(const field::Slabs& slabs) con
     cell[axis] = std::clamp(begin + (side - 1) / 2, 0, cells - 1);
   }
   return cell;
+}
+
+bool Readers::share_tile(field::SlabKey a, field::SlabKey b) const {
+  const auto one = cell_in_tile(field::Slabs(field_, a)), other = cell_in_tile(field::Slabs(field_, b));
+  return one && other && std::ranges::all_of(std::array{0, 1, 2}, [&](int axis) {
+           return (*one)[axis] / grid_.tile[axis] == (*other)[axis] / grid_.tile[axis];
+         });
 }
 
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,

@@ -23,6 +23,8 @@ class Readers {
   // Members that `spans` lacks have those of their pools.
   NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
             NodeId avoided = no_node) const;
+  // Whether both lie in one tile, and so have the same reader in every view.
+  bool share_tile(field::SlabKey a, field::SlabKey b) const;
 
  private:
   std::optional<field::Index> cell_in_tile(const field::Slabs& slabs) const;

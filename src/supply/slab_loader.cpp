@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 namespace tidewright::supply {
 namespace {
@@ -17,6 +18,9 @@ constexpr std::size_t batch_bytes_wanted = 2 * MiB, scattered_batch_bytes_max = 
 constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wanted = 1024,
                       all_slabs_max = 16'384;
 
+// Askers are seldom further apart than so many snapshots.
+constexpr std::int64_t demand_life = 4;
+
 // Time is counted in ticks, so that our own pause is not held against the source. A read has hung when
 // nothing has come for any read of its job for a while, or for itself for much longer. A large one is given
 // more ticks.
@@ -27,6 +31,13 @@ constexpr int ticks_without_progress = 8, ticks_max = 120;
 
 void SlabLoader::Queue::erase(field::SlabKey key) {
   if (const auto found = wanted.extract(key)) order.erase({found.mapped().due, key});
+}
+
+bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
+  const auto found = in_demand_at.find({key.member, key.variable, key.slab});
+  if (found == in_demand_at.end()) return false;
+  const std::int64_t since = (std::int64_t{key.snapshot} - found->second) * (shelf->backward() ? -1 : 1);
+  return since > 0 && since <= demand_life;
 }
 
 SlabLoader::SlabLoader(platform::Platform platform, SlabCache& cache, unsigned threads, Listener listener)
@@ -44,11 +55,11 @@ void SlabLoader::open(const std::shared_ptr<Shelf>& shelf) {
   const auto snapshot_from = [&](double time) {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(times, time) - times.begin());
   };
-  queues_[shelf->id] = {
-      .shelf = shelf,
-      .reads_max = is_far ? url_reads_max : std::max<std::size_t>(2 * threads_, file_reads_min),
-      .first_snapshot = std::max(snapshot_from(early), 1U) - 1,
-      .last_snapshot = snapshot_from(late) + 1};
+  queues_.emplace(shelf->id, Queue{.shelf = shelf,
+                                   .reads_max = is_far ? url_reads_max
+                                                       : std::max<std::size_t>(2 * threads_, file_reads_min),
+                                   .first_snapshot = std::max(snapshot_from(early), 1U) - 1,
+                                   .last_snapshot = snapshot_from(late) + 1});
 }
 
 void SlabLoader::close(JobId job) {
@@ -71,6 +82,17 @@ void SlabLoader::want(JobId job, field::SlabKey key, const SlabId& id, platform:
   queue.erase(key);
   queue.wanted[key] = {id, due};
   queue.order.emplace(due, key);
+}
+
+// Only plain rows are cheap enough to read on a guess. A lone particle's part is short, and may not last.
+void SlabLoader::note_demand(JobId job, field::SlabKey key, const field::Box& part) {
+  Queue& queue = queues_.at(job);
+  const field::Files& files = queue.shelf->field().files;
+  const field::Layout& layout = files.layouts[files.stretch(key.member, key.variable, key.snapshot).layout];
+  if (!layout.seams || 4 * part.size[0] < layout.slab[0]) return;
+  std::uint32_t& furthest =
+      queue.in_demand_at.try_emplace({key.member, key.variable, key.slab}, key.snapshot).first->second;
+  furthest = queue.shelf->backward() ? std::min(furthest, key.snapshot) : std::max(furthest, key.snapshot);
 }
 
 void SlabLoader::work() {
@@ -115,24 +137,8 @@ bool SlabLoader::begin_read(Queue& queue) {
   const auto read = std::make_shared<Read>();
   read->shelf = queue.shelf;
   read->bytes = queue.shelf->dataset->scratch_bytes(first);
-  if (!add_piece(*read, queue, first)) return false;
-  // Wanted neighbours come along, since they may lie next to it in the file. So do a few others, to be worth
-  // a thread's waking.
-  const std::size_t other_bytes = read->bytes - field::Slabs(queue.shelf->field(), first).bytes();
-  for (field::SlabKey key = first;;) {
-    const auto wanted = queue.wanted.upper_bound(key);
-    if (wanted == queue.wanted.end() ||
-        wanted->first >= field::SlabKey{first.member, first.snapshot, first.variable + 1})
-      break;
-    const std::size_t bytes_max =
-        other_bytes + (wanted->first.slab == key.slab + 1 ? batch_bytes_wanted : scattered_batch_bytes_max);
-    key = wanted->first;
-    const SlabId next = wanted->second.id;
-    if (being_read_.contains(next) || cache_.contains(next) || read->keys.size() >= batch_slabs_wanted ||
-        read->bytes + field::Slabs(queue.shelf->field(), key).bytes() > bytes_max ||
-        !add_piece(*read, queue, key))
-      break;
-  }
+  if (!add_piece(*read, queue, first, id)) return false;
+  add_neighbours(*read, queue, first);
 
   if (queue.reads++ == 0 && queue.hung_reads == 0) queue.ticks_since_progress = 0;
   queue.turn = ++turns_;
@@ -148,9 +154,37 @@ bool SlabLoader::begin_read(Queue& queue) {
   return true;
 }
 
+// Neighbours may lie next to it in the file, and then cost no request of their own. So those that are wanted
+// come along, and those that soon will be. So do a few other wanted slabs, to be worth a thread's waking.
+void SlabLoader::add_neighbours(Read& read, Queue& queue, field::SlabKey first) {
+  const field::Slabs slabs(queue.shelf->field(), first);
+  const std::size_t other_bytes = read.bytes - slabs.bytes();
+  field::SlabKey beside = first;  // was asked for
+  const auto add = [&](std::uint32_t slab, std::size_t bytes_max) {
+    const field::SlabKey key{first.member, first.snapshot, first.variable, slab};
+    const auto wanted = queue.wanted.find(key);
+    if (wanted == queue.wanted.end() && !(queue.is_expected(key) && queue.readers.share_tile(key, beside)))
+      return false;
+    const SlabId id = wanted != queue.wanted.end() ? wanted->second.id : queue.shelf->identity_of(key);
+    return !being_read_.contains(id) && !cache_.contains(id) && read.keys.size() < batch_slabs_wanted &&
+           read.bytes + slabs.box(slab).points() * sizeof(float) <= other_bytes + bytes_max &&
+           add_piece(read, queue, key, id);
+  };
+  for (field::SlabKey key = first;;) {
+    for (std::uint32_t slab = key.slab; slab > 0 && add(slab - 1, batch_bytes_wanted);) --slab;
+    while (add(key.slab + 1, batch_bytes_wanted)) ++key.slab;
+    const auto next = queue.wanted.upper_bound(key);
+    if (next == queue.wanted.end() ||
+        next->first >= field::SlabKey{first.member, first.snapshot, first.variable + 1})
+      return;
+    beside = key = next->first;
+    if (!add(key.slab, scattered_batch_bytes_max)) return;
+  }
+}
+
 // Adds a wanted slab, and as many of those that are decoded with it as are worth their room. False if the
 // slab should wait until other reads have ended, or slabs in use are let go.
-bool SlabLoader::add_piece(Read& read, Queue& queue, field::SlabKey key) {
+bool SlabLoader::add_piece(Read& read, Queue& queue, field::SlabKey key, const SlabId& id) {
   struct Candidate {
     double distance;
     field::SlabKey key;
@@ -158,24 +192,25 @@ bool SlabLoader::add_piece(Read& read, Queue& queue, field::SlabKey key) {
     std::size_t bytes;
   };
   const field::Description& field = queue.shelf->field();
-  std::vector<Candidate> candidates;
-  std::size_t piece_bytes = 0;
   const field::Slabs slabs(field, key);
-  const std::size_t mates_max = std::clamp(slabs.bytes() / bytes_for_each_mate, mates_min, all_slabs_max);
-  for (const field::SlabKey mate : slabs.together(mates_max, queue.first_snapshot, queue.last_snapshot)) {
-    const SlabId id = queue.shelf->identity_of(mate);
-    if (being_read_.contains(id) || cache_.contains(id)) continue;
-    const double distance = mate == key ? -2
-                            : queue.wanted.contains(mate)
-                                ? -1
-                                : cache_.distance(Moment::of(field, mate.member, mate.snapshot));
-    candidates.push_back({distance, mate, id, field::Slabs(field, mate).bytes()});
-    piece_bytes += candidates.back().bytes;
+  std::size_t piece_bytes = slabs.bytes();
+  boost::container::small_vector<Candidate, 1> candidates{{-2, key, id, piece_bytes}};
+  if (const field::Layout& layout = slabs.layout();
+      layout.piece_slabs != field::Index{1, 1, 1} || layout.slab_snapshots > 1 || layout.slab_members > 1) {
+    const std::size_t mates_max = std::clamp(piece_bytes / bytes_for_each_mate, mates_min, all_slabs_max);
+    for (const field::SlabKey mate : slabs.together(mates_max, queue.first_snapshot, queue.last_snapshot)) {
+      const SlabId its_id = queue.shelf->identity_of(mate);
+      if (mate == key || being_read_.contains(its_id) || cache_.contains(its_id)) continue;
+      const double distance =
+          queue.wanted.contains(mate) ? -1 : cache_.distance(Moment::of(field, mate.member, mate.snapshot));
+      candidates.push_back({distance, mate, its_id, field::Slabs(field, mate).bytes()});
+      piece_bytes += candidates.back().bytes;
+    }
+    std::ranges::stable_sort(candidates, {}, &Candidate::distance);
   }
   const bool is_alone = reading_bytes_ == 0 && read.keys.empty();
   if (!is_alone && reading_bytes_ + read.bytes + piece_bytes > cache_.bytes_max() / 2) return false;
 
-  std::ranges::stable_sort(candidates, {}, &Candidate::distance);
   for (const Candidate& candidate : candidates) {
     const std::size_t bytes = reading_bytes_ + read.bytes + candidate.bytes;
     // Scratch is not worth the room of slabs that would then be read again. It is part of a node's overhead.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "supply/read_window.hpp"
+#include "supply/readers.hpp"
 #include "supply/shelf.hpp"
 #include "supply/slab_cache.hpp"
 
@@ -22,6 +23,8 @@ class SlabLoader {
   void close(JobId job);
   // The slab is not in the cache. Within a job, those that are due first are read first.
   void want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due);
+  // Of every part that is asked for, whether or not its slab is in the cache.
+  void note_demand(JobId job, field::SlabKey key, const field::Box& part);
   // Starts reads. Call it after `want`, and on letting go of slabs: a read may be waiting for their room.
   void work();
 
@@ -32,6 +35,7 @@ class SlabLoader {
   };
   struct Queue {
     std::shared_ptr<Shelf> shelf;
+    Readers readers{*shelf->job};
     std::map<field::SlabKey, Wanted> wanted;
     std::set<std::pair<platform::Instant, field::SlabKey>> order;
     std::size_t reads_max = 0, reads = 0, hung_reads = 0;
@@ -39,8 +43,11 @@ class SlabLoader {
     int ticks_since_progress = 0;
     std::uint64_t turn = 0;  // when it last began a read
     ReadWindow window;
+    // By member, variable and slab: the furthest snapshot at which a good part of it was asked for.
+    boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::uint32_t> in_demand_at;
 
     void erase(field::SlabKey key);
+    bool is_expected(field::SlabKey key) const;
   };
   struct Read {
     std::shared_ptr<Shelf> shelf;
@@ -55,7 +62,8 @@ class SlabLoader {
 
   bool may_begin(const Queue& queue) const;
   bool begin_read(Queue& queue);
-  bool add_piece(Read& read, Queue& queue, field::SlabKey key);
+  void add_neighbours(Read& read, Queue& queue, field::SlabKey first);
+  bool add_piece(Read& read, Queue& queue, field::SlabKey key, const SlabId& id);
   void finish_read(const std::shared_ptr<Read>& read);
   Queue* queue_of(const Read& read);
   void set_hung(Read& read, bool hung);
@@ -69,7 +77,7 @@ class SlabLoader {
   std::shared_ptr<dataset::Pages> pages_ = std::make_shared<dataset::Pages>();
   std::map<JobId, Queue> queues_;
   std::list<std::shared_ptr<Read>> reads_;
-  std::unordered_map<SlabId, const Read*, SlabIdHash> being_read_;
+  boost::unordered_flat_map<SlabId, const Read*, SlabIdHash> being_read_;
   std::size_t reading_bytes_ = 0, reading_slabs_ = 0;  // of the reads that have not hung
   std::uint64_t turns_ = 0;
   std::unique_ptr<platform::Alarm> ticker_;

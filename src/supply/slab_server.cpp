@@ -1,6 +1,7 @@
 #include "supply/slab_server.hpp"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 namespace tidewright::supply {
 namespace {
@@ -72,8 +73,8 @@ void SlabServer::close(JobId job) {
   for (const auto& [name, request] : std::map(requests_))
     if (request->ask.job == job) refuse(request, std::nullopt);
   for (auto& [id, waiters] : waiting_)
-    std::erase_if(waiters, [](const auto& one) { return one.first.expired(); });
-  std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
+    boost::remove_erase_if(waiters, [](const auto& one) { return one.first.expired(); });
+  erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void SlabServer::on_ask(Peer from, Ask ask) {
@@ -107,6 +108,7 @@ bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = shelf.identity_of(key);
+    loader_.note_demand(ask.job, key, ask.wants[want].box);
     if (field::SharedSlab slab = cache_.use(id)) {
       make_ready(request, want, std::move(slab));
     } else {
@@ -151,9 +153,11 @@ void SlabServer::on_probe(Peer from, const Probe& probe) {
 }
 
 void SlabServer::on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab) {
-  const auto waiters = waiting_.extract(id);
-  if (!waiters) return;
-  for (const auto& [waiter, want] : waiters.mapped())
+  const auto found = waiting_.find(id);
+  if (found == waiting_.end()) return;
+  const Waiters waiters = std::move(found->second);
+  waiting_.erase(found);
+  for (const auto& [waiter, want] : waiters)
     if (const SharedRequest request = waiter.lock(); request && !request->ended)
       slab ? make_ready(request, want, *slab) : refuse(request, slab.error());
 }

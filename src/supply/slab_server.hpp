@@ -2,8 +2,8 @@
 // whoever asks, whatever its view, as fast as each asker's link takes them.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
-#include <unordered_map>
 
 #include "supply/copier.hpp"
 #include "supply/pacer.hpp"
@@ -79,8 +79,8 @@ class SlabServer {
   // Requests that the pacer holds back, by job, member, and snapshot in the order traced.
   std::map<std::pair<JobId, std::uint32_t>, std::multimap<std::int64_t, std::weak_ptr<Request>>> early_;
   bool cursors_moved_ = false;
-  std::unordered_map<SlabId, std::vector<std::pair<std::weak_ptr<Request>, std::uint32_t>>, SlabIdHash>
-      waiting_;
+  using Waiters = boost::container::small_vector<std::pair<std::weak_ptr<Request>, std::uint32_t>, 2>;
+  boost::unordered_flat_map<SlabId, Waiters, SlabIdHash> waiting_;
   std::map<platform::Peer, Outbox> outboxes_;
   platform::Peer served_last_ = 0;
   std::vector<Refusal> own_refusals_;

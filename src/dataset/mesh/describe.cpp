@@ -322,6 +322,7 @@ class MeshFinder {
       if (!sheet.source.swaps_axes) break;
       std::swap(layout.dimension[0], layout.dimension[1]);
       std::swap(layout.slab[0], layout.slab[1]);
+      if (layout.seams) std::swap((*layout.seams)[0], (*layout.seams)[1]);
       std::swap(layout.piece_slabs[0], layout.piece_slabs[1]);
     }
     Survey indexed = staggering_ != Staggering::none && field_.wind_components == 3 ? *surveys_[2] : u_;

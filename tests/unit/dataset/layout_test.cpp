@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "dataset/dataset.hpp"
@@ -29,9 +30,35 @@ field::Description field_of(const Shape& shape, const field::Layout& layout) {
 
 TEST(Layout, APlainFileGoesInBandsOfRowsAndABucketsInRangesWorthARequest) {
   const Shape shape{1, 24, 48, 361, 720};
-  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 2}));
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 16, 6}));
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
   EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
+}
+
+TEST(Layout, ABrickOfAPlainFileNeedsEveryRowAndLevelOfItsSlabs) {
+  for (const Shape& shape : {Shape{1, 2, 48, 361, 720}, {1, 2, 26, 130, 2400}, {1, 2, 1, 400, 600}})
+    for (const bool reversed : {false, true}) {
+      field::Description field = field_of(shape, layout_of(shape, shape, Access::ranges));
+      for (field::Axis& axis : field.axes) {
+        std::iota(axis.points.begin(), axis.points.end(), 0);
+        axis.reversed = reversed;
+      }
+      const field::Slabs slabs(field, {});
+      const field::Bricks bricks(field, {{128, 16, std::min(slabs.layout().slab[2], 6)}, {2, 1, 1}});
+      std::set<std::uint32_t> used;
+      std::size_t points = 0;
+      for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick)
+        for (const field::Part& part : field::parts_of(bricks, {.brick = brick})) {
+          const field::Box box = slabs.box(part.slab.slab);
+          for (const int a : {1, 2})
+            ASSERT_EQ(std::pair(part.box.first[a], part.box.size[a]), std::pair(box.first[a], box.size[a]));
+          if (used.insert(part.slab.slab).second) points += box.points();
+        }
+      EXPECT_EQ(used.size(), slabs.count());
+      EXPECT_EQ(points, shape[2] * shape[3] * shape[4]);
+      EXPECT_EQ(slabs.box_in_file(0).first, Index{});
+      EXPECT_EQ(slabs.box_in_file(1).first[1], slabs.box_in_file(0).size[1]);
+    }
 }
 
 TEST(Layout, SmallChunksAreJoinedAndNeverCut) {
