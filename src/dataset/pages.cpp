@@ -2,6 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/arithmetic.hpp"
 #include "base/bytes.hpp"
 #include "base/heap.hpp"
@@ -15,14 +18,25 @@ Pages::Heap::~Heap() {
   if (bytes_taken > 16 * MiB) trim_heaps();
 }
 
-// If none has the right size, it frees as much as the new mapping will take.
+// In any other order the holes could be more than the system allows a process to have.
+Pages::Spares::~Spares() {
+  std::vector<Mapping> all;
+  for (auto& [bytes, mapping] : by_bytes) all.push_back(std::move(mapping));
+  std::ranges::sort(all);
+  for (Mapping& mapping : all) mapping.reset();
+}
+
+// If none has the right size, it frees as much as the new mapping would take beyond the allowance.
 Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
   const std::lock_guard lock(spares_->mutex);
   auto& spares = spares_->by_bytes;
   if (const auto spare = spares.lower_bound(bytes); spare != spares.end() && spare->first <= bytes_max)
     return std::move(spares.extract(spare).mapped());
-  for (std::size_t freed = 0; freed < bytes && !spares.empty(); spares.erase(spares.begin()))
-    freed += spares.begin()->first;
+  std::size_t& mapped = spares_->mapped_bytes;
+  const std::size_t before = std::exchange(mapped, mapped + bytes);
+  for (; mapped > before && mapped + heap_->bytes_in_use > allowed_bytes_ && !spares.empty();
+       spares.erase(spares.begin()))
+    mapped -= spares.begin()->first;
   return {nullptr, Unmap{bytes}};
 }
 
@@ -48,7 +62,11 @@ std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_fl
   std::size_t bytes = floats * sizeof(float);
   if (bytes < 96 * KiB) {
     heap_->bytes_taken += bytes;
-    return {new float[floats], [heap = heap_](const float* values) { delete[] values; }};
+    heap_->bytes_in_use += bytes;
+    return {new float[floats], [bytes, heap = heap_](const float* values) {
+              delete[] values;
+              heap->bytes_in_use -= bytes;
+            }};
   }
   Mapping mapping = take_spare(bytes, bytes + excess_floats_max * sizeof(float));
   bytes = mapping.get_deleter().bytes;

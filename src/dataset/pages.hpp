@@ -10,9 +10,12 @@
 
 namespace tidewright::dataset {
 
-// Safe on any thread. What is in use and what is kept are together no more than was once in use.
+// Safe on any thread. What is in use and what is kept are together no more than was once in use, or than
+// the allowance.
 class Pages {
  public:
+  // Within it, spare blocks do not make way for those of other sizes.
+  void allow(std::size_t bytes) { allowed_bytes_ = bytes; }
   // The pointer may outlive this. What is held only briefly can well be larger than was asked.
   std::shared_ptr<float> allocate(std::size_t floats, std::size_t excess_floats_max = 0);
 
@@ -23,19 +26,22 @@ class Pages {
   };
   using Mapping = std::unique_ptr<float, Unmap>;
   struct Spares {
+    ~Spares();
     std::mutex mutex;
     std::multimap<std::size_t, Mapping> by_bytes;
+    std::size_t mapped_bytes = 0;        // spare or in use
     Mapping reserve{nullptr, Unmap{0}};  // not yet touched
   };
   // Lasts as long as any small block.
   struct Heap {
     ~Heap();
-    std::atomic<std::size_t> bytes_taken = 0;
+    std::atomic<std::size_t> bytes_taken = 0, bytes_in_use = 0;
   };
 
   Mapping take_spare(std::size_t bytes, std::size_t bytes_max);
   float* take_fresh(std::size_t bytes);
 
+  std::atomic<std::size_t> allowed_bytes_ = 0;
   std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
   std::shared_ptr<Heap> heap_ = std::make_shared<Heap>();
 };

@@ -96,6 +96,7 @@ void SlabLoader::note_demand(JobId job, field::SlabKey key, const field::Box& pa
 }
 
 void SlabLoader::work() {
+  pages_->allow(cache_.bytes_max() + cache_.bytes_max() / 32);  // a full cache needs a few spares too
   for (bool began = true; began;) {
     Queue* next = nullptr;
     for (auto& [id, queue] : queues_)

@@ -33,5 +33,15 @@ TEST(Pages, SmallBlocksGoBackToTheSystemWithTheLastOfThem) {
   EXPECT_LT(resident_bytes(), before + 24 * MiB);
 }
 
+TEST(Pages, ASpareBlockMakesWayOnlyBeyondTheAllowance) {
+  for (const std::size_t allowed : {3 * MiB, 3 * MiB - 1}) {
+    Pages pages;
+    pages.allow(allowed);
+    *pages.allocate(MiB / 4) = 7;
+    const std::shared_ptr<float> larger = pages.allocate(MiB / 2);
+    EXPECT_EQ(*pages.allocate(MiB / 4), allowed == 3 * MiB ? 7 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace tidewright::dataset
