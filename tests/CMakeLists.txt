@@ -15,6 +15,7 @@ foreach(folder IN LISTS folders)
   target_link_libraries(${folder}_test PRIVATE tw_${folder} tw_simworld GTest::gtest_main)
   gtest_discover_tests(${folder}_test TEST_PREFIX ${folder}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 endforeach()
+target_link_libraries(dataset_test PRIVATE aec)
 target_link_libraries(export_test PRIVATE ${NETCDF_LIBRARY})
 target_link_libraries(supply_test PRIVATE ${NETCDF_LIBRARY})
 

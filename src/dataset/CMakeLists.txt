@@ -1,4 +1,4 @@
-tidewright_library(dataset tw_field tw_platform libudunits2.a libexpat.a libaec.a libblosc.a libdeflate.a liblz4.a
+tidewright_library(dataset tw_field tw_platform libudunits2.a libexpat.a libblosc.a libdeflate.a liblz4.a
                    libsnappy.a libz.a libzstd.a ${CMAKE_DL_LIBS})
 
 # Only helper processes load these: see helper.hpp.

@@ -1,7 +1,5 @@
 #include "dataset/grib/unpack.hpp"
 
-#include <libaec.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -9,8 +7,9 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
+#include "dataset/grib/bits.hpp"
+#include "dataset/grib/ccsds.hpp"
 #include "dataset/grib/eccodes_tasks.hpp"
-#include "dataset/grib/octets.hpp"
 
 namespace tidewright::dataset::grib {
 namespace {
@@ -40,29 +39,6 @@ std::optional<Scale> scale_of(double reference, std::int64_t binary, std::int64_
   return Scale{reference, std::ldexp(1.0, static_cast<int>(binary)), power};
 }
 
-// Numbers of up to bits_max, one after another. Beyond the end there are zeros.
-class Bits {
- public:
-  explicit Bits(ByteView bytes, std::uint64_t first_byte = 0) : bytes_(bytes), at_(8 * first_byte) {}
-
-  std::uint64_t take(std::uint64_t bits) {
-    const std::uint64_t first = at_ / 8;
-    std::uint64_t word = 0;
-    if (first + sizeof word <= bytes_.size()) [[likely]]
-      word = __builtin_bswap64(load<std::uint64_t>(bytes_.data() + first));
-    else if (const std::size_t left = bytes_.size() - first; first < bytes_.size())
-      word = number_in(bytes_, first, left) << (64 - 8 * left);
-    word = word << at_ % 8 >> 1 >> (63 - bits);
-    at_ += bits;
-    return word;
-  }
-  bool has_overrun() const { return at_ > 8 * bytes_.size(); }
-
- private:
-  ByteView bytes_;
-  std::uint64_t at_;
-};
-
 [[gnu::target_clones("avx2", "default")]] void scale_pairs(const std::byte* __restrict from,
                                                            std::size_t count, double reference, double binary,
                                                            double decimal, float* __restrict to) {
@@ -70,6 +46,21 @@ class Bits {
     const int packed = std::to_integer<int>(from[2 * i]) << 8 | std::to_integer<int>(from[2 * i + 1]);
     to[i] = static_cast<float>((packed * binary + reference) * decimal);
   }
+}
+
+[[gnu::target_clones("avx2", "default")]] void scale_words(const std::uint32_t* __restrict from,
+                                                           std::size_t count, double reference, double binary,
+                                                           double decimal, float* __restrict to) {
+  for (std::size_t i = 0; i < count; ++i)
+    to[i] = static_cast<float>((static_cast<std::int32_t>(from[i]) * binary + reference) * decimal);
+}
+
+// No number is over `most`.
+void scale_all(std::span<const std::uint32_t> packed, std::uint64_t most, Scale scale, float* to) {
+  if (most <= INT32_MAX && !std::isnan(scale(0)) && !std::isnan(scale(static_cast<double>(most))))
+    scale_words(packed.data(), packed.size(), scale.reference, scale.binary, scale.decimal, to);
+  else
+    std::ranges::transform(packed, to, scale);
 }
 
 bool unpack_simple(ByteView data, std::uint64_t bits, Scale scale, std::span<float> to) {
@@ -85,25 +76,14 @@ bool unpack_simple(ByteView data, std::uint64_t bits, Scale scale, std::span<flo
 
 // Template 5.42.
 bool unpack_ccsds(ByteView how, ByteView data, std::uint64_t bits, Scale scale, std::span<float> to) {
-  if (how.size() != 25) return false;
-  aec_stream stream{};
-  stream.bits_per_sample = bits;
-  stream.flags = number_in(how, 21, 1);
-  stream.block_size = number_in(how, 22, 1);
-  stream.rsi = number_in(how, 23, 2);
-  // The library trusts these.
-  if ((stream.flags | AEC_DATA_PREPROCESS) != (AEC_DATA_3BYTE | AEC_DATA_MSB | AEC_DATA_PREPROCESS) ||
-      !std::has_single_bit(stream.block_size) || stream.block_size < 8 || stream.block_size > 64 ||
-      stream.rsi < 1 || stream.rsi > 4096)
-    return false;
-  const std::size_t value_bytes = divide_up(bits, std::uint64_t{8});
-  Bytes packed(to.size() * value_bytes);
-  stream.next_in = reinterpret_cast<const unsigned char*>(data.data());
-  stream.avail_in = data.size();
-  stream.next_out = reinterpret_cast<unsigned char*>(packed.data());
-  stream.avail_out = packed.size();
-  return aec_buffer_decode(&stream) == AEC_OK && stream.total_out == packed.size() &&
-         unpack_simple(packed, 8 * value_bytes, scale, to);
+  constexpr std::uint64_t predictor_flag = 8, usual_flags = 14;  // the others only lay out libaec's output
+  if (how.size() != 25 || (number_in(how, 21, 1) | predictor_flag) != usual_flags) return false;
+  const CcsdsOptions options{bits, number_in(how, 22, 1), number_in(how, 23, 2),
+                             number_in(how, 21, 1) == usual_flags};
+  std::vector<std::uint32_t> packed(to.size());
+  if (!decode_ccsds(data, options, packed)) return false;
+  scale_all(packed, (std::uint64_t{1} << bits) - 1, scale, to.data());
+  return true;
 }
 
 // Templates 5.2 and 5.3. Values lie in groups, each with its own least value, width and length. They may be

@@ -12,7 +12,7 @@
 namespace tidewright::dataset::grib {
 namespace {
 
-constexpr std::uint64_t columns = 37, rows = 11, points = columns * rows;
+constexpr std::uint64_t columns = 37, rows = 41, points = columns * rows;
 
 struct BitWriter {
   void put(std::uint64_t value, std::uint64_t bits) {
@@ -106,9 +106,17 @@ struct GribUnpack : testing::Test {
   }
 
   Bytes ccsds() {
-    const std::uint64_t bits = some_width(), rough_bits = between(0, bits), base = of_bits(bits);
+    const std::uint64_t bits = some_width();
     BitWriter plain;
-    for (std::uint64_t i = 0; i < points; ++i) plain.put(base ^ of_bits(rough_bits), (bits + 7) / 8 * 8);
+    // Stretches that are flat, nearly so or rough, and near either end of the range, each have their own
+    // code.
+    for (std::uint64_t i = 0; i < points;) {
+      const std::uint64_t base = std::array{of_bits(bits), 0UL, (1UL << bits) - 1}[between(0, 2)];
+      const std::uint64_t rough_bits = std::array{between(0, bits), 0UL, 1UL}[between(0, 2)];
+      const std::uint64_t rarity = between(0, 3), end = std::min(i + between(1, points), points);
+      for (; i < end; ++i)
+        plain.put(base ^ (of_bits(rarity) == 0 ? of_bits(rough_bits) : 0), (bits + 7) / 8 * 8);
+    }
     Bytes data(8 * points);
     aec_stream stream{};
     stream.next_in = reinterpret_cast<const unsigned char*>(plain.bytes.data());
