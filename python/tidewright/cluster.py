@@ -41,10 +41,13 @@ def _ids(ids: range | None) -> str | None:
     return None if ids is None else f"{ids.start}:{ids.stop}"
 
 
-def _grid(command: list[object], name: str, quantity: str, molar_mass: float | None, **only: int | str | None) -> xr.Dataset:
+def _grid_options(name: str, quantity: str, molar_mass: float | None, **only: int | str | None) -> list[str]:
+    return ["--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only)]
+
+
+def _loaded(write: Callable[[Path], object]) -> xr.Dataset:
     with tempfile.TemporaryDirectory() as folder:
-        out = Path(folder, "grid.nc")
-        run(*command, "-o", out, "--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only))
+        write(out := Path(folder, "grid.nc"))
         return load_dataset(out)
 
 
@@ -223,13 +226,29 @@ class Job:
 
         With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
         """
-        command = self._command("export")
+        options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
+        return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
+
+    def export_grid(
+        self,
+        out: StrPath,
+        name: str,
+        quantity: str = "sum",
+        *,
+        molar_mass: float | None = None,
+        member: int | None = None,
+        weight_is: str | None = None,
+        from_records: Mapping[str, Any] | None = None,
+    ) -> Path:
+        """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
+        options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is)
         with tempfile.TemporaryDirectory() as folder:
             if from_records is not None:
                 keys = changed(from_records, {"name": name})
                 (file := Path(folder, "from_records")).write_text(tomli_w.dumps({"grid": [keys]}), "utf-8")
-                command += ["--from-records", file]
-            return _grid(command, name, quantity, molar_mass, member=member, weight_is=weight_is)
+                options += _options(from_records=file)
+            run(*self._command("export"), "-o", out, *options)
+        return Path(out)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.
@@ -244,7 +263,7 @@ class Job:
         partial: bool = False,
         parallel: bool = False,
     ) -> Path:
-        """Writes .nc or .zarr. With `parallel`, the nodes write a Zarr store into a folder that they share."""
+        """Writes .nc, .zarr or .parquet. With `parallel`, the nodes write a Zarr store into a folder that they share."""
         flags = ["--partial"] * partial + ["--parallel"] * parallel
         with options_for(ids, member, time, variables) as selecting:
             run(*self._command("export"), "-o", out, *selecting, *flags)
@@ -290,5 +309,6 @@ def reference_grid(
     member: int | None = None,
 ) -> xr.Dataset:
     """Job.grid() of the single-machine run."""
+    options = _grid_options(name, quantity, molar_mass, member=member)
     with job_file(job, changes, None, None) as path:
-        return _grid(["reference", path], name, quantity, molar_mass, member=member)
+        return _loaded(lambda out: run("reference", path, "-o", out, *options))

@@ -16,10 +16,10 @@ from xarray.core import indexing
 
 from .command import BadInput, StrPath, TidewrightError
 from .netcdf import open_raw, write
+from .times import NUMPY_CALENDARS
 
 Array = npt.NDArray[Any]
 
-_NUMPY_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
 _NUMPY_START_MAX, _NUMPY_END_MAX = 6e9, 9.2e9  # seconds either side of 1970; datetime64[ns] ends just after the second
 _SEARCHED_MAX = 1 << 24  # values of a variable, when an export is opened
 
@@ -87,7 +87,7 @@ def _has_numpys_dates(raw: xr.Dataset) -> bool:
     time, start = raw["time"].attrs, raw.tidewright_start
     length = (raw.sizes.get("obs", 1) - 1) * raw.attrs.get("tidewright_record_every", 0)
     end = raw.attrs.get("tidewright_end", start + length)
-    fits = time["calendar"] in _NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
+    fits = time["calendar"] in NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
     return bool(fits and "tidewright_synthetic" not in time)
 
 

@@ -61,7 +61,9 @@ def _checked(name: str, given: int | Iterable[int], end: int) -> Array:
     numbers = _as_array(given := bare(given))
     if numbers.dtype == bool and numbers.shape == (end,) and isinstance(given, Iterable):
         return np.flatnonzero(numbers)
-    if not _are_whole(numbers) or len(numbers) == 0 or numbers.min() < 0 or numbers.max() >= end:
+    if len(numbers) == 0:
+        raise BadInput(f"{name}: the list is empty")
+    if not _are_whole(numbers) or numbers.min() < 0 or numbers.max() >= end:
         raise BadInput(f"{name}: give whole numbers from 0 to {end - 1}, or a mask of {end} truths")
     return numbers.astype(np.int64)
 

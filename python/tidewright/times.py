@@ -8,6 +8,8 @@ import numpy as np
 
 from .command import BadInput
 
+NUMPY_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
+
 
 def is_duration(value: Any) -> bool:
     return isinstance(value, datetime.timedelta | np.timedelta64)

@@ -106,10 +106,10 @@ Result<> export_job(const Options& options) {
 
 void add_export(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *app.add_subcommand("export", "Write a job's trajectories, or one of its grids, as CF NetCDF or Zarr");
+  CLI::App& command = *app.add_subcommand(
+      "export", "Write a job's trajectories, or one of its grids, as NetCDF, Zarr or Parquet");
   command.add_option("ID", options->id, "The job")->required();
-  command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
+  command.add_option("-o,--output", options->out, "OUT.nc, OUT.zarr or OUT.parquet")->required();
   std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
   selecting.push_back(add_where_option(command, options->where));
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn

@@ -164,7 +164,7 @@ void add_scan(CLI::App& app, Action& action) {
   command
       .add_option("CONDITION", options->condition, "A Python expression of the record p, or FILE.py[:NAME]")
       ->required();
-  command.add_option("-o,--output", options->out, "Write OUT.nc or OUT.zarr instead");
+  command.add_option("-o,--output", options->out, "Write OUT.nc, OUT.zarr or OUT.parquet instead");
   add_selection_options(command, options->selection);
   // As for `export`, whose option says more.
   command.add_flag("--partial", options->partial, "Accept a job that is unfinished or has lost results");

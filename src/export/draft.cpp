@@ -15,6 +15,8 @@
 
 #include "export/zarr_store.hpp"
 
+#include "export/parquet_file.hpp"
+
 namespace tidewright::exports {
 namespace {
 
@@ -109,10 +111,14 @@ Result<Format> format_of_destination(const fs::path& out) {
   const auto refuse = [&](std::string_view why) {
     return bad_input(fmt::format("-o {}: {}", out.string(), why));
   };
-  if (path.extension() != ".nc" && path.extension() != ".zarr") {
-    return refuse("the format is not known; end the name with .nc or .zarr");
+  if (path.extension() != ".nc" && path.extension() != ".zarr" && path.extension() != ".parquet") {
+    return refuse("the format is not known; end the name with .nc, .zarr or .parquet");
   }
-  const Format format = path.extension() == ".nc" ? Format::netcdf : Format::zarr;
+  const Format format = path.extension() == ".nc"     ? Format::netcdf
+                        : path.extension() == ".zarr" ? Format::zarr
+                                                      : Format::parquet;
+
+  if (format == Format::parquet) TW_TRY(ParquetFile::check_writer());
 
   std::error_code ignored;
   if (!fs::is_directory(path.parent_path(), ignored))
@@ -120,10 +126,9 @@ Result<Format> format_of_destination(const fs::path& out) {
   if (::access(path.parent_path().c_str(), W_OK) != 0)
     return refuse("its folder is read-only; choose another");
   if (!fs::exists(path, ignored)) return format;
-  const bool replaceable =
-      format == Format::netcdf
-          ? fs::is_regular_file(path, ignored)
-          : fs::is_directory(path, ignored) && (fs::is_empty(path, ignored) || is_as_exported(path));
+  const bool replaceable = format != Format::zarr ? fs::is_regular_file(path, ignored)
+                                                  : fs::is_directory(path, ignored) &&
+                                                        (fs::is_empty(path, ignored) || is_as_exported(path));
   if (!replaceable)
     return refuse(
         "it exists and is not an earlier export, or was changed since; remove it, or choose another name");

@@ -9,7 +9,7 @@
 
 namespace tidewright::exports {
 
-enum class Format { netcdf, zarr };
+enum class Format { netcdf, zarr, parquet };
 
 // Fails unless an export may be put there.
 Result<Format> format_of_destination(const std::filesystem::path& out);

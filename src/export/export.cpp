@@ -5,6 +5,7 @@
 #include "export/dealer.hpp"
 #include "export/draft.hpp"
 #include "export/netcdf_file.hpp"
+#include "export/parquet_file.hpp"
 #include "export/zarr_store.hpp"
 
 namespace tidewright::exports {
@@ -76,6 +77,7 @@ Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, c
     return for_each_band(job, layout, source, {0, layout.bands()}, request.partial || request.on_losses,
                          [&](const Band& band) { return writer.write(band); });
   };
+  if (*format == Format::parquet) return write_as<ParquetFile>(job, request, fill);
   return *format == Format::netcdf ? write_as<NetcdfFile>(job, request, fill)
                                    : write_as<ZarrStore>(job, request, fill);
 }

@@ -3,125 +3,17 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numeric>
 
 #include "export/draft.hpp"
 #include "export/footprint.hpp"
+#include "export/grid_layout.hpp"
 #include "export/netcdf_file.hpp"
+#include "export/sparse_grid.hpp"
 #include "export/zarr_store.hpp"
 #include "job/grids.hpp"
 
 namespace tidewright::exports {
 namespace {
-
-template <class T>
-Bytes bytes_in(const std::vector<T>& values) {
-  const ByteView bytes = std::as_bytes(std::span(values));
-  return {bytes.begin(), bytes.end()};
-}
-
-// The schema, with the values of all but the sums.
-struct GridLayout : Schema {
-  GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling, const GridRequest& request);
-
-  std::size_t add_axis(const std::string& name, const std::vector<double>& edges, Attributes attributes);
-  std::size_t add_count(const std::string& name, std::uint32_t count, Attributes attributes);
-  std::size_t add_sums(std::string name, Shape along, Attributes attributes);
-
-  std::vector<Bytes> coordinates;  // of the first variables
-  std::optional<std::size_t> each, mean, spread;
-};
-
-std::vector<double> time_edges(const job::Timeline& timeline, Step every) {
-  std::vector<double> edges;
-  for (std::uint64_t step = 0; step < timeline.steps; step += every) edges.push_back(timeline.time_at(step));
-  edges.push_back(timeline.time_at(timeline.steps));
-  std::ranges::sort(edges);
-  return edges;
-}
-
-Attributes layer_attributes(const job::Job& job, const job::Grid& grid) {
-  // A physics may have recorded something else as z.
-  if (grid.vertical.empty() || (grid.vertical == "z" && grid.vertical_units == job.field.axes[2].units))
-    return position_attributes("z", job.field);
-  const bool is_height = grid.vertical == "height" && job::metres_in(grid.vertical_units) > 0;
-  Attributes attributes = {{"long_name", is_height ? "height above the ground" : grid.vertical},
-                           {"units", grid.vertical_units.empty() ? "1" : grid.vertical_units},
-                           {"positive", job::pascals_in(grid.vertical_units) > 0 ? "down" : "up"},
-                           {"axis", "Z"}};
-  if (is_height) attributes.emplace_back("standard_name", "height");
-  return attributes;
-}
-
-GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling,
-                       const GridRequest& request) {
-  deflates = true;
-  dimensions = {{"bounds", 2}};
-  const bool sphere = job.field.radius > 0, has_members = !request.only_member && !request.summary;
-  const std::vector<double>& levels = job.field.axes[2].points;
-  const std::size_t member =
-      has_members
-          ? add_count("member", job.field.members,
-                      {{"standard_name", "realization"}, {"long_name", "ensemble member"}, {"units", "1"}})
-          : 0;
-  Shape along = {add_axis("time", time_edges(job.timeline, grid.every), time_attributes(job.field))};
-  if (!grid.class_column.empty() && !request.only_class)
-    along.push_back(add_count("class", grid.classes, {{"long_name", grid.class_column}, {"units", "1"}}));
-  along.push_back(add_axis("z",
-                           grid.edges[2].empty() ? std::vector{levels.front(), levels.back()} : grid.edges[2],
-                           layer_attributes(job, grid)));
-  along.push_back(add_axis("y", grid.edges[1], position_attributes(sphere ? "lat" : "y", job.field)));
-  along.push_back(add_axis("x", grid.edges[0], position_attributes(sphere ? "lon" : "x", job.field)));
-
-  const bool is_mean =
-      request.quantity == Quantity::concentration || request.quantity == Quantity::mixing_ratio;
-  const auto attributes = [&](const char* prefix) -> Attributes {
-    return {{"long_name", prefix + scaling.long_name},
-            {"units", scaling.units},
-            {"cell_methods", is_mean ? "time: mean" : "time: sum"}};
-  };
-  if (!request.summary) {
-    Shape all = along;
-    if (has_members) all.insert(all.begin(), member);
-    each = add_sums(scaling.name, all, attributes(""));
-  }
-  if (request.only_member) return;
-  mean = add_sums(scaling.name + "_mean", along, attributes("ensemble mean of the "));
-  spread = add_sums(scaling.name + "_spread", along, attributes("ensemble standard deviation of the "));
-}
-
-std::size_t GridLayout::add_axis(const std::string& name, const std::vector<double>& edges,
-                                 Attributes attributes) {
-  const std::size_t dimension = dimensions.size(), cells = edges.size() - 1;
-  std::vector<double> middles, bounds;
-  for (std::size_t i = 0; i < cells; ++i) {
-    middles.push_back(std::midpoint(edges[i], edges[i + 1]));
-    bounds.insert(bounds.end(), {edges[i], edges[i + 1]});
-  }
-  std::erase_if(attributes, [](const auto& attribute) { return attribute.first == "modulo"; });
-  attributes.emplace_back("bounds", name + "_bounds");
-  dimensions.push_back({name, cells});
-  variables.push_back({name, Type::f64, false, attributes, {dimension}, {cells}});
-  variables.push_back({name + "_bounds", Type::f64, false, {}, {dimension, 0}, {cells, 2}});
-  coordinates.insert(coordinates.end(), {bytes_in(middles), bytes_in(bounds)});
-  return dimension;
-}
-
-std::size_t GridLayout::add_count(const std::string& name, std::uint32_t count, Attributes attributes) {
-  std::vector<std::int32_t> numbers(count);
-  std::iota(numbers.begin(), numbers.end(), 0);
-  variables.push_back({name, Type::i32, false, std::move(attributes), {dimensions.size()}, {count}});
-  dimensions.push_back({name, count});
-  coordinates.push_back(bytes_in(numbers));
-  return dimensions.size() - 1;
-}
-
-std::size_t GridLayout::add_sums(std::string name, Shape along, Attributes attributes) {
-  Shape chunk(along.size(), 1);  // one layer
-  for (std::size_t d = along.size() - 2; d < along.size(); ++d) chunk[d] = dimensions[along[d]].size;
-  variables.push_back({std::move(name), Type::f64, false, std::move(attributes), std::move(along), chunk});
-  return variables.size() - 1;
-}
 
 template <class Writer>
 class GridWriter {
@@ -141,15 +33,7 @@ class GridWriter {
     for (std::size_t v = 0; v < layout_.coordinates.size(); ++v)
       TW_TRY(writer_.write(v, {0, 0}, layout_.coordinates[v]));
     for (std::uint32_t bin = 0; bin < cells_.bins(index_); ++bin) TW_TRY(write_bin(source, bin));
-    Attributes global = provenance(job_, digest_, false);
-    global.emplace_back("tidewright_grid", grid_.name);
-    global.emplace_back("tidewright_variable", scaling_.name);
-    if (request_.is_of_records) global.emplace_back("tidewright_from_records", 1);
-    if (request_.only_member)
-      global.emplace_back("tidewright_member", static_cast<std::int32_t>(*request_.only_member));
-    if (request_.only_class)
-      global.emplace_back("tidewright_class", static_cast<std::int32_t>(*request_.only_class));
-    TW_TRY(writer_.finish(global));
+    TW_TRY(writer_.finish(grid_provenance(job_, scaling_, request_, digest_)));
     return digest_;
   }
 
@@ -190,7 +74,8 @@ class GridWriter {
     }
     for (std::size_t at = 0; at < squares.size(); ++at)
       squares[at] = std::ldexp(std::sqrt(squares[at] / members), scales[at]);
-    if (!std::ranges::all_of(squares, [](double spread) { return std::isfinite(spread); })) return overflow();
+    if (!std::ranges::all_of(squares, [](double spread) { return std::isfinite(spread); }))
+      return overflow_of(grid_);
     for (std::size_t layer = 0; layout_.mean && layer < layers; ++layer) {
       TW_TRY(write_layer(*layout_.mean, 0, bin, layer, std::span(means).subspan(layer * size, size)));
       TW_TRY(write_layer(*layout_.spread, 0, bin, layer, std::span(squares).subspan(layer * size, size)));
@@ -203,19 +88,13 @@ class GridWriter {
                   std::vector<double>& values) const {
     const sums::Cell first =
         cells_.range_of(sheet).first + (scaling_.uses_air_sums ? grid_.cells() : 0) + layer * values.size();
-    const double factor = scaling_.by_bin[sheet.bin] * scaling_.by_class[layer / grid_.cells(2)] *
-                          scaling_.by_layer[layer % grid_.cells(2)];
+    const double factor = scaling_.of_layer(sheet.bin, layer);
     std::ranges::fill(values, 0);
     for (const auto& [cell, sum] : sums::within(entries, {first, first + values.size()})) {
       values[cell - first] = sum.value() * factor * scaling_.by_column[cell - first];
-      if (!std::isfinite(values[cell - first])) return overflow();
+      if (!std::isfinite(values[cell - first])) return overflow_of(grid_);
     }
     return {};
-  }
-
-  auto overflow() const {
-    return failure(
-        fmt::format("a value of the grid \"{}\" overflows; record its weight in larger units", grid_.name));
   }
 
   Result<> write_layer(std::size_t variable, std::size_t member, std::size_t bin, std::size_t layer,
@@ -264,7 +143,10 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input(fmt::format("--class must be from 0 to {}", grid.classes - 1));
   if (request.only_member && request.summary)
     return bad_input("--summary is of all members; leave out --member");
-  TW_TRY(format_of_destination(request.out));
+  const Result<Format> format = format_of_destination(request.out);
+  TW_TRY(format);
+  if (format == Format::parquet && request.summary)
+    return bad_input("--summary: Parquet has only the members' own cells; end the name with .nc or .zarr");
   TW_TRY(scaling_of(job, grid, request.quantity, request.molar_mass));
   return {};
 }
@@ -290,10 +172,13 @@ Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& sou
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
   const Scaling scaling = *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass);
+  const Result<Format> format = format_of_destination(request.out);
+  TW_TRY(format);
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
   const Result<job::Digest> digest =
-      format_of_destination(request.out) == Format::netcdf
+      format == Format::parquet ? write_sparse(job, grid, scaling, request, source, (*draft)->content())
+      : format == Format::netcdf
           ? GridWriter<NetcdfFile>(job, grid, scaling, request, (*draft)->content()).write(source)
           : GridWriter<ZarrStore>(job, grid, scaling, request, (*draft)->content()).write(source);
   TW_TRY(digest);

@@ -14,6 +14,11 @@ struct Scaling {
   std::vector<double> by_bin;  // in the order traced
   std::vector<double> by_class, by_layer;
   std::vector<double> by_column;  // x fastest
+
+  // All but by_column. Layers are counted through all classes.
+  double of_layer(std::size_t bin, std::size_t layer) const {
+    return by_bin[bin] * by_class[layer / by_layer.size()] * by_layer[layer % by_layer.size()];
+  }
 };
 
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.

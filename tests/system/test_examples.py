@@ -11,16 +11,20 @@ import xarray as xr
 from harness import BINARY, PATIENCE_S, ROOT
 
 
-def run(example, folder, result):
+def run(example, folder, result, then=None):
     environment = os.environ | {"PYTHON": sys.executable, "TIDEWRIGHT_BIN": str(BINARY)}
     subprocess.run([ROOT / "examples" / example / "run", folder], env=environment, timeout=PATIENCE_S, check=True)
+    if then:
+        command = [sys.executable, ROOT / "examples" / example / f"{then}.py", folder]
+        subprocess.run(command, env=environment | {"PYTHONPATH": str(ROOT / "python")}, timeout=PATIENCE_S, check=True)
+        assert (folder / f"{then}.png").stat().st_size > 20_000
     shutil.rmtree(folder / "winds")
     assert (folder / f"{result}.png").stat().st_size > 20_000
     return xr.open_dataset(folder / f"{result}.nc")
 
 
 def test_co2_builds_up_and_members_differ(tmp_path):
-    co2 = run("marrowfield", tmp_path, "co2")
+    co2 = run("marrowfield", tmp_path, "co2", then="hemispheres")
     lowest = co2.mixing_ratio_mean.isel(z=0).weighted(np.cos(np.radians(co2.y)))
     assert (lowest.mean(["x", "y"]).diff("time") > 0).all()
     assert co2.mixing_ratio_spread.max() > 0.05 * co2.mixing_ratio_mean.max() > 0.05

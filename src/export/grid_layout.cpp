@@ -1,0 +1,130 @@
+#include "export/grid_layout.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "export/layout.hpp"
+#include "job/grids.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+template <class T>
+Bytes bytes_in(const std::vector<T>& values) {
+  const ByteView bytes = std::as_bytes(std::span(values));
+  return {bytes.begin(), bytes.end()};
+}
+
+std::vector<double> time_edges(const job::Timeline& timeline, Step every) {
+  std::vector<double> edges;
+  for (std::uint64_t step = 0; step < timeline.steps; step += every) edges.push_back(timeline.time_at(step));
+  edges.push_back(timeline.time_at(timeline.steps));
+  std::ranges::sort(edges);
+  return edges;
+}
+
+Attributes layer_attributes(const job::Job& job, const job::Grid& grid) {
+  // A physics may have recorded something else as z.
+  if (grid.vertical.empty() || (grid.vertical == "z" && grid.vertical_units == job.field.axes[2].units))
+    return position_attributes("z", job.field);
+  const bool is_height = grid.vertical == "height" && job::metres_in(grid.vertical_units) > 0;
+  Attributes attributes = {{"long_name", is_height ? "height above the ground" : grid.vertical},
+                           {"units", grid.vertical_units.empty() ? "1" : grid.vertical_units},
+                           {"positive", job::pascals_in(grid.vertical_units) > 0 ? "down" : "up"},
+                           {"axis", "Z"}};
+  if (is_height) attributes.emplace_back("standard_name", "height");
+  return attributes;
+}
+
+}  // namespace
+
+GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling,
+                       const GridRequest& request) {
+  deflates = true;
+  dimensions = {{"bounds", 2}};
+  const bool sphere = job.field.radius > 0, has_members = !request.only_member && !request.summary;
+  const std::vector<double>& levels = job.field.axes[2].points;
+  const std::size_t member =
+      has_members
+          ? add_count("member", job.field.members,
+                      {{"standard_name", "realization"}, {"long_name", "ensemble member"}, {"units", "1"}})
+          : 0;
+  Shape along = {add_axis("time", time_edges(job.timeline, grid.every), time_attributes(job.field))};
+  if (!grid.class_column.empty() && !request.only_class)
+    along.push_back(add_count("class", grid.classes, {{"long_name", grid.class_column}, {"units", "1"}}));
+  along.push_back(add_axis("z",
+                           grid.edges[2].empty() ? std::vector{levels.front(), levels.back()} : grid.edges[2],
+                           layer_attributes(job, grid)));
+  along.push_back(add_axis("y", grid.edges[1], position_attributes(sphere ? "lat" : "y", job.field)));
+  along.push_back(add_axis("x", grid.edges[0], position_attributes(sphere ? "lon" : "x", job.field)));
+
+  const bool is_mean =
+      request.quantity == Quantity::concentration || request.quantity == Quantity::mixing_ratio;
+  const auto attributes = [&](const char* prefix) -> Attributes {
+    return {{"long_name", prefix + scaling.long_name},
+            {"units", scaling.units},
+            {"cell_methods", is_mean ? "time: mean" : "time: sum"}};
+  };
+  if (!request.summary) {
+    Shape all = along;
+    if (has_members) all.insert(all.begin(), member);
+    each = add_sums(scaling.name, all, attributes(""));
+  }
+  if (request.only_member) return;
+  mean = add_sums(scaling.name + "_mean", along, attributes("ensemble mean of the "));
+  spread = add_sums(scaling.name + "_spread", along, attributes("ensemble standard deviation of the "));
+}
+
+std::size_t GridLayout::add_axis(const std::string& name, const std::vector<double>& edges,
+                                 Attributes attributes) {
+  const std::size_t dimension = dimensions.size(), cells = edges.size() - 1;
+  std::vector<double> middles, bounds;
+  for (std::size_t i = 0; i < cells; ++i) {
+    middles.push_back(std::midpoint(edges[i], edges[i + 1]));
+    bounds.insert(bounds.end(), {edges[i], edges[i + 1]});
+  }
+  std::erase_if(attributes, [](const auto& attribute) { return attribute.first == "modulo"; });
+  attributes.emplace_back("bounds", name + "_bounds");
+  dimensions.push_back({name, cells});
+  variables.push_back({name, Type::f64, false, attributes, {dimension}, {cells}});
+  variables.push_back({name + "_bounds", Type::f64, false, {}, {dimension, 0}, {cells, 2}});
+  coordinates.insert(coordinates.end(), {bytes_in(middles), bytes_in(bounds)});
+  return dimension;
+}
+
+std::size_t GridLayout::add_count(const std::string& name, std::uint32_t count, Attributes attributes) {
+  std::vector<std::int32_t> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  variables.push_back({name, Type::i32, false, std::move(attributes), {dimensions.size()}, {count}});
+  dimensions.push_back({name, count});
+  coordinates.push_back(bytes_in(numbers));
+  return dimensions.size() - 1;
+}
+
+std::size_t GridLayout::add_sums(std::string name, Shape along, Attributes attributes) {
+  Shape chunk(along.size(), 1);  // one layer
+  for (std::size_t d = along.size() - 2; d < along.size(); ++d) chunk[d] = dimensions[along[d]].size;
+  variables.push_back({std::move(name), Type::f64, false, std::move(attributes), std::move(along), chunk});
+  return variables.size() - 1;
+}
+
+Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
+                           const job::Digest& digest) {
+  Attributes global = provenance(job, digest, false);
+  global.emplace_back("tidewright_grid", request.grid);
+  global.emplace_back("tidewright_variable", scaling.name);
+  if (request.is_of_records) global.emplace_back("tidewright_from_records", 1);
+  if (request.only_member)
+    global.emplace_back("tidewright_member", static_cast<std::int32_t>(*request.only_member));
+  if (request.only_class)
+    global.emplace_back("tidewright_class", static_cast<std::int32_t>(*request.only_class));
+  return global;
+}
+
+tl::unexpected<Error> overflow_of(const job::Grid& grid) {
+  return failure(
+      fmt::format("a value of the grid \"{}\" overflows; record its weight in larger units", grid.name));
+}
+
+}  // namespace tidewright::exports

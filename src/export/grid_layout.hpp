@@ -1,0 +1,25 @@
+// What an export of a grid holds, whatever its format.
+#pragma once
+
+#include "export/grid_export.hpp"
+#include "export/schema.hpp"
+
+namespace tidewright::exports {
+
+// The schema, with the values of all but the sums.
+struct GridLayout : Schema {
+  GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling, const GridRequest& request);
+
+  std::size_t add_axis(const std::string& name, const std::vector<double>& edges, Attributes attributes);
+  std::size_t add_count(const std::string& name, std::uint32_t count, Attributes attributes);
+  std::size_t add_sums(std::string name, Shape along, Attributes attributes);
+
+  std::vector<Bytes> coordinates;  // of the first variables
+  std::optional<std::size_t> each, mean, spread;
+};
+
+Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
+                           const job::Digest& digest);
+tl::unexpected<Error> overflow_of(const job::Grid& grid);
+
+}  // namespace tidewright::exports
