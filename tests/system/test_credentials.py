@@ -375,11 +375,16 @@ def test_a_login_on_another_host_is_made_once_and_each_host_gets_only_its_own(jo
     assert set(seen) == {login, ("localhost", None, None), ("localhost", None, "session=1")}
 
 
-def test_a_password_does_not_follow_a_redirect_to_a_mirror(job, server, tmp_path):
+def test_a_password_does_not_follow_a_redirect_back_to_a_mirror(job, server, tmp_path):
     (tmp_path / ".netrc").write_text("machine 127.0.0.1 login made password up\n")
-    seen = set()
-    with stores.unreliable(tmp_path) as mirror:
-        mirror.intercept = lambda request: seen.add(request.headers["Authorization"])
-        server.intercept = lambda it: it.reply(302, Location=mirror.url.replace("127.0.0.1", "localhost") + it.path)
-        trace(job(f"{server.url}/wind/w.nc"))
+    mirror, seen = server.url.replace("127.0.0.1", "localhost"), set()  # libcurl forgets it if the port changes
+
+    def redirect(request):
+        if request.headers["Host"].startswith("localhost"):
+            seen.add(request.headers["Authorization"])
+            return request.path == "/first/w.nc" and request.reply(302, Location=f"{server.url}/login")
+        return request.reply(302, Location=f"{mirror}/wind/w.nc")
+
+    server.intercept = redirect
+    trace(job(f"{mirror}/first/w.nc"))
     assert seen == {None}
