@@ -42,8 +42,8 @@ Tests and_below(Tests so_far, Floats x, Floats end) {
 }
 unsigned passing(Tests tests) { return _mm256_movemask_ps(Floats(tests)); }
 __m256i no_tests_of_doubles() { return ~__m256i{}; }
-__m256i and_at_most(__m256i so_far, Doubles a, Doubles b) {
-  return so_far & __m256i(_mm256_cmp_pd(a, b, _CMP_LE_OQ));
+__m256i and_between(__m256i so_far, Doubles low, Doubles x, Doubles high) {
+  return so_far & __m256i(_mm256_cmp_pd(low, x, _CMP_LE_OQ)) & __m256i(_mm256_cmp_pd(x, high, _CMP_LE_OQ));
 }
 unsigned passing(__m256i of_doubles) { return _mm256_movemask_pd(Doubles(of_doubles)); }
 

@@ -39,10 +39,15 @@ Tests and_below(Tests so_far, Floats x, Floats end) {
   return _mm512_mask_cmplt_epu32_mask(so_far, __m512i(x), __m512i(end));
 }
 unsigned passing(Tests tests) { return tests; }
-__mmask8 no_tests_of_doubles() { return 0xff; }
-__mmask8 and_at_most(__mmask8 so_far, Doubles a, Doubles b) {
-  return _mm512_mask_cmp_pd_mask(so_far, a, b, _CMP_LE_OQ);
+// For doubles: 0 while the tests hold. A comparison under a mask would wait six cycles for it.
+__m512i no_tests_of_doubles() { return __m512i{}; }
+// A zero may fail at a bound that is the other zero.
+__m512i and_between(__m512i so_far, Doubles low, Doubles x, Doubles high) {
+  constexpr int not_all_equal = 0x7e;
+  return so_far | _mm512_ternarylogic_epi64(__m512i(_mm512_max_pd(x, low)), __m512i(_mm512_min_pd(x, high)),
+                                            __m512i(x), not_all_equal);
 }
+unsigned passing(__m512i of_doubles) { return _mm512_testn_epi64_mask(of_doubles, of_doubles); }
 
 Floats floor_of(Floats x) { return _mm512_floor_ps(x); }
 Ints truncated(Floats x) { return Ints(_mm512_cvttps_epi32(x)); }

@@ -88,6 +88,7 @@ struct StepFactors {
   double dt = 0;
   Stage stages[4]{};
   double whole[3]{}, shared[3]{};
+  float plain_square = 0;  // a latitude whose square_for_cosine() is less is plain
 };
 
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.

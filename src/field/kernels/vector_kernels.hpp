@@ -140,7 +140,7 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
       for (int a = 0; a < 3; ++a) {
         auto x = read<Doubles>(&at[a][first + i]);
         asm("" : "+v"(x));  // or the compiler would read it twice
-        within = and_at_most(and_at_most(within, all_of(low[a]), x), x, all_of(high[a]));
+        within = and_between(within, all_of(low[a]), x, all_of(high[a]));
       }
       these |= passing(within) << i;
     }

@@ -25,8 +25,19 @@ template <auto rare, class... Arguments>
   return results;
 }
 
-std::uint64_t two_keys(std::uint64_t key, std::uint64_t round, std::uint64_t increment) {
-  return (key + round * increment) << 32 | static_cast<std::uint32_t>(key + (round + 1) * increment);
+// With AVX2, one operation keys two rounds: a product's upper half goes into this one, and its lower into the
+// next. AVX-512 takes three operands at once, and has no need.
+constexpr std::uint32_t rounds_a_key = width == 8 ? 1 : 2;
+
+[[gnu::always_inline]] inline void make_keys(std::uint32_t first, std::uint32_t increment, Word (&keys)[10]) {
+  using Halves = std::uint32_t __attribute__((vector_size(sizeof(Word))));
+  Word key = (std::uint64_t{first} << 32 | (first + (rounds_a_key - 1) * increment)) + Word{};
+#pragma GCC unroll 10
+  for (std::uint32_t round = 0; round < 10; round += rounds_a_key) {
+    keys[round] = key;
+    key = Word(Halves(key) + rounds_a_key * increment);
+    asm("" : "+v"(key));
+  }
 }
 
 // Philox4x32-10, of which Random123 has no vector form. Each of its words is the lower half of a lane.
@@ -35,6 +46,8 @@ template <int chains>
                                                  const std::uint64_t* ids, const std::uint32_t* steps,
                                                  int count, Random* randoms) {
   static_assert(sizeof(Random) == 16 && 32 % (chains * width) == 0);
+  Word all_keys[2][10], (*keys)[10] = all_keys;
+  make_keys(seed, 0x9E3779B9, keys[0]), make_keys(seed >> 32, 0xBB67AE85, keys[1]);
   for (std::ptrdiff_t lane = 0; lane < count; lane += std::ptrdiff_t{chains} * width) {
     Word counters[chains][4];
 #pragma GCC unroll 4
@@ -48,17 +61,15 @@ template <int chains>
 #pragma GCC unroll 4
       for (Word(&c)[4] : counters) {
         Word a = product_of_halves(c[0], 0xD2511F53), b = product_of_halves(c[2], 0xCD9E8D57);
-        if constexpr (width == 8) {  // whose processors take three operands at once
-          c[0] = upper_half(b) ^ c[1] ^ (seed + round * 0x9E3779B9);
-          c[2] = upper_half(a) ^ c[3] ^ ((seed >> 32) + round * 0xBB67AE85);
+        if constexpr (rounds_a_key == 1) {
+          c[0] = upper_half(b) ^ c[1] ^ keys[0][round], c[2] = upper_half(a) ^ c[3] ^ keys[1][round];
         } else {
-          // A product's upper half goes into this round and its lower into the next, so one operation keys
-          // both.
-          if (round % 2 == 0)
-            b ^= two_keys(seed, round, 0x9E3779B9), a ^= two_keys(seed >> 32, round, 0xBB67AE85);
+          if (round % 2 == 0) b ^= keys[0][round], a ^= keys[1][round];
           c[0] = upper_half(b) ^ c[1], c[2] = upper_half(a) ^ c[3];
         }
         c[1] = b, c[3] = a;
+        // Or the compiler would mix the chains' rounds, load the keys early, and run out of registers.
+        asm volatile("" : "+v"(c[0]), "+v"(c[1]), "+v"(c[2]), "+v"(c[3]), "+r"(keys));
       }
     }
 #pragma GCC unroll 4
