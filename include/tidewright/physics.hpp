@@ -24,6 +24,7 @@
 
 #include "detail/forward.hpp"
 #include "detail/random.hpp"
+#include "detail/same_name.hpp"
 
 namespace tidewright {
 

@@ -22,9 +22,7 @@ class Picker final : public Recorder {
  private:
   [[gnu::always_inline]] void put(std::string_view name, double value, std::string_view) override {
     for (Pick& pick : picks_) {
-      if (pick.name.size() != name.size() ||
-          __builtin_memcmp(pick.name.data(), name.data(), name.size()) != 0)
-        continue;
+      if (!same_name(name, pick.name)) continue;
       pick.values[lane_] = value;
       pick.found |= LaneMask{1} << lane_;
     }

@@ -55,8 +55,7 @@ class Packer final : public Recorder {
   }
   [[gnu::always_inline]] void put(std::string_view name, ColumnType type, auto value,
                                   std::string_view units) {
-    if (next_->type != type || next_->name.size() != name.size() ||
-        __builtin_memcmp(next_->name.data(), name.data(), name.size()) != 0) [[unlikely]]
+    if (next_->type != type || !same_name(name, next_->name)) [[unlikely]]
       keeper_.expect(next_, name, type, units);
     write(value);
   }

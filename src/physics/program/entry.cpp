@@ -140,7 +140,8 @@ class Instance {
     }
   }
 
-  void record(const detail::Bunch& bunch, int lane, const Field& field, Recorder& out) {
+  [[gnu::always_inline]] void record(const detail::Bunch& bunch, int lane, const Field& field,
+                                     Recorder& out) {
     const struct {
       Vec position;
     } particle{{bunch.position[0][lane], bunch.position[1][lane], bunch.position[2][lane]}};
@@ -161,8 +162,10 @@ class Instance {
 
   void pack(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
             detail::ColumnKeeper& keeper) {
-    detail::Packer::pack(lanes, cursor, keeper,
-                         [&](int lane, Recorder& out) { record(bunch, lane, field, out); });
+    detail::Packer::pack(
+        lanes, cursor, keeper, [&](int lane, Recorder& out) __attribute__((always_inline)) {
+          record(bunch, lane, field, out);
+        });
   }
 
   void pick(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,

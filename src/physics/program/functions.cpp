@@ -500,11 +500,4 @@ std::optional<job::Column::Type> column_type_named(std::string_view name) {
   return name == "f64" ? f64 : name == "f32" ? f32 : name == "i64" ? std::optional(i64) : std::nullopt;
 }
 
-void record_column(Recorder& out, const job::Column& column, Word value) {
-  const auto real = std::bit_cast<double>(value);
-  if (column.type == job::Column::Type::f64) return out(column.name, real, column.units);
-  if (column.type == job::Column::Type::f32) return out(column.name, static_cast<float>(real), column.units);
-  out(column.name, value, column.units);
-}
-
 }  // namespace tidewright::physics::program

@@ -80,6 +80,11 @@ struct Function {
 const Function* function_named(std::string_view name);
 
 std::optional<job::Column::Type> column_type_named(std::string_view name);
-void record_column(Recorder& out, const job::Column& column, Word value);
+[[gnu::always_inline]] inline void record_column(Recorder& out, const job::Column& column, Word value) {
+  const auto real = std::bit_cast<double>(value);
+  if (column.type == job::Column::Type::f64) return out(column.name, real, column.units);
+  if (column.type == job::Column::Type::f32) return out(column.name, static_cast<float>(real), column.units);
+  out(column.name, value, column.units);
+}
 
 }  // namespace tidewright::physics::program

@@ -7,7 +7,6 @@
 
 #include "physics/calls/bunch.hpp"
 #include "physics/calls/float_mode.hpp"
-#include "physics/calls/same_name.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -361,7 +360,9 @@ void FieldView::air(OfAir question, LaneMask lanes, const Vecs& positions, const
 }
 
 inline std::size_t FieldView::variable_named(std::string_view name) const {
-  const auto is_named = [&](const field::Variable& variable) { return same_name(variable.name, name); };
+  const auto is_named = [&](const field::Variable& variable) {
+    return detail::same_name(variable.name, name);
+  };
   const auto found = std::ranges::find_if(field_.variables, is_named);
   if (found == field_.variables.end()) complain_of_variable(name);
   return found - field_.variables.begin();

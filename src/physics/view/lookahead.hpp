@@ -11,7 +11,6 @@
 
 #include "field/sampler.hpp"
 #include "physics/calls/bunch.hpp"
-#include "physics/calls/same_name.hpp"
 
 namespace tidewright::physics {
 
@@ -65,7 +64,7 @@ class ScalarLookahead {
   // Null, if it was not guessed. Not finite, if the kernels left it undone.
   const double* find(std::string_view name, const Vec& position, double time) const {
     for (int i = 0; i < answered_; ++i) {
-      if (!of_air_[i] && same_name(names_[i], name) &&
+      if (!of_air_[i] && detail::same_name(names_[i], name) &&
           answers_[i].has(*lane_, detail::Question::wind, position, time, 0))
         return &answers_[i].values[0][*lane_];
     }

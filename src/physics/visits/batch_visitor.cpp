@@ -57,18 +57,17 @@ class EachLane {
   LaneMask rest_;
 };
 
-// Field by field, so that each comes straight to its register.
-[[gnu::always_inline]] inline ParticleHeader header_at(const std::byte* place) {
-  const auto coordinate = [&](int a) {
-    return load<double>(place + offsetof(ParticleHeader, position) + a * sizeof(double));
-  };
-  return {.position = {coordinate(0), coordinate(1), coordinate(2)},
-          .trajectory = load<Trajectory>(place + offsetof(ParticleHeader, trajectory)),
-          .step = load<Step>(place + offsetof(ParticleHeader, step)),
-          .home = load<NodeId>(place + offsetof(ParticleHeader, home)),
-          .ending = load<Ending>(place + offsetof(ParticleHeader, ending)),
-          .flags = load<std::uint8_t>(place + offsetof(ParticleHeader, flags))};
-}
+// What follows a header's position and trajectory, which a lane keeps as it came.
+struct Tail {
+  Step step;
+  NodeId home;
+  Ending ending;
+  std::uint8_t flags;
+};
+constexpr std::size_t tail_offset = offsetof(ParticleHeader, step);
+static_assert(tail_offset + sizeof(Tail) == sizeof(ParticleHeader) &&
+              tail_offset + offsetof(Tail, home) == offsetof(ParticleHeader, home) &&
+              tail_offset + offsetof(Tail, flags) == offsetof(ParticleHeader, flags));
 
 // Steps a visit's particles a batch at a time. Each lane has its own step number, and when its
 // particle leaves, the next one takes its place. Most steps need nothing done for a single lane.
@@ -81,14 +80,20 @@ class BatchVisitor final : public Visitor {
         bunch_(runner.state_size(), batch_size_max),
         particle_bytes_(job_.particle_bytes()),
         leeway_(leeway_of(job_, stage.bricks)),
-        waiting_(particle_bytes_) {}
+        line_up_(particle_bytes_) {}
 
   Result<Visited> visit(const Task& task, const Visit& visit, field::BrickProvider& bricks,
                         const Outcomes& outcomes) override {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
              task.member < job_.field.members && visit.particles.size() % particle_bytes_ == 0);
     visit_ = visit;
-    outcomes_ = {outcomes.particles, outcomes.destinations, outcomes.first};
+    places_ = {outcomes.particles,
+               outcomes.destinations,
+               bunch_.state(0),
+               particle_bytes_,
+               bunch_.state_size(),
+               outcomes.first,
+               outcomes.particles + outcomes.first * particle_bytes_ == visit.particles.data()};
     window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = stage_.windows.end(visit.window);
     grids_.begin(task.member);
@@ -110,14 +115,26 @@ class BatchVisitor final : public Visitor {
 
  private:
   // What a lane's particle needs, beyond what the physics sees.
-  struct Ticket {
+  struct Ticket : Tail {
+    Step leg_end, next_record;
     std::uint32_t number;  // among the outcomes
-    NodeId home;
-    Ending ending;
-    std::uint8_t journey;  // its flags of that kind
-    Step release;          // if it had taken no step when it came here
-    Step leg_end;
-    Step next_record;
+
+    // If it had taken no step when it came here.
+    Step release() const { return flags & ParticleHeader::at_release ? step : never; }
+  };
+  // A tight loop takes a copy of these. Any byte that it stores might change the members, for all that the
+  // compiler knows.
+  struct Places {
+    std::byte* particles;  // of the outcomes
+    Destination* destinations;
+    std::byte* states;  // of the lanes
+    std::size_t particle_bytes, state_bytes;
+    std::uint32_t first;  // the number of the visit's first particle
+    bool is_in_place;     // or else they are numbered as they come, which is kinder to the cache
+
+    std::uint32_t number_of_next(const LineUp::Queue& waiting) const {
+      return first + (is_in_place ? waiting.next() : waiting.taken());
+    }
   };
   // What all particles share that board at one step.
   struct Start {
@@ -132,7 +149,7 @@ class BatchVisitor final : public Visitor {
     vicinity_.is_known = false;
     if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, leeway_);
     const auto [low, high] = visit_.may_linger ? vicinity_.interior : interior_;
-    waiting_.begin(visit_.particles, interior_);
+    waiting_ = line_up_.of(visit_.particles, interior_);
     runner_.expect(waiting_.size());
 
     bunch_.size = 0;
@@ -186,17 +203,26 @@ class BatchVisitor final : public Visitor {
   // rest.
   [[gnu::noinline]] LaneMask board_usual(LaneMask gaps, LaneMask& unrecorded) {
     if (start_.step >= job_.timeline.steps) return gaps;
-    const std::uint64_t count = job_.seeding.count;
+    const Places places = places_;
+    const Start start = start_;
+    const std::uint64_t first = bunch_.first_trajectory, count = job_.seeding.count;
+    constexpr auto tested =
+        std::bit_cast<std::uint64_t>(Tail{never, 0, Ending{0xff}, ParticleHeader::placeless});
+    LineUp::Queue waiting = waiting_;
     LaneMask setting_out = 0;
-    for (; gaps != 0 && !waiting_.empty(); gaps &= gaps - 1) {
-      const ParticleHeader header = header_at(waiting_.particle(waiting_.next()).data());
-      if (header.step != start_.step || header.ending != Ending::not_yet ||
-          header.flags & ParticleHeader::placeless || header.trajectory - bunch_.first_trajectory >= count ||
-          !is_finite(header.position)) [[unlikely]]
+    for (; gaps != 0 && !waiting.empty(); gaps &= gaps - 1) {
+      const std::byte* const bytes = waiting.particle(waiting.next());
+      const job::ParticleView particle(bytes);
+      if ((load<std::uint64_t>(bytes + tail_offset) & tested) != start.step ||
+          particle.trajectory() - first >= count ||
+          std::isnan(0 * particle.coordinate(0) * particle.coordinate(1) * particle.coordinate(2)))
+          [[unlikely]]
         break;
-      board(std::countr_zero(gaps), header);
-      setting_out |= header.flags & ParticleHeader::unrecorded ? gaps & -gaps : 0;
+      if (particle.flags() & ParticleHeader::unrecorded) [[unlikely]]
+        setting_out |= gaps & -gaps;
+      board(std::countr_zero(gaps), waiting, start, places);
     }
+    waiting_ = waiting;
     unrecorded |= setting_out;
     return gaps;
   }
@@ -204,7 +230,7 @@ class BatchVisitor final : public Visitor {
 
   // Makes the next particle a usual one, or is done with it. It may use this lane.
   Result<> see_to_next(int lane) {
-    const ParticleHeader header = header_at(waiting_.particle(waiting_.next()).data());
+    const ParticleHeader header = load<ParticleHeader>(waiting_.particle(waiting_.next()));
     const job::Timeline& timeline = job_.timeline;
     if (header.trajectory - bunch_.first_trajectory >= job_.seeding.count || !is_finite(header.position) ||
         header.step > timeline.steps || header.ending != Ending::not_yet) {
@@ -213,8 +239,7 @@ class BatchVisitor final : public Visitor {
     }
     const Step begins = std::min(header.step, timeline.steps - 1);
     if (begins < window_begin_ || begins >= window_end_) {
-      pass_on(waiting_.take(),
-              {stage_.windows.containing(begins), stage_.bricks.containing(header.position)});
+      pass_on({stage_.windows.containing(begins), stage_.bricks.containing(header.position)});
       return {};
     }
     start_ = {.step = header.step,
@@ -226,7 +251,7 @@ class BatchVisitor final : public Visitor {
     Ending ending = header.ending_at_release();
     if (ending == Ending::not_yet && header.step == timeline.steps) ending = Ending::reached_end;
     if (ending == Ending::not_yet) return {};
-    board(lane, header);
+    board(lane, waiting_, start_, places_);
     tickets_[lane].ending = ending;
     if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
     TW_TRY(records_.flush());
@@ -235,26 +260,26 @@ class BatchVisitor final : public Visitor {
     return {};
   }
 
-  // Takes the next particle, which has this header.
-  [[gnu::always_inline]] void board(std::size_t lane, const ParticleHeader& header) {
-    const std::uint32_t taken = waiting_.take(), number = outcomes_.first + taken;
-    __builtin_prefetch(&outcomes_.destinations[number], 1, 2);
-    __builtin_prefetch(outcomes_.particles + number * particle_bytes_, 1, 2);
+  // Takes the next particle.
+  [[gnu::always_inline]] void board(std::size_t lane, LineUp::Queue& waiting, const Start& start,
+                                    const Places& places) {
+    const std::uint32_t number = places.number_of_next(waiting), taken = waiting.take();
+    const std::byte* const bytes = waiting.particle(taken);
+    const job::ParticleView particle(bytes);
+    __builtin_prefetch(&places.destinations[number], 1, 2);
+    __builtin_prefetch(places.particles + number * places.particle_bytes, 1, 2);
+    const Vec position = {particle.coordinate(0), particle.coordinate(1), particle.coordinate(2)};
+    bunch_.id[lane] = particle.trajectory() - bunch_.first_trajectory;
 #pragma GCC unroll 3
-    for (int a = 0; a < 3; ++a) bunch_.position[a][lane] = header.position[a];
-    bunch_.time[lane] = start_.time;
-    bunch_.id[lane] = header.trajectory - bunch_.first_trajectory;
-    bunch_.step[lane] = header.step;
+    for (int a = 0; a < 3; ++a) bunch_.position[a][lane] = position[a];
+    bunch_.time[lane] = start.time;
+    bunch_.step[lane] = start.step;
     bunch_.stopped[lane] = false;
-    tickets_[lane] = {.number = number,
-                      .home = header.home,
-                      .ending = Ending::not_yet,
-                      .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
-                      .release = header.flags & ParticleHeader::at_release ? header.step : never,
-                      .leg_end = start_.leg_end,
-                      .next_record = start_.next_record};
-    until_[lane] = start_.until;
-    copy_state(waiting_.particle(taken).data() + sizeof header, bunch_.state_size(), bunch_.state(lane));
+    Ticket& ticket = tickets_[lane];
+    static_cast<Tail&>(ticket) = load<Tail>(bytes + tail_offset);
+    ticket.leg_end = start.leg_end, ticket.next_record = start.next_record, ticket.number = number;
+    until_[lane] = start.until;
+    copy_state(bytes + sizeof(ParticleHeader), places.state_bytes, places.states + lane * places.state_bytes);
   }
 
   // After a step that may have ended at a record or at some edge. Those that are not `outside` need no
@@ -279,9 +304,9 @@ class BatchVisitor final : public Visitor {
     }
     TW_TRY(grids_.add(bunch_, field::first_lanes(bunch_.size) & ~missing));
 
-    const Turnover turnover = see_off((timed & ~missing) | ended | astray, astray);
+    const Turnover turnover = see_off((timed & ~missing) | ended | astray, ended, astray);
     const auto send_to = [&](int lane, field::BrickIndex brick) {
-      outcomes_.destinations[tickets_[lane].number].brick = brick;
+      places_.destinations[tickets_[lane].number].brick = brick;
     };
     for (const int lane : EachLane(turnover.going_on & astray)) send_to(lane, bricks[lane]);
     if (const LaneMask near = turnover.going_on & ~astray; near != 0 && vicinity_.is_known) {
@@ -297,32 +322,50 @@ class BatchVisitor final : public Visitor {
     LaneMask going_on = 0;  // those that left, and not for home
   };
   // Lets those of these settled lanes leave that must, as if none had changed brick.
-  [[gnu::noinline]] Turnover see_off(LaneMask lanes, LaneMask astray) {
-    const Step last_step = job_.timeline.steps, record_every = job_.timeline.record_every;
-    LaneMask recorded = 0, left = 0, going_on = 0;
-    for (; lanes != 0; lanes &= lanes - 1) {
-      const std::size_t lane = std::countr_zero(lanes);
-      const LaneMask bit = lanes & -lanes;
-      const Step step = bunch_.step[lane];
-      Ticket& ticket = tickets_[lane];
-      if ((bunch_.stopped[lane] || step == last_step) && ticket.ending != Ending::left_domain)
-        ticket.ending = bunch_.stopped[lane] ? Ending::stopped : Ending::reached_end;
-      if (ticket.ending != Ending::not_yet || step == ticket.next_record) recorded |= bit;
+  [[gnu::noinline]] Turnover see_off(LaneMask lanes, LaneMask ended, LaneMask astray) {
+    const Places places = places_;
+    Turnover turnover;
+    while (lanes != 0) {
+      // What becomes of the first becomes of all that follow it at the same step, if nothing has befallen
+      // any.
+      const int first = std::countr_zero(lanes);
+      const Step step = bunch_.step[first];
+      Ticket& ticket = tickets_[first];
+      if ((bunch_.stopped[first] || step == job_.timeline.steps) && ticket.ending != Ending::left_domain)
+        ticket.ending = bunch_.stopped[first] ? Ending::stopped : Ending::reached_end;
+      const LaneMask alike = bunch_.stopped[first] || (ended | astray) >> first & 1
+                                 ? lanes & -lanes
+                                 : going_on_at(step, lanes & ~(ended | astray));
+      lanes ^= alike;
+      const Ending ending = ticket.ending;
+      if (ending != Ending::not_yet || step == ticket.next_record) turnover.recorded |= alike;
       Destination to = Destination::home();
-      if (ticket.ending == Ending::not_yet && step != ticket.leg_end) {
-        if (step < window_end_ && (astray & bit) == 0) {
-          if (step == ticket.next_record) ticket.next_record += record_every;
-          until_[lane] = std::min({ticket.next_record, ticket.leg_end, window_end_});
+      if (ending == Ending::not_yet && step != ticket.leg_end) {
+        if (step < window_end_ && (astray & alike) == 0) {
+          const Step next_record =
+                         ticket.next_record + (step == ticket.next_record ? job_.timeline.record_every : 0),
+                     until = std::min({next_record, ticket.leg_end, window_end_});
+          for (const int lane : EachLane(alike))
+            tickets_[lane].next_record = next_record, until_[lane] = until;
           continue;
         }
         to = {visit_.window + (step < window_end_ ? 0 : 1), visit_.brick};
-        going_on |= bit;
+        turnover.going_on |= alike;
       }
-      left |= bit;
-      ++left_, left_early_ += step != until_[lane] ? 1 : 0;
-      leave(lane, to);
+      turnover.left |= alike;
+      left_ += std::popcount(alike), left_early_ += step != until_[first] ? 1 : 0;
+      for (const int lane : EachLane(alike)) leave(lane, to, ending, places);
     }
-    return {recorded, left, going_on};
+    return turnover;
+  }
+
+  // Those of these lanes that are at this step and have not stopped, as far as the first that is otherwise.
+  LaneMask going_on_at(Step step, LaneMask lanes) const {
+    LaneMask rest = lanes;
+    while (rest != 0 && bunch_.step[std::countr_zero(rest)] == step &&
+           !bunch_.stopped[std::countr_zero(rest)])
+      rest &= rest - 1;
+    return lanes ^ rest;
   }
 
   bool lingers(int lane) const {
@@ -354,7 +397,7 @@ class BatchVisitor final : public Visitor {
     const Step step = --bunch_.step[lane];
     bunch_.time[lane] = job_.timeline.time_at(step);
     tickets_[lane].ending = Ending::missing_data;
-    return step != tickets_[lane].release && step % job_.timeline.record_every != 0;
+    return step != tickets_[lane].release() && step % job_.timeline.record_every != 0;
   }
 
   void put_off_the_rest() {
@@ -364,55 +407,53 @@ class BatchVisitor final : public Visitor {
   }
 
   void put_off_those_waiting() {
-    while (!waiting_.empty()) pass_on(waiting_.take(), {visit_.window, visit_.brick});
+    while (!waiting_.empty()) pass_on({visit_.window, visit_.brick});
   }
 
   Result<> record(LaneMask lanes) {
     return records_.add(bunch_, lanes, [&](int lane) { return tickets_[lane].number; });
   }
 
-  // For a particle that took no lane.
-  void pass_on(std::uint32_t taken, Destination to) {
-    const std::size_t number = outcomes_.first + taken;
-    std::memmove(outcomes_.particles + number * particle_bytes_, waiting_.particle(taken).data(),
-                 particle_bytes_);
-    outcomes_.destinations[number] = to;
+  // For the next particle, which takes no lane.
+  void pass_on(Destination to) {
+    const std::size_t number = places_.number_of_next(waiting_), taken = waiting_.take();
+    std::memmove(places_.particles + number * particle_bytes_, waiting_.particle(taken), particle_bytes_);
+    places_.destinations[number] = to;
   }
 
-  [[gnu::always_inline]] void leave(int lane, Destination to) {
-    const std::size_t number = tickets_[lane].number;
-    pack(header_of(lane), lane, outcomes_.particles + number * particle_bytes_);
-    outcomes_.destinations[number] = to;
+  // For a particle that may have taken no step.
+  void leave(int lane, Destination to) {
+    const Ticket& ticket = tickets_[lane];
+    leave(lane, to, ticket.ending, places_,
+          bunch_.step[lane] == ticket.step ? ParticleHeader::at_release : 0);
   }
 
-  [[gnu::always_inline]] ParticleHeader header_of(int lane) const {
-    const Step step = bunch_.step[lane];
-    return {.position = lane_of(bunch_.position, lane),
-            .trajectory = bunch_.first_trajectory + bunch_.id[lane],
-            .step = step,
-            .home = tickets_[lane].home,
-            .ending = tickets_[lane].ending,
-            .flags = static_cast<std::uint8_t>(
-                tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
-  }
-
-  // Writes the particle's travelling form.
-  [[gnu::always_inline]] void pack(const ParticleHeader& header, int lane, std::byte* place) {
-    // Field by field: a copy of the whole would be put together on the stack first, and stall.
+  // Writes the particle's travelling form. Of its flags it keeps these, and those of its journey.
+  [[gnu::always_inline]] void leave(std::size_t lane, Destination to, Ending ending, const Places& places,
+                                    std::uint8_t flags = 0) {
+    const Ticket& ticket = tickets_[lane];
+    const std::size_t number = ticket.number;
+    std::byte* const place = places.particles + number * places.particle_bytes;
+    // Word by word: a copy of the whole would be put together on the stack first, and stall.
     const auto put = [&](std::size_t offset, auto value) {
       std::memcpy(place + offset, &value, sizeof value);
     };
 #pragma GCC unroll 3
     for (int a = 0; a < 3; ++a)
-      put(offsetof(ParticleHeader, position) + a * sizeof(double), header.position[a]);
-    put(offsetof(ParticleHeader, trajectory), header.trajectory);
-    put(offsetof(ParticleHeader, step), header.step);
-    put(offsetof(ParticleHeader, home), header.home);
-    put(offsetof(ParticleHeader, ending), header.ending);
-    put(offsetof(ParticleHeader, flags), header.flags);
-    // A State may end short of the last word, and the place has been used before.
-    if (particle_bytes_ > sizeof header) put(particle_bytes_ - 8, std::uint64_t{0});
-    copy_state(bunch_.state(lane), bunch_.state_size(), place + sizeof header);
+      put(offsetof(ParticleHeader, position) + a * sizeof(double), bunch_.position[a][lane]);
+    put(offsetof(ParticleHeader, trajectory), bunch_.first_trajectory + bunch_.id[lane]);
+    const Tail kept = {.home = static_cast<NodeId>(~0),
+                       .flags = static_cast<std::uint8_t>(ParticleHeader::journey | flags)};
+    put(tail_offset, (std::bit_cast<std::uint64_t, Tail>(ticket) & std::bit_cast<std::uint64_t>(kept)) |
+                         static_cast<std::uint64_t>(ending) << 8 * offsetof(Tail, ending) |
+                         bunch_.step[lane]);
+    if (places.state_bytes > 0) {
+      // A State may end short of the last word, and the place has been used before.
+      put(places.particle_bytes - 8, std::uint64_t{0});
+      copy_state(places.states + lane * places.state_bytes, places.state_bytes,
+                 place + sizeof(ParticleHeader));
+    }
+    places.destinations[number] = to;
   }
 
   const Stage& stage_;
@@ -430,14 +471,11 @@ class BatchVisitor final : public Visitor {
   Visit visit_;
   field::Edges::Interior interior_{};
   field::Edges::Vicinity vicinity_{};
-  LineUp waiting_;
+  LineUp line_up_;
+  LineUp::Queue waiting_;
   Stint boarding_{
       std::chrono::nanoseconds::max()};  // particles that end at release take no step, but a record
-  struct {
-    std::byte* particles;
-    Destination* destinations;
-    std::uint32_t first;
-  } outcomes_{};
+  Places places_{};
   Step window_begin_ = 0, window_end_ = 0;
   std::uint64_t left_ = 0, left_early_ = 0;  // of the last few thousand
   Start start_{};                            // most particles of a visit board at the same step

@@ -1,44 +1,45 @@
 #include "physics/visits/line_up.hpp"
 
+#include <emmintrin.h>
+
 #include <numeric>
 
-#include "job/particle.hpp"
+#include "physics/visits/outcomes.hpp"
 
 namespace tidewright::physics {
 namespace {
 
-constexpr std::size_t sorted_min = 96;           // fewer hardly share a line
-constexpr field::Index bins_along = {1, 32, 8};  // rows along x are not divided
-constexpr int bins = bins_along[1] * bins_along[2];
+constexpr std::size_t sorted_min = 96;      // fewer hardly share a line
+constexpr std::array bins_along = {32, 8};  // y and z; rows along x are not divided
+constexpr int bins = bins_along[0] * bins_along[1];
 
 }  // namespace
 
-void LineUp::begin(ByteView particles, const field::Edges::Interior& brick) {
+LineUp::Queue LineUp::of(ByteView particles, const field::Edges::Interior& brick) {
   const std::size_t count = particles.size() / particle_bytes_;
-  particles_ = particles;
-  order_.resize(count);
-  next_ = order_.data();
-  if (count < sorted_min) return std::iota(order_.begin(), order_.end(), 0);
+  const std::span order = room_in(order_, count + prefetched_ahead);
+  std::ranges::fill(order.subspan(count), 0);
+  Queue queue;
+  queue.particles_ = particles.data(), queue.particle_bytes_ = particle_bytes_;
+  queue.begin_ = queue.next_ = order.data(), queue.end_ = order.data() + count;
+  if (count < sorted_min) return std::iota(order.data(), order.data() + count, 0), queue;
 
-  field::Vec scale;
-  for (int a = 0; a < 3; ++a) scale[a] = bins_along[a] / (brick.high[a] - brick.low[a]);
+  // Along y and z at once.
+  const __m128d low = _mm_loadu_pd(&brick.low[1]), sides = {bins_along[0], bins_along[1]},
+                scale = sides / (_mm_loadu_pd(&brick.high[1]) - low);
   std::array<std::uint32_t, bins> next{};  // a counting sort
-  bins_.resize(count);
-  std::uint8_t* const bin_of = bins_.data();
-  const field::Vec low = brick.low;
-  for (std::size_t i = 0, bytes = particle_bytes_; i < count; ++i) {
-    const std::byte* position = &particles[i * bytes + offsetof(job::ParticleHeader, position)];
-    int bin = 0;
-#pragma GCC unroll 3
-    for (int a = 2; a > 0; --a) {
-      const double along = std::max(0.0, (load<double>(position + a * sizeof(double)) - low[a]) * scale[a]);
-      bin = bin * bins_along[a] + static_cast<int>(std::min<double>(along, bins_along[a] - 1));
-    }
+  const std::span bin_of = room_in(bins_, count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const job::ParticleView particle(queue.particle(i));
+    const __m128d along = (__m128d{particle.coordinate(1), particle.coordinate(2)} - low) * scale;
+    const std::uint64_t both = _mm_cvttpd_epi32(_mm_min_pd(_mm_max_pd(along, __m128d{}), sides - 1))[0];
+    const std::uint8_t bin = both + (both >> 32) * bins_along[0];
     bin_of[i] = bin;
     ++next[bin];
   }
   std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
-  for (std::size_t i = 0; i < count; ++i) order_[next[bin_of[i]]++] = i;
+  for (std::size_t i = 0; i < count; ++i) order[next[bin_of[i]]++] = i;
+  return queue;
 }
 
 }  // namespace tidewright::physics

@@ -25,9 +25,9 @@ struct Records {
   void clear() { places.clear(), values.clear(), sums.clear(); }
 };
 
-// Each particle keeps its number, so none can be lost or doubled.
+// Each particle has a number of its own, so none can be lost or doubled.
 struct Outcomes {
-  std::byte* particles;  // may be where the visit's own lie
+  std::byte* particles;  // may be where the visit's own lie, and then each keeps its place
   Destination* destinations;
   Records& records;
   std::uint32_t first = 0;  // the number of the visit's first particle

@@ -70,7 +70,7 @@ std::optional<std::vector<std::uint64_t>> Inspection::steps_of(const Task& task,
       if (after.trajectory() != before.trajectory() || after.home() != before.home() ||
           (after.flags() | (before.flags() & ~ParticleHeader::journey)) != before.flags() || last < first ||
           last > std::max(first, std::min(leg_end, window_end)) || after.ending() > Ending::missing_data ||
-          !is_finite({after.coordinate(0), after.coordinate(1), after.coordinate(2)}))
+          std::isnan(0 * after.coordinate(0) * after.coordinate(1) * after.coordinate(2)))
         return std::nullopt;
       if (to == Destination::home()) {
         if (after.ending() == Ending::not_yet && last != leg_end) return std::nullopt;
