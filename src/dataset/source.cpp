@@ -27,12 +27,12 @@ Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::siz
       objects_(platform::make_objects()),
       dataset_({std::shared_ptr<void>(), &bricks.field()}) {}
 
-Result<> Source::fill(BrickKey key, float* values) {
+Result<> Source::fill(BrickKey key, float* values, bool is_last) {
   if (bricks_.field().flow != Flow::files) {
     generate_brick(bricks_, key, values);
     return {};
   }
-  TW_TRY(paste(key, parts_of(bricks_, key), values));
+  TW_TRY(paste(key, parts_of(bricks_, key), values, is_last));
   interleave_wind(bricks_, key.brick, values);
   return {};
 }
@@ -45,12 +45,17 @@ Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values
   return {};
 }
 
-Result<> Source::paste(BrickKey key, const std::vector<Part>& parts, float* values) {
+Result<> Source::paste(BrickKey key, const std::vector<Part>& parts, float* values, bool is_last) {
   std::set<SlabKey> wanted;
-  for (const Part& part : parts) wanted.insert(part.slab);
+  std::map<SlabKey, int> parts_left;
+  for (const Part& part : parts) wanted.insert(part.slab), ++parts_left[part.slab];
   return try_in_parallel(parts.size(), threads_, [&](std::size_t i) {
-    return slab_of(parts[i].slab, wanted).map([&](const SharedSlab& slab) {
+    const SlabKey of = parts[i].slab;
+    return slab_of(of, wanted).map([&](const SharedSlab& slab) {
       slab->cut(parts[i].box, destination_of(bricks_, key.brick, parts[i], values));
+      if (!is_last || of.member != key.member || of.snapshot != key.snapshot) return;
+      const std::scoped_lock lock(mutex_);
+      if (--parts_left[of] == 0) forget(of);
     });
   });
 }
@@ -112,9 +117,13 @@ void Source::keep(SlabKey key, SharedSlab slab) {
   if (by_key_.contains(key)) return;
   bytes_ += slab->bytes;
   by_key_[key] = by_age_.emplace(by_age_.end(), key, std::move(slab));
-  for (; bytes_ > bytes_max_ && by_age_.size() > 1; by_age_.pop_front()) {
-    bytes_ -= by_age_.front().second->bytes;
-    by_key_.erase(by_age_.front().first);
+  while (bytes_ > bytes_max_ && by_age_.size() > 1) forget(by_age_.front().first);
+}
+
+void Source::forget(SlabKey key) {
+  if (const auto kept = by_key_.extract(key)) {
+    bytes_ -= kept.mapped()->second->bytes;
+    by_age_.erase(kept.mapped());
   }
 }
 

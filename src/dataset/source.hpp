@@ -19,17 +19,20 @@ class Source {
   Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::size_t threads = 1);
 
   // `values` has room for Bricks::floats_max(). The errors are those of Dataset::read().
-  Result<> fill(field::BrickKey key, float* values);
+  // The snapshot's last brick leaves none of its slabs, so that the next can have their memory.
+  Result<> fill(field::BrickKey key, float* values, bool is_last = false);
   // Fills only that one, and leaves the rest of `values` as it was.
   Result<> fill_scalar(field::BrickKey key, std::uint32_t variable, float* values);
 
  private:
   using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
 
-  Result<> paste(field::BrickKey key, const std::vector<field::Part>& parts, float* values);
+  Result<> paste(field::BrickKey key, const std::vector<field::Part>& parts, float* values,
+                 bool is_last = false);
   Result<field::SharedSlab> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
   std::vector<field::SlabKey> worth_reading_with(field::SlabKey key,
                                                  const std::set<field::SlabKey>& wanted) const;
+  void forget(field::SlabKey key);
   void keep(field::SlabKey key, field::SharedSlab slab);
 
   const field::Bricks& bricks_;

@@ -28,14 +28,32 @@ struct TextHash : std::hash<std::string_view> {
 using Releases = std::unordered_map<std::string, Step, TextHash, std::equal_to<>>;
 constexpr std::size_t releases_max = 1 << 18;
 
-// Empty if it is inside the grid.
-std::string why_outside(const Seed& seed, const field::Description& field) {
-  for (int a = 0; a < 3; ++a) {
-    if (const double x = seed.position[a]; !covers(field, a, {x, x}))
-      return fmt::format("{} is outside {}", x, extent_text(field, a));
+// To ask the grid about each seed takes longer than to read it, and most are plainly inside.
+class Bounds {
+ public:
+  explicit Bounds(const field::Description& field)
+      : field_(field), has_axes_(field::Grid::of(field)->has_axes()) {
+    for (int a = 0; a < 3; ++a) {
+      const Span extent = extent_of(field, a), turned = {extent[0] - 360, extent[1] + 360};
+      covered_[a] = covers(field, a, turned) ? turned : covers(field, a, extent) ? extent : Span{NAN, NAN};
+    }
   }
-  return why_off_grid(field, {seed.position[0], seed.position[0]}, {seed.position[1], seed.position[1]});
-}
+
+  // Empty if it is inside the grid.
+  std::string why_outside(const field::Vec& at) const {
+    for (int a = 0; a < 3; ++a) {
+      const bool is_plain = has_axes_ && at[a] >= covered_[a][0] && at[a] <= covered_[a][1];
+      if (!is_plain && !covers(field_, a, {at[a], at[a]}))
+        return fmt::format("{} is outside {}", at[a], extent_text(field_, a));
+    }
+    return has_axes_ ? std::string() : why_off_grid(field_, {at[0], at[0]}, {at[1], at[1]});
+  }
+
+ private:
+  const field::Description& field_;
+  const bool has_axes_;
+  Region covered_{};
+};
 
 // Whether it is written as a whole number, and `value` is not that number. Beyond 64 bits, a double's digits
 // that are padded with zeros, such as a count of molecules, stand for that double.
@@ -192,9 +210,10 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     Table table = open_seed_file(particles, path);
     const SeedColumns columns = choose_columns(particles, path, table, job);
     Releases known;
+    const Bounds bounds(job.field);
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
-      if (const std::string why = why_outside(*seed, job.field); why.empty()) {
+      if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
         if (job.field.vertical.surface_pressure)
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));

@@ -67,15 +67,39 @@ LocalBricks::Entry LocalBricks::entry_for(field::BrickKey key) {
   return by_use_.front();
 }
 
-Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
-  const Entry entry = entry_for(key);
+bool LocalBricks::has_all_but(field::BrickKey key) {
+  const std::scoped_lock lock(mutex_);
+  for (field::BrickIndex brick = bricks_.count(); brick-- > 0;) {
+    const auto found = by_key_.find({key.member, key.snapshot, brick});
+    if (brick != key.brick && (found == by_key_.end() || !found->second->loading->is_done)) return false;
+  }
+  return true;
+}
+
+void LocalBricks::load(const Entry& entry) {
   Loading& loading = *entry.loading;
   std::call_once(loading.once, [&] {
     dataset::in_parallel(
         loading.fresh_pages.size(), threads_,
         [&](std::size_t i) { loading.memory->populate_huge_page(loading.fresh_pages[i]); }, 2);
-    loading.outcome = source_.fill(key, entry.values.get());
+    loading.outcome = source_.fill(entry.key, entry.values.get(), has_all_but(entry.key));
+    loading.is_done = true;
   });
+}
+
+Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
+  const Entry entry = entry_for(key);
+  Loading& loading = *entry.loading;
+  if (loading.has_begun.exchange(true) && !loading.is_done && key.brick < bricks_.count()) {
+    for (auto later = std::ranges::find(ahead_, key.snapshot); later != ahead_.end() && !loading.is_done;
+         ++later) {
+      // An error is kept, for whoever comes to need that brick.
+      if (const Entry other = entry_for({key.member, *later, key.brick});
+          !other.loading->has_begun.exchange(true))
+        load(other);
+    }
+  }
+  load(entry);
   TW_TRY(loading.outcome);
   return entry.values;
 }

@@ -1,6 +1,7 @@
 // Bricks for one machine, loaded when they are first asked for. Safe on any thread.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <map>
 #include <mutex>
@@ -19,10 +20,14 @@ class LocalBricks final : public field::BrickProvider {
   Result<field::BrickValues> get(field::BrickKey key) override;
   // Lets new bricks take the memory of all that are of other members or snapshots.
   void keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots);
+  // From now on, a thread that would wait for a brick makes that of a later one of these snapshots instead.
+  // They must all fit. Call it before any other thread has this.
+  void read_ahead_through(std::vector<std::uint32_t> snapshots) { ahead_ = std::move(snapshots); }
 
  private:
   struct Loading {
     std::once_flag once;
+    std::atomic<bool> has_begun = false, is_done = false;
     Result<> outcome;
     std::shared_ptr<SharedMemory> memory;
     std::vector<std::size_t> fresh_pages;  // their offsets in it
@@ -33,12 +38,15 @@ class LocalBricks final : public field::BrickProvider {
     std::shared_ptr<Loading> loading;
   };
   Entry entry_for(field::BrickKey key);
+  void load(const Entry& entry);
+  bool has_all_but(field::BrickKey key);  // of its snapshot
   std::shared_ptr<float> make_room(Loading& loading);
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
   dataset::Source source_;
   const std::size_t bricks_max_, threads_;
+  std::vector<std::uint32_t> ahead_;
   std::mutex mutex_;         // for all that follows
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;

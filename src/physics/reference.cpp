@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
@@ -253,6 +254,15 @@ std::uint64_t cohort_size(const job::Job& job, unsigned threads) {
   return std::max<std::uint64_t>(cohort_bytes_max * std::min(threads, 8U) / bytes, 1);
 }
 
+// In the order of their use.
+std::vector<std::uint32_t> snapshots_of(const job::Job& job) {
+  const job::Windows windows(job);
+  std::vector<std::uint32_t> snapshots = {windows.snapshots(0)[0]};
+  for (std::uint32_t window = 0; window < windows.count(); ++window)
+    snapshots.push_back(windows.snapshots(window)[1]);
+  return snapshots;
+}
+
 // The first cohort of those that are left.
 job::TrajectoryRange take_cohort(const job::Job& job, job::TrajectoryRange& left, std::uint64_t size) {
   const Trajectory member_end = (left.first / job.seeding.count + 1) * job.seeding.count;
@@ -344,7 +354,9 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
     const auto shared = sums ? std::make_unique<sums::SharedTable>() : nullptr;
     if (const std::uint64_t size =
             pace == Pace::fast ? Procession::size_for(*job, bricks, range, effort.threads) : 0) {
-      LocalBricks kept(bricks, field_bytes_max, steppers.size());
+      std::vector<std::uint32_t> snapshots = snapshots_of(*job);
+      LocalBricks kept(bricks, field_bytes_max, divide_up(steppers.size(), snapshots.size()));
+      kept.read_ahead_through(std::move(snapshots));
       Procession procession(*job, range, size, steppers.size());
       std::vector<std::jthread> threads;
       for (const std::unique_ptr<Stepper>& stepper : steppers) {

@@ -381,7 +381,9 @@ void column(Context& context, const Call& call, Register* registers, LaneMask la
 }
 
 WIDE LaneMask lanes_equal(const Register& x, Word word) {
-  Word lanes = 0;
+  Word differences = 0, lanes = 0;
+  for (const Word each : x.word) differences |= each ^ word;
+  if (differences == 0) return ~LaneMask{0};
   for (Word i = 0; i < batch_size_max; ++i) lanes |= Word{x.word[i] == word} << i;
   return static_cast<LaneMask>(lanes);
 }
