@@ -37,9 +37,11 @@ def open_dataset(path: StrPath) -> xr.Dataset:
     return _decoded_export(open_raw(path), _SEARCHED_MAX)
 
 
-def load_dataset(path: StrPath) -> xr.Dataset:
-    """As open_dataset, in memory."""
+def load_dataset(path: StrPath, piped: Mapping[str, Array] | None = None) -> xr.Dataset:
+    """As open_dataset, in memory. `piped` has the bytes of the variables whose values the file lacks."""
     with open_raw(path) as raw:
+        for name, data in (piped or {}).items():
+            raw[name].variable.data = data.view(raw[name].dtype).reshape(raw[name].shape)
         dataset = _decoded_export(raw, np.inf)
         if dataset["time"].dtype.kind == "M" and dataset["time"].dims == ("trajectory", "obs") and raw["time"].size:
             dataset["time"].variable.data = _dates_by_rows(raw["time"].variable)

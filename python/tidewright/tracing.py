@@ -25,6 +25,7 @@ from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.plain import Conversation
 from .language.program import compile_physics, variables_in
+from .piped import read_records
 from .seeds import ALIASES, Columns, columns_of, floats_in, with_pythons_remedies
 from .times import bare, is_duration, seconds_in
 
@@ -276,16 +277,18 @@ def _here(
 ) -> xr.Dataset:
     export = job.with_name("trajectories.nc") if out is None else out
     how = ["--converse"] if talk else ["--fast", "--progress", f"--threads={threads or 0}"]
-    how += ["--scratch"] if out is None else []
+    how += ["--pipe-records"] if out is None and not talk else []
+    piped = None
     with progress_bar(disable=not progress or bool(talk)) as bar:
         with started("reference", job, "-o", export, *how, *grid, *flags) as process:
             assert process.stdin and process.stdout
             if talk:
                 talk.serve(process.stdout, process.stdin)
-            for line in () if talk else process.stdout:
-                bar.update(min(float(line), 1) - bar.n)
+            else:
+                with open(process.stdout.fileno(), "rb", closefd=False) as pipe:
+                    piped = read_records(pipe, lambda share: bar.update(min(share, 1) - bar.n))
         bar.update(1 - bar.n)
-    dataset = _opened(export, in_memory=out is None)
+    dataset = load_dataset(export, piped) if out is None else open_dataset(export)
     return dataset if grid else _with_warning(dataset)
 
 

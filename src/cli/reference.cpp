@@ -1,5 +1,6 @@
 #include "physics/reference.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -22,7 +23,7 @@ namespace {
 struct Options {
   std::string job_file, earlier_cluster_file, ids, out;
   std::vector<std::string> settings;
-  bool fast = false, progress = false, converses = false, is_scratch = false;
+  bool fast = false, progress = false, converses = false, pipes_records = false;
   unsigned threads = 1;
   exports::GridRequest grid;
 };
@@ -64,6 +65,7 @@ Result<> reference(const Options& options) {
   sums::Table sums;
   const bool is_grid = !options.grid.grid.empty();
   std::atomic<std::uint64_t> done = 0;
+  if (options.pipes_records) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, MiB);
   std::jthread reporter;
   if (options.progress)
     reporter = try_thread([&](const std::stop_token& stop) {
@@ -74,11 +76,12 @@ Result<> reference(const Options& options) {
       is_grid ? &sums : nullptr, {options.threads > 0 ? options.threads : deploy::usable_cores(), &done});
   TW_TRY(source);
   const Result<job::Digest> digest =
-      is_grid ? write_grid(job, *source, sums, options)
-      : options.out.empty()
-          ? exports::print_and_digest_csv(job, *source, *range, stdout)
-          : exports::write(job, *source,
-                           {.out = options.out, .range = *range, .is_scratch = options.is_scratch});
+      is_grid               ? write_grid(job, *source, sums, options)
+      : options.out.empty() ? exports::print_and_digest_csv(job, *source, *range, stdout)
+                            : exports::write(job, *source,
+                                             {.out = options.out,
+                                              .range = *range,
+                                              .record_pipe = options.pipes_records ? stdout : nullptr});
   TW_TRY(digest);
   fmt::print(stderr, "digest {}\n", digest->hex());
   return {};
@@ -112,9 +115,9 @@ void add_reference(CLI::App& app, Action& action) {
       ->needs(out)
       ->excludes(fast, "--threads", "--progress")
       ->group("");
-  // The package's too, for a file that it removes at once. It saves the wait for the disk, and is off since a
-  // crash could then leave a file that only looks whole. See journal/start-and-end-of-a-job.md.
-  command.add_flag("--scratch", options->is_scratch)->needs(out)->group("");
+  // The package's too, for results that it keeps in memory. It saves a tenth of a large call, and is off
+  // since the file then lacks its records. See journal/fresh-memory.md.
+  command.add_flag("--pipe-records", options->pipes_records)->needs("--progress")->group("");
   add_grid_options(command, options->grid)->needs("-o")->excludes("--ids");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
   when_chosen(command, action, [options] { return reference(*options); });

@@ -43,7 +43,7 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   TW_TRY(draft);
   const Layout layout(job, request.range, request.selection);
   Writer writer((*draft)->content(), layout);
-  if constexpr (std::is_same_v<Writer, NetcdfFile>) writer.syncs = !request.is_scratch;
+  if constexpr (std::is_same_v<Writer, NetcdfFile>) writer.record_pipe = request.record_pipe;
   TW_TRY(writer.create());
   const Result<Tally> tally = fill(writer, layout, (*draft)->content());
   TW_TRY(tally);

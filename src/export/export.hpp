@@ -4,6 +4,7 @@
 // never looks complete. It replaces a file, or an earlier export's Zarr store, but no other folder.
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
 
 #include "job/digest.hpp"
@@ -22,7 +23,7 @@ struct Request {
   bool partial = false;
   // If given, nothing is published unless the records have this digest.
   std::optional<job::Digest> digest;
-  bool is_scratch = false;  // it will be read once and removed, so a NetCDF file need not reach the disk
+  std::FILE* record_pipe = nullptr;  // see NetcdfFile
   // If given, prefixes are accepted of a job that was done. Should there be any, the export is marked as a
   // partial one is, and once it is published this is told how many.
   std::function<void(std::uint64_t prefixes)> on_losses;

@@ -32,8 +32,23 @@ Result<> NetcdfFile::create() {
 }
 
 Result<> NetcdfFile::write(const Band& band) {
-  for (std::size_t v = 0; v < band.arrays.size(); ++v) TW_TRY(write(v, {band.index, 0}, band.arrays[v]));
+  for (std::size_t v = 0; v < band.arrays.size(); ++v)
+    TW_TRY(record_pipe && schema_.variables[v].per_record ? pipe(band, v)
+                                                          : write(v, {band.index, 0}, band.arrays[v]));
   return {};
+}
+
+Result<> NetcdfFile::pipe(const Band& band, std::size_t variable) const {
+  const Variable& of = schema_.variables[variable];
+  const std::size_t row_bytes = of.chunk[1] * of.value_bytes(), bytes = band.rows * row_bytes;
+  const std::string line = fmt::format("{} {} {} {}\n", schema_.dimensions[of.dimensions[0]].size * row_bytes,
+                                       band.index * of.chunk[0] * row_bytes, bytes, of.name);
+  flockfile(record_pipe);  // other threads may print lines
+  const bool is_sent = std::fputs(line.c_str(), record_pipe) >= 0 &&
+                       std::fwrite(band.arrays[variable].data(), 1, bytes, record_pipe) == bytes &&
+                       std::fflush(record_pipe) == 0;
+  funlockfile(record_pipe);
+  return is_sent ? Result<>() : failure("cannot write the records to the pipe");
 }
 
 Result<> NetcdfFile::write(std::size_t variable, const Shape& place, ByteView values) {
@@ -49,7 +64,7 @@ Result<> NetcdfFile::finish(const Attributes& global) {
   const auto lock = lock_netcdf();
   TW_TRY(describe(NC_GLOBAL, global));
   TW_TRY(checked(nc_close(std::exchange(file_, -1))));
-  return syncs ? sync(path_) : Result<>();
+  return record_pipe ? Result<>() : sync(path_);
 }
 
 Result<> NetcdfFile::checked(int status) const {

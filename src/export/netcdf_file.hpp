@@ -21,10 +21,13 @@ class NetcdfFile {
   // Closes and syncs it.
   Result<> finish(const Attributes& global);
 
-  bool syncs = true;  // in finish()
+  // If given, the records go here and not to the file, which is then not synced. Each piece of a variable
+  // follows a line with the bytes of the whole, the piece's first byte, its bytes, and the name.
+  std::FILE* record_pipe = nullptr;
 
  private:
   Result<> checked(int status) const;
+  Result<> pipe(const Band& band, std::size_t variable) const;
   Result<> define(const Variable& variable);
   Result<> describe(int variable, const Attributes& attributes);
 
