@@ -1,0 +1,54 @@
+# Questions go to the nodes, and their state travels with them
+
+## The problem
+
+An independent review of 0.8.0 found that all parcels at one time took twice as long as exporting everything, and 200 scattered trajectories of a million took 33 s against 7.
+The first fetched whole trajectories and cropped them in numpy. The second fetched every trajectory between the wanted ones, once for each variable when the cache was too small.
+
+## The design
+
+One message, `Query`, serves selections, conditions and grids. It names some slices of a shard, a run of legs, and a question. The holder reads and checks the slices, works on another thread, and sends a `Finding`.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The holder answers from its own shelf | A node that reads as a client, as the parallel export's scribes do | Most of a scribe's bytes cross the network, it opens a client for each part, and the simulator cannot run it. |
+| The client carries the state from one run of legs to the next | A session on the node | After a fault a shard's legs may lie on several nodes. With no state there, a retry, a second holder and a lost node are all the same case, and `Reader` already handles it. |
+| The question describes the records | The node looks up the job | A node needs nothing but its chunks. The price is that it must check every number in the question. |
+| Legs that are not read still tell their outcomes | Trusting the legs that are read | The chain must still lead to what was confirmed. If it does not, the batch begins again without that holder's leg. |
+| Endings come from the legs whose tally shows an early one | Reading every leg for `status` | In most global jobs that is none. Where particles leave all the time it is all of them, on the nodes. |
+| A condition is a physics' `step`, with the record in its first keywords | A second interpreter | The checker, the limits and the maths are shared. A list names the functions that it may call, so a new one that reads the field is refused by default. |
+| A record of a grid counts for the steps since the one before | Each record counting for `record_every` | Releases and endings fall between records. With a record at every step it has the bits of the job's own grid, and a test holds it to that. |
+| The program streams rows to pyarrow in a child | Python fetching pages and writing them | The draft, the digest and every option come for free, and so do `run` and `reference`. |
+
+None of the alternatives was built, so these are reasons and not measurements.
+
+## What failed
+
+- Queries first got 0.4 s more patience than reads before a second holder was asked. That failed the test that a paused holder costs a quarter of a second, so it went. Patience grows with the answers' times anyway.
+- The first queue on a node was first come, first served, and held each query's slices while it waited. One slow scan could then keep another client's selection waiting for over a minute. Now queries wait unread, and clients take turns.
+- A reader's request was cut at 4 KiB, which holds no program. It is 128 KiB now.
+- No parcel of the Marrowfield example reaches the equator in its week, so the worked example releases from the tropics.
+
+## Figures
+
+`bench/queries/run /dev/shm`: a million trajectories with 101 records of three doubles, on nodes of one thread. Nodes and client shared six cores of a machine whose load was about 100, so trust ratios and processor time. Seconds, median of three:
+
+| | Wall, 4 nodes | Busiest node's processor | Wall, 32 nodes | Busiest node's processor |
+|---|---|---|---|---|
+| Whole export to NetCDF | 6.07 | 0.87 | 4.89 | 0.17 |
+| One time | 0.27 | 0.08 | 0.25 | 0.02 |
+| 200 scattered trajectories | 0.08 | 0.01 | 0.13 | 0.01 |
+| Those two in Python | 0.54, 0.19 | | 0.55, 0.16 | |
+| Scan: crossed a line | 1.06 | 0.47 | 1.02 | 0.09 |
+| The same by dask, on that export in memory | 0.58 | | 0.71 | |
+| Scan: a history of 48 records | 4.11 | 2.50 | 2.98 | 0.52 |
+| A grid of 256 by 128 | 3.45 | 2.53 | 3.34 | 0.54 |
+
+With six cores the wall time cannot fall at 32 nodes. The busiest node's work falls fivefold. Once the export exists and is in memory, dask is quicker, since it reads one variable.
+A simple scan costs the nodes 17 ns a record, most of it in reading and checking. The history costs 96, in moving 48 keywords and parsing the program for each small batch. The grid costs 94, mostly in the sums' tables, since one query has only five records for a cell.
+
+## Leads
+
+- One client deals out at most 256 batches, and adds up all of a grid's partial sums itself, at a tenth of the nodes' cost. So a fine grid stops gaining at about ten workers. Merging on the nodes would need state there.
+- A node could keep the last program that it checked.
+- A list of ids is held whole, at 24 bytes for each run of them.
