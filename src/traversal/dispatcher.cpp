@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/delta_packing.hpp"
+#include "physics/visits/outcomes.hpp"
 #include "traversal/messages.hpp"
 
 namespace tidewright::traversal {
@@ -81,7 +83,12 @@ void Dispatcher::take_released(std::vector<Released> released) {
 void Dispatcher::take_message(ByteView message) {
   if (message.size() <= sizeof(ParticlesHead)) return;
   const auto head = load<ParticlesHead>(message.data());
-  const ByteView particles = message.subspan(sizeof head);
+  ByteView particles = message.subspan(sizeof head);
+  if (head.unpacked_bytes > 0) {
+    if (head.unpacked_bytes > message_body_bytes) return;
+    const std::span unpacked = physics::room_in(packing_room_, head.unpacked_bytes);
+    if (!unpack_deltas(std::exchange(particles, unpacked), unpacked)) return;
+  }
   if (head.window >= kit_.windows.count() || head.member >= kit_.job->field.members ||
       head.brick >= kit_.bricks.count() || particles.size() % kit_.particle_bytes != 0)
     return;
@@ -104,12 +111,15 @@ placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) c
 
 void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   const Costs::Cost cost = costs_.measured(key.member, key.brick);
-  const ParticlesHead head{kit_.id,       key.window,  key.member, key.brick, router_.cut_version(),
-                           cost.visit_ns, cost.step_ns};
+  ParticlesHead head{kit_.id,       key.window,  key.member, key.brick, router_.cut_version(),
+                     cost.visit_ns, cost.step_ns};
   const double work_us = batch_of(key, particles.size()).work_us / threads_;
   exchange_.add_work(to, static_cast<std::uint32_t>(std::min(work_us + 1, 1e8)));
-  in_pieces(particles, kit_.particle_bytes, particles.size(),
-            [&](ByteView piece) { exchange_.send(to, exchange::Topic::particles, bytes_of(head), piece); });
+  in_pieces(particles, kit_.particle_bytes, particles.size(), [&](ByteView piece) {
+    const std::optional<ByteView> packed = pack_deltas(piece, kit_.particle_bytes, packing_room_);
+    head.unpacked_bytes = packed ? piece.size() : 0;
+    exchange_.send(to, exchange::Topic::particles, bytes_of(head), packed.value_or(piece));
+  });
   note_sent(key.member, key.window);
 }
 

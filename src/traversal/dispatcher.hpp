@@ -71,6 +71,7 @@ class Dispatcher {
   Queues released_;   // by their homes
   Queues displaced_;  // by a new cut
   Queues early_;      // sent here under a cut that this node has yet to hear of
+  Bytes packing_room_;
   job::Frontier cluster_frontier_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, platform::Instant> sent_;  // by member and window
   std::uint32_t survey_ = 0;
