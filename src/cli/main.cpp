@@ -48,6 +48,8 @@ tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
       return tidewright::failure("cannot write to standard output");
     return {};
+  } catch (const tidewright::Error& error) {
+    return tl::unexpected(error);
   } catch (const std::bad_alloc&) {
     return tidewright::failure("out of memory");
   } catch (const std::filesystem::filesystem_error& error) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/sinks/basic_file_sink.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <map>
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 using platform::ClusterFile;
 
 constexpr std::size_t etcd_members = 3, contacts_max = 5;
+constexpr std::uint64_t etcd_address_bytes = 11'400 * MiB;  // mostly to map its whole quota
 constexpr auto patience = 180s;
 constexpr unsigned starts_max = 3;  // of one node in one `up`
 
@@ -31,6 +33,11 @@ Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const Lo
   if (fs::exists(cluster_file_in(folder))) return ClusterFile::load(cluster_file_in(folder));
   if (fs::exists(folder / "etcd")) {
     return bad_input(cluster_file_in(folder).string() + " is missing; restore it, or use another --dir");
+  }
+  if (rlimit limit{}; ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < etcd_address_bytes) {
+    return failure(fmt::format(
+        "etcd needs {} GiB of address space, though little memory, and `ulimit -v` allows {} MiB: raise it",
+        etcd_address_bytes / GiB + 1, limit.rlim_cur / MiB));
   }
   const auto ports = claim_ports(2 * etcd_members, folder);
   TW_TRY(ports);

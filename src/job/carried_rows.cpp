@@ -1,37 +1,25 @@
 #include "job/carried_rows.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <cmath>
-#include <filesystem>
 
 #include "job/packed_seeds.hpp"
 
 namespace tidewright::job {
-namespace {
 
-namespace fs = std::filesystem;
-
-auto no_room(const std::string& why) {
-  return failure(fmt::format(
-      "its particles are kept in a temporary file, but {}; set TMPDIR to a folder with room", why));
+CarriedRows::CarriedRows(std::size_t values, std::uint64_t rows, Fetch fetch, std::size_t memory_bytes)
+    : width_(packed_seed_bytes(values)),
+      rows_(rows),
+      kept_rows_(fetch ? std::min<std::uint64_t>(rows, memory_bytes / width_) : rows),
+      fetched_rows_max_(memory_bytes / 8 / width_ + 1),
+      stride_(rows / fetched_rows_max_ * 2 + 1),  // odd, since seeds often follow a pattern in their ids
+      fetch_(kept_rows_ < rows ? std::move(fetch) : nullptr),
+      columns_(values) {
+  kept_.reserve(kept_rows_ * width_);
 }
 
-}  // namespace
-
-Result<> CarriedRows::check_room(std::uint64_t rows) const {
-  const std::uint64_t bytes = rows * packed_seed_bytes(columns_.size());
-  std::error_code error;
-  const fs::path folder = fs::temp_directory_path(error);
-  const fs::space_info space = fs::space(folder, error);
-  if (bytes <= memory_bytes_ || error || bytes <= space.available) return {};
-  return no_room(
-      fmt::format("that takes {} MiB, and {} has {}", bytes / MiB, folder.string(), space.available / MiB));
-}
-
-Result<> CarriedRows::append(std::span<const Seed> seeds) {
+void CarriedRows::append(std::span<const Seed> seeds) {
+  if (appended_ < kept_rows_)
+    tidewright::append(kept_, pack_seeds(seeds.first(std::min(seeds.size(), kept_rows_ - appended_))));
   for (const Seed& seed : seeds) {
     for (std::size_t index = 0; index < columns_.size(); ++index) {
       Column& column = columns_[index];
@@ -39,47 +27,38 @@ Result<> CarriedRows::append(std::span<const Seed> seeds) {
       if (!column.flaw && !Seed::flaw_of(value).empty()) column.flaw = value;
       if (!std::isfinite(value) || std::abs(value) <= column.greatest) continue;
       column.greatest = std::abs(value);
-      column.greatest_row = size_;
+      column.greatest_row = appended_;
     }
-    ++size_;
+    if (fetch_ && appended_ % stride_ == 0) tidewright::append(sample_, pack_seeds({&seed, 1}));
+    ++appended_;
   }
-  tidewright::append(latest_, pack_seeds(seeds));
-  if (latest_.size() <= memory_bytes_) return {};
+}
 
-  if (!file_) {
-    std::string path = fs::temp_directory_path() / "tidewright-XXXXXX";
-    if (const int made = ::mkostemp(path.data(), O_CLOEXEC); made >= 0) {
-      ::unlink(path.c_str());
-      file_.reset(::fdopen(made, "w+"));
-    }
+// One row at least.
+ByteView CarriedRows::rows_from(std::uint64_t first, std::size_t wanted) const {
+  if (first < kept_rows_) return ByteView(kept_).subspan(first * width_);
+  if (wanted == 1 && first % stride_ == 0) return ByteView(sample_).subspan(first / stride_ * width_, width_);
+  if (first < fetched_first_ || first >= fetched_first_ + fetched_.size() / width_) {
+    const std::uint64_t count =
+        first == read_until_ ? fetched_rows_max_ : std::min(wanted, fetched_rows_max_);
+    const Result<std::vector<Seed>> seeds = fetch_(first, std::min(first + count, rows_));
+    if (!seeds) throw Error(seeds.error());
+    TW_CHECK(!seeds->empty());
+    fetched_first_ = first;
+    fetched_ = pack_seeds(*seeds);
   }
-  if (!file_ || std::fwrite(latest_.data(), latest_.size(), 1, file_.get()) != 1 ||
-      std::fflush(file_.get()) != 0)
-    return no_room("it cannot be written: " + std::generic_category().message(errno));
-  filed_bytes_ += latest_.size();
-  latest_.clear();
-  return {};
+  return ByteView(fetched_).subspan((first - fetched_first_) * width_);
 }
 
 std::vector<Seed> CarriedRows::read(std::uint64_t first, std::size_t count) const {
-  TW_CHECK(first + count <= size_);
-  const std::size_t width = packed_seed_bytes(columns_.size());
-  Bytes bytes(count * width);
-  std::uint64_t offset = first * width;
-  std::span<std::byte> rest = bytes;
-  while (!rest.empty() && offset < filed_bytes_) {
-    const ssize_t got = ::pread(::fileno(file_.get()), rest.data(), rest.size(), off_t(offset));
-    if (got < 0 && errno == EINTR) continue;
-    if (got <= 0)
-      throw std::system_error(got < 0 ? errno : EIO, std::generic_category(), "cannot read a file in TMPDIR");
-    offset += got;
-    rest = rest.subspan(got);
-  }
-  if (!rest.empty()) std::memcpy(rest.data(), &latest_[offset - filed_bytes_], rest.size());
-
+  TW_CHECK(first + count <= appended_);
   std::vector<Seed> seeds;
   seeds.reserve(count);
-  unpack_seeds(bytes, columns_.size(), seeds);
+  for (const std::scoped_lock lock(mutex_); seeds.size() < count; read_until_ = first + seeds.size()) {
+    const std::size_t wanted = count - seeds.size();
+    const ByteView rows = rows_from(first + seeds.size(), wanted);
+    unpack_seeds(rows.first(std::min(rows.size(), wanted * width_)), columns_.size(), seeds);
+  }
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     if (!columns_[index].flaw) continue;
     for (Seed& seed : seeds) seed.values[index] = *columns_[index].flaw;

@@ -91,14 +91,8 @@ void name_values(const Origin& earlier, const LastRecords& last, Submission& sub
   }
 }
 
-void carry_values(const Origin& earlier, const LastRecords& last, const Physics& physics,
-                  std::span<Seed> seeds) {
+void check_values(const Origin& earlier, const LastRecords& last, const Physics& physics) {
   for (const LastRecords::Variable& variable : last.variables) check_flaws(earlier, variable, physics);
-  for (std::size_t row = 0; row < seeds.size(); ++row) {
-    seeds[row].values.reserve(last.variables.size());
-    for (const LastRecords::Variable& variable : last.variables)
-      seeds[row].values.push_back(variable.values[row]);
-  }
 }
 
 }  // namespace tidewright::job

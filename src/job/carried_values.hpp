@@ -7,9 +7,7 @@ namespace tidewright::job {
 
 // For both of these, `last` no longer has the position.
 void name_values(const Origin& earlier, const LastRecords& last, Submission& submission);
-// There is a seed for each record.
-void carry_values(const Origin& earlier, const LastRecords& last, const Physics& physics,
-                  std::span<Seed> seeds);
+void check_values(const Origin& earlier, const LastRecords& last, const Physics& physics);
 
 // Whether a number means the same in both.
 bool are_same_units(std::string one, std::string other);

@@ -13,6 +13,7 @@
 namespace tidewright::job {
 namespace {
 
+constexpr std::size_t values_at_once = 1 << 22;
 constexpr double unnamed_sources_max = 20'000;
 // Particles that lay on the ground may be this far from it, if their place was recorded as floats, or the
 // next files are packed differently. It is some metres.
@@ -41,10 +42,16 @@ std::uint64_t check_members(const Origin& earlier, const LastRecords& last, cons
   return count;
 }
 
-// Takes them from the variables, since they are no starting values.
-void read_positions(const Origin& earlier, LastRecords& last, const Job& job, std::vector<Seed>& seeds) {
+// The variables that give each coordinate, and the factors to the field's units.
+struct Coordinates {
+  std::array<const char*, 3> names;
+  field::Vec factors{};
+};
+
+Coordinates check_positions(const Origin& earlier, const LastRecords& last, const Job& job) {
   const bool sphere = job.field.radius > 0;
   const std::array names = {sphere ? "lon" : "x", sphere ? "lat" : "y", "z"};
+  Coordinates coordinates{names};
   for (int a = 0; a < 3; ++a) {
     const auto found = std::ranges::find(last.variables, names[a], &LastRecords::Variable::name);
     if (found == last.variables.end())
@@ -57,10 +64,41 @@ void read_positions(const Origin& earlier, LastRecords& last, const Job& job, st
     if (!factor)
       earlier.refuse(fmt::format("its {} is in {}, but the field's in {}; use winds of the same kind",
                                  names[a], theirs, ours));
+    coordinates.factors[a] = *factor;
+  }
+  return coordinates;
+}
+
+// It takes the coordinates out of the variables, since they are no starting values.
+std::vector<Seed> seeds_from(LastRecords& last, const Coordinates& coordinates) {
+  std::vector<Seed> seeds(last.members.size());
+  for (int a = 0; a < 3; ++a) {
+    const auto found = std::ranges::find(last.variables, coordinates.names[a], &LastRecords::Variable::name);
     for (std::size_t row = 0; row < seeds.size(); ++row)
-      seeds[row].position[a] = found->values[row] * *factor;
+      seeds[row].position[a] = found->values[row] * coordinates.factors[a];
     last.variables.erase(found);
   }
+  for (std::size_t row = 0; row < seeds.size(); ++row) {
+    if (last.endings[row] != static_cast<double>(Ending::reached_end)) seeds[row].release = Seed::ended;
+    seeds[row].values.reserve(last.variables.size());
+    for (const LastRecords::Variable& variable : last.variables)
+      seeds[row].values.push_back(variable.values[row]);
+  }
+  return seeds;
+}
+
+// Of rows that have been checked. `stopped` has those that were then found outside the grid, in order.
+CarriedRows::Fetch fetch_again(DoneJob done, Coordinates coordinates,
+                               std::shared_ptr<const std::vector<std::size_t>> stopped) {
+  return [done = std::move(done), coordinates, stopped = std::move(stopped)](
+             std::uint64_t first, std::uint64_t end) -> Result<std::vector<Seed>> {
+    Result<LastRecords> last = last_records_of_job(done, {first, end});
+    if (!last) return tl::unexpected(Error{last.error().kind, "particles.from: " + last.error().message});
+    std::vector<Seed> seeds = seeds_from(*last, coordinates);
+    for (auto row = std::ranges::lower_bound(*stopped, first); row != stopped->end() && *row < end; ++row)
+      seeds[*row - first].release = Seed::ended;
+    return seeds;
+  };
 }
 
 void check_direction(const Origin& earlier, const LastRecords& last, const Job& job,
@@ -125,19 +163,17 @@ void check_uncut(const Origin& earlier, const LastRecords& last, const Timeline&
   }
 }
 
-void stop_ended(const Origin& earlier, const LastRecords& last, const Job& job, std::span<Seed> seeds) {
+void check_endings(const Origin& earlier, const LastRecords& last, const Job& job,
+                   std::span<const Seed> seeds) {
   const std::vector<double>&times = last.times, &endings = last.endings;
   bool has_dated = false;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
-    Seed& seed = seeds[row];
+    const Seed& seed = seeds[row];
     if (endings[row] == 0 || !std::isfinite(seed.position[0] + seed.position[1] + seed.position[2]))
       earlier.refuse("its job had not finished; export it again once it is done");
     if (std::isnan(times[row]))
       earlier.refuse(fmt::format("trajectory {} has no time; restore it, or export the job again", row));
-    if (endings[row] != static_cast<double>(Ending::reached_end)) {
-      seed.release = Seed::ended;
-      continue;
-    }
+    if (endings[row] != static_cast<double>(Ending::reached_end)) continue;
     if (!std::exchange(has_dated, true)) check_calendar(earlier, last, job, times[row]);
     if (std::abs(times[row] - job.timeline.start) >
         1e-6 * std::abs(job.timeline.dt) + rounding_slack(job.timeline))
@@ -193,34 +229,51 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
   seeding.seed += (std::bit_cast<std::uint64_t>(job.timeline.start) | 1) * 0x9e3779b97f4a7c15 +
                   (std::bit_cast<std::uint64_t>(job.timeline.start) >> 32);
 
-  std::shared_ptr<CarriedRows> carried;
-  std::vector<std::size_t> stopped;
-  const auto check = [&](const Result<>& result) {
-    if (!result)
-      throw Mistake{fmt::format("particles.from: {}: {}", earlier.name, result.error().message),
-                    result.error().kind};
+  const auto checked = [](auto result) {
+    if (!result) throw Mistake{"particles.from: " + result.error().message, result.error().kind};
+    return std::move(*result);
   };
+  if (is_job && !read_job) earlier.refuse("there is no such file, and no cluster to ask for such a job");
+  const DoneJob done = is_job ? checked(read_job(from)) : DoneJob();
+
+  std::shared_ptr<CarriedRows> carried;
+  const auto stopped = std::make_shared<std::vector<std::size_t>>();
   const auto take = [&](LastRecords last) {
     seeding.count = seeding.continued = check_members(earlier, last, job);
-    std::vector<Seed> seeds(last.members.size());
-    read_positions(earlier, last, job, seeds);
+    const Coordinates coordinates = check_positions(earlier, last, job);
+    std::vector<Seed> seeds = seeds_from(last, coordinates);
     check_direction(earlier, last, job, seeds);
     seeding.earlier_sources =
         sources_of(earlier, last, has_releases, carried ? seeding.earlier_sources : last.sources);
-    carry_values(earlier, last, job.physics, seeds);
+    check_values(earlier, last, job.physics);
     if (!carried) {
       name_values(earlier, last, submission);
-      submission.carried = carried = std::make_shared<CarriedRows>(last.variables.size());
-      check(carried->check_room(job.trajectories()));
+      submission.carried = carried =
+          std::make_shared<CarriedRows>(last.variables.size(), job.trajectories(),
+                                        is_job ? fetch_again(done, coordinates, stopped) : nullptr);
     }
-    stop_ended(earlier, last, job, seeds);
+    check_endings(earlier, last, job, seeds);
     check_uncut(earlier, last, job.timeline);
     std::ranges::copy(refuse_or_stop_outsiders(earlier, job, drops, seeds, last.rows_before),
-                      std::back_inserter(stopped));
-    check(carried->append(seeds));
+                      std::back_inserter(*stopped));
+    carried->append(seeds);
   };
-  is_job ? read_last_records(earlier, read_job, take) : take(last_records_of_export(earlier));
-  return stopped;
+  if (!is_job) {
+    take(last_records_of_export(earlier));
+    return *stopped;
+  }
+  const std::uint64_t rows = done.job->trajectories(),
+                      rows_at_once = values_at_once / (done.job->physics.columns.size() + 8);
+  for (Trajectory first = 0; first < rows; first += rows_at_once)
+    take(checked(last_records_of_job(done, {first, std::min(first + rows_at_once, rows)})));
+  return *stopped;
+}
+
+Trajectory nearest_at_hand(const Submission& submission, Trajectory trajectory) {
+  const Seeding& seeding = submission.job.seeding;
+  const std::uint64_t member = trajectory / seeding.count, id = trajectory % seeding.count;
+  if (id >= seeding.continued) return trajectory;
+  return trajectory - std::min(id, submission.carried->distance_to_kept(member * seeding.continued + id));
 }
 
 }  // namespace tidewright::job

@@ -14,4 +14,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
                                            const JobReader& read_job, bool has_releases, bool drops,
                                            Submission& submission);
 
+// For samples: this trajectory, or one shortly before it whose row need not be fetched from the earlier job.
+Trajectory nearest_at_hand(const Submission& submission, Trajectory trajectory);
+
 }  // namespace tidewright::job

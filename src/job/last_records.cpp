@@ -3,8 +3,6 @@
 namespace tidewright::job {
 namespace {
 
-constexpr std::size_t values_at_once = 1 << 22;
-
 double value_at(const std::byte* place, const Column& column) {
   return column.type == Column::Type::i64 ? starting_value(load<std::int64_t>(place))
                                           : column.number_at(place);
@@ -26,29 +24,19 @@ Result<> add(const Job& job, std::span<const Track> tracks, LastRecords& found) 
 
 }  // namespace
 
-void read_last_records(const Origin& origin, const JobReader& read_job,
-                       const std::function<void(LastRecords)>& take) {
-  if (!read_job) origin.refuse("there is no such file, and no cluster to ask for such a job");
-  const auto check = [](const auto& result) {
-    if (!result) throw Mistake{"particles.from: " + result.error().message, result.error().kind};
-  };
-  const Result<DoneJob> done = read_job(origin.name);
-  check(done);
-  const Job& job = *done->job;
-  LastRecords blank{.sources = job.seeding.sources(),
+Result<LastRecords> last_records_of_job(const DoneJob& done, TrajectoryRange range) {
+  const Job& job = *done.job;
+  LastRecords found{.sources = job.seeding.sources(),
                     .physics = job.physics.source,
                     .z_positive = job.field.z_positive,
-                    .calendar = job.field.calendar};
-  for (const Column& column : job.physics.columns) blank.variables.push_back({column.name, column.units});
-  const std::size_t rows_at_once = values_at_once / (job.physics.columns.size() + 8);
-  for (Trajectory first = 0; first < job.trajectories(); first += rows_at_once) {
-    const Trajectory end = std::min(first + rows_at_once, job.trajectories());
-    LastRecords found = blank;
-    found.rows_before = first;
-    found.rows_after = job.trajectories() - end;
-    check(done->tracks({first, end}, [&](std::span<const Track> tracks) { return add(job, tracks, found); }));
-    take(std::move(found));
-  }
+                    .calendar = job.field.calendar,
+                    .rows_before = range.first,
+                    .rows_after = job.trajectories() - range.end};
+  for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});
+  for (LastRecords::Variable& variable : found.variables) variable.values.reserve(range.size());
+  for (auto* values : {&found.members, &found.times, &found.endings}) values->reserve(range.size());
+  TW_TRY(done.tracks(range, [&](std::span<const Track> tracks) { return add(job, tracks, found); }));
+  return found;
 }
 
 }  // namespace tidewright::job

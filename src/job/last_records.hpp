@@ -46,8 +46,6 @@ double starting_value(T recorded) {
 }
 
 LastRecords last_records_of_export(const Origin& origin);
-// In order, and a bounded number at a time.
-void read_last_records(const Origin& origin, const JobReader& read_job,
-                       const std::function<void(LastRecords)>& take);
+Result<LastRecords> last_records_of_job(const DoneJob& done, TrajectoryRange range);
 
 }  // namespace tidewright::job

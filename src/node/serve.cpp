@@ -42,7 +42,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
-  const auto disk = platform::make_disk(loop, data, settings.spared_disk_bytes);
+  const auto disk = platform::make_disk(loop, data, settings.spared_disk_bytes, settings.cache_disk_bytes);
   TW_TRY(disk);
   const auto network =
       platform::make_node_network(loop, cluster, settings.address, log, network_threads(settings));

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <random>
 
+#include "job/continuation.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
 #include "physics/stepper.hpp"
@@ -108,7 +109,9 @@ double trace_sample(const job::Submission& submission, std::uint64_t sample_size
   std::mt19937_64 random(all);
   for (std::uint64_t nth = 0; nth < size; ++nth) {
     const auto first_of = [&](std::uint64_t range) { return all / size * range + all % size * range / size; };
-    const Trajectory id = first_of(nth) + random() % (first_of(nth + 1) - first_of(nth));
+    const Trajectory id = std::max(
+        first_of(nth),
+        job::nearest_at_hand(submission, first_of(nth) + random() % (first_of(nth + 1) - first_of(nth))));
     Bytes particle;
     if (!stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), provider, particle) ||
         Clock::now() > deadline)

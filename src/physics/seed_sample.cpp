@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "job/continuation.hpp"
 #include "physics/probe.hpp"
 #include "physics/stepper.hpp"
 
@@ -29,7 +30,8 @@ Result<Bytes> seed_sample(const job::Submission& submission) {
   Bytes particles;
   for (std::uint64_t i = 0; i < sample_size; ++i) {
     // Scattered, since seeds often follow a pattern in their ids.
-    const Trajectory id = (i * 0x9e3779b97f4a7c15 >> 32) * job->seeding.count >> 32;
+    const Trajectory id =
+        job::nearest_at_hand(submission, (i * 0x9e3779b97f4a7c15 >> 32) * job->seeding.count >> 32);
     TW_TRY(stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), bricks, particles));
     if (std::chrono::steady_clock::now() > deadline) return failure("seeding is slow");
   }

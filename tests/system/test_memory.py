@@ -89,7 +89,7 @@ def test_shards_that_have_not_begun_take_no_memory(start_cluster, tmp_path):
     job = write_job(tmp_path, particles={"count": 1_900_000_000}, tuning={"shard_size": 1000})
     cluster = start_cluster(2, threads=1, field_memory=f"{FIELD_MIB}MiB", particle_memory=f"{PARTICLE_MIB}MiB")
     for _ in range(2):
-        job_id = cluster.submit(job)
+        job_id = cluster.submit(job, "--set", "overcommit=true")
         until(lambda: all(job_id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "all nodes have the job")
         cluster("cancel", job_id)
     assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB

@@ -1,0 +1,81 @@
+"""What `submit` and `run` take, with what priority, and what they refuse at once."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+import tidewright as tw
+import wind_files
+from harness import BINARY, write_job
+
+LADEN = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Laden {
+  struct State { double load[40]; };
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random& random) const {
+    p.state.load[p.id % 40] += 1;
+    if (random.uniform() < 0.01) p.stop();
+  }
+};
+TIDEWRIGHT_PHYSICS(Laden)
+"""
+
+
+def figures(refusal):
+    """The bytes that a job needs at least and at most, and the room that there is."""
+    assert "cannot fit" in refusal.stderr, refusal.stderr
+    found = re.findall(r"([\d.]+) ([MG])iB", refusal.stderr)[:3]
+    return [float(number) * 2 ** (20 if unit == "M" else 30) for number, unit in found]
+
+
+def test_a_priority_is_given_in_three_ways_and_changes_no_result(cluster, tmp_path):
+    job = write_job(tmp_path)
+    ids = [
+        cluster.submit(job),
+        cluster.submit(job, "--priority", "-3"),
+        tw.Cluster(cluster.file).submit(job, priority=7).id,
+    ]
+    job.write_text("priority = 2\n" + job.read_text())
+    statuses = [cluster.wait(job_id) for job_id in (*ids, cluster.submit(job))]
+    assert [status["priority"] for status in statuses] == [0, -3, 7, 2]
+    assert len({status["digest"] for status in statuses}) == 1
+    assert re.search(r"priority +7", cluster("status", ids[2]).stdout)
+    assert "priority" in cluster("submit", job, "--priority", "101", expect=2).stderr
+
+
+def test_nodes_that_share_a_disk_count_its_room_once(start_cluster, tmp_path):
+    cluster, winds = start_cluster(4), wind_files.globe_winds()
+    wind_files.write(tmp_path / "winds.nc", winds)
+    job = wind_files.write_job(tmp_path, winds)
+    job.write_text(job.read_text().replace('file = "seeds.csv"', "count = 2_000_000_000"))
+    every_step = ("--set", 'time.step="10s"', "--set", 'time.record_every="10s"')
+    least, most, room = figures(cluster("submit", job, *every_step, expect=1))
+    assert room < least <= most == pytest.approx(2 * 2e9 * 2881 * 24)
+    assert room == pytest.approx(shutil.disk_usage(tmp_path).free, rel=0.5)
+    assert not cluster.status()["jobs"]
+
+
+def test_the_least_that_a_job_is_said_to_need_is_near_what_it_takes(start_cluster, tmp_path):
+    """Its particles are released over time and stop at random, and their States take more than their records."""
+    job = write_job(tmp_path, code=LADEN, particles={"count": 30_000, "release": [0.0, 1.5]}, tuning={"leg_steps": 20})
+    cluster = start_cluster(2)
+    stored = 2 * cluster.status(cluster.trace(job))["stored_bytes"]
+    cluster.down()
+    data = cluster.node_folder(1) / "data"
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20m", "tmpfs", data], check=False).returncode != 0:
+        pytest.skip("cannot mount a tmpfs")
+    try:
+        cluster.up()
+        least, most, _ = figures(cluster("submit", job, expect=1))
+        assert 0.6 * stored < least < stored < most / 2
+        cluster.submit(job, "--set", "overcommit=true")
+    finally:
+        subprocess.run(["umount", "--lazy", data], check=True)
+
+
+def test_run_says_at_once_that_etcd_has_too_little_address_space(tmp_path):
+    line = ["prlimit", f"--as={4 << 30}", BINARY, "run", write_job(tmp_path), "-o", tmp_path / "out.nc"]
+    answer = subprocess.run(line, capture_output=True, text=True, check=False, timeout=30)
+    assert answer.returncode == 1 and "`ulimit -v` allows 4096 MiB" in answer.stderr, answer.stderr
