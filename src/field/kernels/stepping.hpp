@@ -165,11 +165,11 @@ class BatchStep {
         for_each([&](Path& path, std::ptrdiff_t lane) {
           if (stage != 2 || !stays(path, lane)) aim(stage, path, lane);
         });
+      if (undone_ == ~LaneMask{0}) return load_cells();  // as near a pole
       // The loads need no arithmetic, so this long chain goes on beside them.
       if (on_sphere_) for_each([&](Path& path, std::ptrdiff_t) { path.secant = secant_of(path.secant); });
       load_cells();
       warm_a_little(focus_, focus_.kept.offsets[0]);
-      if (undone_ == ~LaneMask{0}) return;  // as near a pole
       if constexpr (kind == Z::hybrid) {
         for_each([&](Path& path, std::ptrdiff_t lane) { find_levels(path, lane); });
         load_cells();
@@ -225,14 +225,15 @@ class BatchStep {
     }
     if (is_first) usual = are_parts(usual, Floats(part_max));  // or one was rounded up to 1
     const Floats latitude = is_first ? path.latitude : latitude_of(stage, path, slope);
-    if (on_sphere_) usual &= are_plain(path.secant = square_for_cosine(latitude));
-
-    Words offsets = Words(truncated(sum));
-    if (failing(usual, lane) != 0) [[unlikely]] {
+    if (on_sphere_ && failing(are_plain(path.secant = square_for_cosine(latitude)), lane) != 0) [[unlikely]] {
       const auto limit = [&](int side) {
         return static_cast<float>(focus_.plain_latitudes[side]) - Floats{};
       };
-      if (on_sphere_) demand(and_less(and_less(no_tests(), limit(0), latitude), latitude, limit(1)), lane);
+      demand(and_less(and_less(no_tests(), limit(0), latitude), latitude, limit(1)), lane);
+    }
+
+    Words offsets = Words(truncated(sum));
+    if (failing(usual, lane) != 0) [[unlikely]] {
       const Places places =
           place_with_care(focus_, axes, positions_, path, lane, {ahead[0], ahead[1], ahead[2]});
       undone_ |= LaneMask{differing(places.astray, Words{})} << lane;
