@@ -33,13 +33,20 @@ class Accumulator {
     Lanes<std::uint64_t> keys;
     std::array<Lanes<std::int64_t>, Sum::places> digits;
   };
+  struct Stream {
+    LaneSums sums;
+    // What lanes held before they last changed cell. It waits for a step, while its slots come into the
+    // cache.
+    LaneSums before;
+    LaneMask changed = 0;
+  };
 
   static LaneMask add_in_lanes(LaneMask lanes, const Cell* cells, Cell offset, const double* weights,
                                LaneSums& sums, LaneSums& before);
   void add_to_table(LaneMask lanes, const LaneSums& sums);
   void empty_table(Entries& into);
 
-  std::vector<LaneSums> streams_;
+  std::vector<Stream> streams_;
   bool is_empty_ = true;
   std::vector<Slot> slots_;
   std::vector<std::uint16_t> used_;  // the first `used_count_`

@@ -45,6 +45,12 @@ struct Sum {
   }
 
   Sum& operator+=(Sum other) {
+    if (other.top == top) [[likely]] {
+#pragma GCC unroll 3
+      for (int i = 0; i < places; ++i)
+        static_cast<void>(__builtin_add_overflow(digits[i], other.digits[i], &digits[i]));
+      return *this;
+    }
     if (other.top > top) std::swap(*this, other);
     for (std::int64_t place = top - other.top, i = 0; place < places; ++place, ++i)
       static_cast<void>(

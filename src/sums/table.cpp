@@ -1,7 +1,6 @@
 #include "sums/table.hpp"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <protozero/buffer_string.hpp>
 #include <protozero/varint.hpp>
 
@@ -9,29 +8,47 @@
 
 namespace tidewright::sums {
 
-struct Table::Map : boost::unordered_flat_map<Cell, Sum> {};
-
-Table::Table() : map_(std::make_unique<Map>()) {}
-Table::Table(Table&&) noexcept = default;
-Table& Table::operator=(Table&&) noexcept = default;
-Table::~Table() = default;
-
-void Table::add(Cell cell, const Sum& sum) { (*map_)[cell] += sum; }
-
-void Table::add(std::span<const Entry> entries) {
-  for (const Entry& entry : entries) add(entry.cell, entry.sum);
+// Neighbours along x share a line of the cache.
+std::size_t Table::first_slot(Cell cell) const {
+  return ((cell / 4 * 0x9e3779b97f4a7c15 >> (std::countl_zero(slots_.size()) + 1)) + cell % 4) &
+         (slots_.size() - 1);
 }
 
-std::size_t Table::size() const { return map_->size(); }
+// The one that has it, or else the free one that is to.
+inline std::uint32_t& Table::slot_for(Cell cell) {
+  for (std::size_t at = first_slot(cell), stride = 1;; at = (at + stride++) & (slots_.size() - 1))
+    if (slots_[at] == 0 || entries_[slots_[at] - 1].cell == cell) return slots_[at];
+}
+
+void Table::grow() {
+  slots_.assign(std::max<std::size_t>(4 * slots_.size(), 64), 0);
+  for (std::uint32_t count = 0; const Entry& entry : entries_) slot_for(entry.cell) = ++count;
+}
+
+void Table::add(Cell cell, const Sum& sum) {
+  if (3 * entries_.size() >= slots_.size()) grow();
+  if (std::uint32_t& slot = slot_for(cell); slot != 0) {
+    entries_[slot - 1].sum += sum;
+  } else {
+    entries_.push_back({cell, sum});
+    slot = entries_.size();
+  }
+}
+
+[[gnu::flatten]] void Table::add(std::span<const Entry> entries) {
+  constexpr std::size_t ahead = 8;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    add(entries[i].cell, entries[i].sum);
+    if (i + 2 * ahead >= entries.size()) continue;
+    __builtin_prefetch(&slots_[first_slot(entries[i + 2 * ahead].cell)]);
+    const Entry& soon = entries_[std::max(slots_[first_slot(entries[i + ahead].cell)], 1U) - 1];
+    __builtin_prefetch(&soon), __builtin_prefetch(&soon.sum.digits.back());
+  }
+}
 
 Entries Table::take() {
-  Entries entries;
-  entries.reserve(map_->size());
-  for (const auto& [cell, sum] : *map_) entries.push_back({cell, sum});
-  // Emptying takes as long as the table has ever been large.
-  if (map_->bucket_count() > 8 * entries.size() + 4096) *map_ = {};
-  map_->clear();
-  return entries;
+  slots_ = std::vector<std::uint32_t>();
+  return std::exchange(entries_, {});
 }
 
 Entries Table::take_sorted() {
@@ -53,8 +70,13 @@ Bytes encode(std::span<const Entry> sorted, bool hastily) {
 }
 
 void Encoder::add(const Entry& entry) {
-  std::string* column = columns_.data();
-  const auto put = [&](std::uint64_t number) { protozero::add_varint_to_buffer(column++, number); };
+  Column* column = columns_.data();
+  const auto put = [&](std::uint64_t number) __attribute__((always_inline)) {
+    auto& [room, size] = *column++;
+    if (size + protozero::max_varint_length > room.size())
+      room.resize(size + std::min<std::size_t>(size, 4096) + protozero::max_varint_length);
+    size += protozero::add_varint_to_buffer(&room[size], number);
+  };
   put(entry.cell - std::exchange(last_, entry.cell));
   put(entry.sum.top);
   for (const std::int64_t digit : entry.sum.digits) put(protozero::encode_zigzag64(digit));
@@ -65,9 +87,9 @@ Bytes Encoder::finish(bool hastily) && {
   std::string plain;
   protozero::add_varint_to_buffer(&plain, count_);
   std::size_t size = plain.size();
-  for (const std::string& column : columns_) size += column.size();
+  for (const Column& column : columns_) size += column.size;
   plain.reserve(size);
-  for (std::string& column : columns_) plain += std::exchange(column, {});
+  for (Column& column : columns_) plain.append(std::exchange(column.room, {}), 0, column.size);
   const std::string packed = schema::detail::compress(plain, hastily);
   const ByteView bytes = std::as_bytes(std::span(packed));
   return {bytes.begin(), bytes.end()};

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -22,21 +21,21 @@ using Entries = std::vector<Entry>;
 
 class Table {
  public:
-  Table();
-  Table(Table&&) noexcept;
-  Table& operator=(Table&&) noexcept;
-  ~Table();
-
   void add(Cell cell, const Sum& sum);
   void add(std::span<const Entry> entries);
-  std::size_t size() const;
+  std::size_t size() const { return entries_.size(); }
   // These leave it empty.
   Entries take();  // in no order
   Entries take_sorted();
 
  private:
-  struct Map;
-  std::unique_ptr<Map> map_;
+  std::size_t first_slot(Cell cell) const;
+  std::uint32_t& slot_for(Cell cell);
+  void grow();
+
+  // A library's map would miss the cache twice for each entry, and could not be told what comes next.
+  Entries entries_;
+  std::vector<std::uint32_t> slots_;  // by a hash of the cell: 1 + its place among the entries, or 0
 };
 
 // Of entries sorted by cell: those in the range.
@@ -53,7 +52,11 @@ class Encoder {
   Bytes finish(bool hastily = false) &&;
 
  private:
-  std::array<std::string, 2 + Sum::places> columns_;  // like numbers side by side, where they compress well
+  struct Column {
+    std::string room;
+    std::size_t size = 0;
+  };
+  std::array<Column, 2 + Sum::places> columns_;  // like numbers side by side, where they compress well
   std::uint64_t count_ = 0;
   Cell last_ = 0;
 };

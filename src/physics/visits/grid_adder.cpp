@@ -39,12 +39,15 @@ using AirSum = job::Grid::AirSum;
   const std::vector<double>& edges = grid.edges[2];
   const double low = edges[0],
                high = edges[edges.size() - 1], *const given = (weights ? *weights : ones).data();
-  const bool multiplies = grid.air_sum == AirSum::times_density;
+  if (grid.air_sum == AirSum::times_density)
+    for (int i = 0; i < field::lanes_max; ++i) terms[i] = given[i] * densities[i];
+  else
+    for (int i = 0; i < field::lanes_max; ++i) terms[i] = given[i] / densities[i];
   LaneMask lanes = 0;
 #pragma GCC ivdep
   for (LaneMask i = 0; i < field::lanes_max; ++i) {
-    const double product = given[i] * densities[i], quotient = given[i] / densities[i];
-    const double term = (z[i] < low) | (z[i] >= high) ? 0 : multiplies ? product : quotient;
+    const LaneMask is_outside = LaneMask{z[i] < low} | LaneMask{z[i] >= high};  // a choice would stay scalar
+    const auto term = std::bit_cast<double>(std::bit_cast<LaneMask>(terms[i]) & (is_outside - 1));
     terms[i] = term;
     lanes |= LaneMask{!(std::abs(term) <= 1e10 * sums::term_max)} << i;
   }
