@@ -27,7 +27,7 @@ void AirColumn::reach(double altitude, double height, Found& found) const {
 AirColumn::Floats AirColumn::beside_fill_values(Ends ends) const {
   const auto of = [&](const Corners& corners) {
     std::array<float, 32> values;
-    load(corners, ends, [&](int n, float value) { values[n] = value; });
+    load(corners, ends, [&](std::size_t n) { return &values[2 * n]; });
     return blend({&values[8], &values[24], {1, 2, 4}, corners.parts, corners.later_weight}, 0, 4, -8);
   };
   Floats values = of(corners_);

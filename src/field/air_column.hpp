@@ -97,32 +97,45 @@ class AirColumn {
     return z_of(levels_.cells) * detail::exp(-layer.ascent_at(altitude));
   }
 
-  // Calls put(n, value) for a layer's 32 corners: x fastest, then y and level, then means before
-  // temperatures, and then time. One that has a mean but no temperature is under the ground, and takes
+  // Fills a layer's 16 pairs of corners along x, which are at pair(n): y fastest, then level, then means
+  // before temperatures, and then time. One that has a mean but no temperature is under the ground, and takes
   // the temperature above it, as its mean did.
-  [[gnu::always_inline]] void load(const Corners& from, Ends ends, auto put) const {
-    const std::ptrdiff_t dz = corners_.strides[2];
-    const auto column_of = [&](int corner) {
-      return (corner < 8 ? from.earlier : from.later) + (corner & 1) * from.strides[0] +
-             (corner >> 1 & 1) * from.strides[1];
-    };
-    const auto level_of = [&](int corner) { return (corner & 4 ? ends.lower : ends.upper) * dz; };
-    std::array<float, 2> sums{};
-#pragma GCC unroll 16
+  [[gnu::always_inline]] void load(const Corners& from, Ends ends, auto pair) const {
+    const std::ptrdiff_t dx = from.strides[0], dy = from.strides[1], dz = corners_.strides[2],
+                         to_means = to_means_;
+    const float *const earlier = from.earlier, *const later = from.later;
+    const auto column_of = [&](int row) { return (row < 4 ? earlier : later) + (row & 1) * dy; };
+    const auto level_of = [&](int row) { return (row & 2 ? ends.lower : ends.upper) * dz; };
+    if (dx == 1) [[likely]] {
+      using Two = float __attribute__((vector_size(8)));
+      Two sums[2] = {};
+#pragma GCC unroll 8
+      for (int row = 0; row < 8; ++row) {
+        const float* const at = column_of(row) + level_of(row);
+        Two temperatures;
+        std::memcpy(&temperatures, at, sizeof(Two));
+        sums[row / 4] += temperatures;
+        std::memcpy(pair(row + (row & 4)), at + to_means, sizeof(Two));
+        std::memcpy(pair(row + (row & 4) + 4), &temperatures, sizeof(Two));
+      }
+      if (const Two sum = sums[0] + sums[1]; !std::isnan(sum[0] + sum[1])) [[likely]]
+        return;
+    }
     for (int corner = 0; corner < 16; ++corner) {
-      const float* const at = column_of(corner) + level_of(corner);
-      const float mean = at[to_means_], temperature = *at;
-      sums[corner / 8] += temperature;
-      put(corner + (corner & 8), mean);
-      put(corner + (corner & 8) + 8, temperature);
+      const int row = corner / 2, x = corner % 2;
+      const float* const column = column_of(row) + x * dx;
+      std::ptrdiff_t at = level_of(row);
+      const float mean = pair(row + (row & 4))[x] = column[to_means + at];
+      while (!std::isnan(mean) && std::isnan(column[at]) && at > 0) at -= dz;
+      pair(row + (row & 4) + 4)[x] = column[at];
     }
-    for (int corner = 0; std::isnan(sums[0] + sums[1]) && corner < 16; ++corner) {
-      const float* const column = column_of(corner);
-      std::ptrdiff_t at = level_of(corner);
-      if (std::isnan(column[to_means_ + at])) continue;
-      while (std::isnan(column[at]) && at > 0) at -= dz;
-      put(corner + (corner & 8) + 8, column[at]);
-    }
+  }
+  [[gnu::always_inline]] void prefetch_means(Ends ends) const {
+#pragma GCC unroll 8
+    for (int row = 0; row < 8; ++row)
+      __builtin_prefetch((row < 4 ? corners_.earlier : corners_.later) + to_means_ +
+                         std::ptrdiff_t{row & 1} * corners_.strides[1] +
+                         std::ptrdiff_t{row & 2 ? ends.lower : ends.upper} * corners_.strides[2]);
   }
   const Corners& corners() const { return corners_; }
 

@@ -116,6 +116,10 @@ inline void AirLanes::locate_all() {
                    std::size_t i) { lowest_[i] = ap + b * grounds_[i]; });
   locate_along(0, last_.x);
   locate_along(1, last_.y);
+  each(count_, [&](std::size_t i) {
+    paired_y_parts_[2 * i] = paired_y_parts_[2 * i + 1] = parts_[1][i];
+    paired_weights_[2 * i] = paired_weights_[2 * i + 1] = later_weights_[i];
+  });
   find_altitudes(at_ground_, grounds_, last_.altitudes);
 }
 
@@ -153,18 +157,21 @@ inline void AirLanes::load(Layers& layers, int lane, const AirColumn& column, st
   else
     layers.ascents[0][lane] = levels.ascent(ends.upper, 0),
     layers.ascents[1][lane] = levels.ascent(ends.lower, 0);
-  column.load(column.corners(), ends, [&](int n, float value) { layers.corners[n][lane] = value; });
+  column.load(column.corners(), ends, [&](int n) { return &layers.corners[n][2 * std::ptrdiff_t{lane}]; });
 }
 
 inline void AirLanes::blend(Layers& layers) const {
   // Under the lowest level, where the ground of hybrid ones is, all four values are that level's.
   const bool are_lowest = (live_ & where(count_, [&](std::size_t i) { return layers.ap[1][i] < far; })) == 0;
   for (std::size_t value = 0; value < (are_lowest ? 1 : 4); ++value) {
-    const Lanes<float>* const corners = &layers.corners[4 * value];
+    const Pairs* const corners = &layers.corners[2 * value];
+    alignas(64) Pairs lines;
+    each(2 * count_, [&](std::size_t i) {
+      const auto now = [&](int n) { return between(corners[n][i], corners[n + 8][i], paired_weights_[i]); };
+      lines[i] = between(now(0), now(1), paired_y_parts_[i]);
+    });
     each(count_, [&](std::size_t i) {
-      const auto now = [&](int n) { return between(corners[n][i], corners[n + 16][i], later_weights_[i]); };
-      layers.blended[value][i] =
-          between(between(now(0), now(2), parts_[1][i]), between(now(1), now(3), parts_[1][i]), parts_[0][i]);
+      layers.blended[value][i] = between(lines[2 * i], lines[2 * i + 1], parts_[0][i]);
     });
   }
   if (are_lowest) {
@@ -192,12 +199,18 @@ inline void AirLanes::find_altitudes(Layers& layers, const Lanes<double>& zs, La
   });
   each_of(live_ & ~kept, [&](int lane) {
     if (const std::optional<AirColumn> column = column_of(lane))
-      load(layers, lane, *column, column->holding(zs[lane]));
+      column->prefetch_means(column->ends_of(layers.numbers[lane] = column->holding(zs[lane])));
+  });
+  // Meanwhile, the ascents.
+  each(count_, [&, live = live_](std::size_t i) {
+    altitudes[i] = detail::log(if_live(live, i, lowest_[i] / zs[i]));
+  });
+  each_of(live_ & ~kept, [&](int lane) {
+    if (const std::optional<AirColumn> column = column_of(lane))
+      load(layers, lane, *column, layers.numbers[lane]);
   });
   blend(layers);
-  each(count_, [&, live = live_](std::size_t i) {
-    altitudes[i] = layers.at(i).altitude_at(detail::log(if_live(live, i, lowest_[i] / zs[i])));
-  });
+  each(count_, [&](std::size_t i) { altitudes[i] = layers.at(i).altitude_at(altitudes[i]); });
 }
 
 // Altitudes rise from level to level, so a layer that reaches one is the layer that the definition finds.

@@ -27,11 +27,13 @@ class AirLanes {
  private:
   static constexpr std::uint64_t nowhere = ~std::uint64_t{0};
 
+  using Pairs = std::array<float, 2 * std::size_t{lanes_max}>;  // for each lane, along x
+
   // A layer for each lane.
   struct alignas(64) Layers {
     Lanes<std::uint64_t> columns{};
     std::array<Lanes<double>, 2> ap{}, b{};  // of its top and its base; infinite, if it has none
-    std::array<Lanes<float>, 32> corners{};  // as AirColumn::load() gives them
+    std::array<Pairs, 16> corners{};         // as AirColumn::load() gives them
     std::array<Lanes<float>, 4> blended{};   // at the lane's place
     std::array<Lanes<double>, 2> ascents{};  // likewise, of its top and its base
     Lanes<std::int32_t> numbers{};
@@ -78,6 +80,7 @@ class AirLanes {
       64) Lanes<std::uint64_t> columns_{};  // the cell along y in the upper half, and along x in the lower
   alignas(64) std::array<Lanes<float>, 2> parts_{};
   alignas(64) Lanes<float> later_weights_{};
+  alignas(64) Pairs paired_y_parts_{}, paired_weights_{};
 
   std::array<RecentCells, 2> recent_;
   Layers at_ground_, at_z_, at_height_;

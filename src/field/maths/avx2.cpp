@@ -18,8 +18,11 @@ Word product_of_halves(Word a, std::uint64_t b) {
 }
 // It comes to the lower half of its lane, and what is above it then means nothing.
 Word upper_half(Word a) { return Word(_mm256_shuffle_epi32(__m256i(a), _MM_PERM_CDAB)); }
-Real look_up(const double* table, Word at) {
-  return Real{table[at[0]], table[at[1]], table[at[2]], table[at[3]]};
+Real look_up(const double* table, Word at, Real& next) {
+  const __m256d even = _mm256_loadu2_m128d(table + at[2], table + at[0]),
+                odd = _mm256_loadu2_m128d(table + at[3], table + at[1]);
+  next = _mm256_unpackhi_pd(even, odd);
+  return _mm256_unpacklo_pd(even, odd);
 }
 unsigned lanes_without(Truth truth) { return _mm256_movemask_pd(Real(truth)) ^ 0xf; }
 Word widened(const std::uint32_t* from) {
@@ -39,4 +42,8 @@ void tidewright::field::maths::begin_randoms_avx2(std::uint64_t seed, std::uint6
                                                   const std::uint64_t* ids, const std::uint32_t* steps,
                                                   int count, Random* randoms) {
   begin_randoms<4>(seed, first, ids, steps, count, randoms);
+}
+
+void tidewright::field::maths::make_normals_avx2(const double* words, int count, double* numbers) {
+  make_normals(words, count, numbers);
 }

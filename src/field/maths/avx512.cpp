@@ -18,7 +18,20 @@ Word product_of_halves(Word a, std::uint64_t b) {
 }
 // It comes to the lower half of its lane, and what is above it then means nothing.
 Word upper_half(Word a) { return Word(_mm512_shuffle_epi32(__m512i(a), _MM_PERM_CDAB)); }
-Real look_up(const double* table, Word at) { return _mm512_i64gather_pd(__m512i(at), table, sizeof(double)); }
+// Eight loads of pairs are quicker than two gathers.
+[[gnu::always_inline]] inline Real look_up(const double* table, Word at, Real& next) {
+  std::uint64_t places[8];
+  __builtin_memcpy(places, &at, sizeof at);
+  asm("" : "+m"(places));  // they are quicker loaded than extracted
+  const auto pairs = [&](int i) __attribute__((always_inline)) {
+    return _mm512_insertf64x4(
+        _mm512_castpd256_pd512(_mm256_loadu2_m128d(table + places[i + 2], table + places[i])),
+        _mm256_loadu2_m128d(table + places[i + 6], table + places[i + 4]), 1);
+  };
+  const __m512d even = pairs(0), odd = pairs(1);
+  next = _mm512_unpackhi_pd(even, odd);
+  return _mm512_unpacklo_pd(even, odd);
+}
 unsigned lanes_without(Truth truth) { return _mm512_testn_epi64_mask(__m512i(truth), __m512i(truth)); }
 Word widened(const std::uint32_t* from) {
   return Word(_mm512_cvtepu32_epi64(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from))));
@@ -37,4 +50,8 @@ void tidewright::field::maths::begin_randoms_avx512(std::uint64_t seed, std::uin
                                                     const std::uint64_t* ids, const std::uint32_t* steps,
                                                     int count, Random* randoms) {
   begin_randoms<4>(seed, first, ids, steps, count, randoms);
+}
+
+void tidewright::field::maths::make_normals_avx512(const double* words, int count, double* numbers) {
+  make_normals(words, count, numbers);
 }

@@ -186,8 +186,9 @@ using Ziggurat = boost::random::detail::normal_table<double>;
 
 FORMULA Real normal_formula(Truth& usual, Real real) {
   const Word word = bits_of(real), layer = word & 127;
-  const Real x = (real_of(word >> 12 | 0x3ffULL << 52) - 1) * look_up(Ziggurat::table_x, layer);
-  usual = x < look_up(Ziggurat::table_x + 1, layer);
+  Real next;
+  const Real x = (real_of(word >> 12 | 0x3ffULL << 52) - 1) * look_up(Ziggurat::table_x, layer, next);
+  usual = x < next;
   return real_of(bits_of(x) | word >> 7 << 63);
 }
 

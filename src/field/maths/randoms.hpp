@@ -11,4 +11,8 @@ void begin_randoms_avx2(std::uint64_t seed, std::uint64_t first, const std::uint
 void begin_randoms_avx512(std::uint64_t seed, std::uint64_t first, const std::uint64_t* ids,
                           const std::uint32_t* steps, int count, Random* randoms);
 
+// detail::normal_of() for up to 64 words, by eights.
+void make_normals_avx2(const double* words, int count, double* numbers);
+void make_normals_avx512(const double* words, int count, double* numbers);
+
 }  // namespace tidewright::field::maths

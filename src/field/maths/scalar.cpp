@@ -15,7 +15,10 @@ using Truth = bool;
 
 // A correctly rounded fma has one answer, whether the processor or the C library gives it.
 [[gnu::always_inline]] inline Real fused(Real a, Real b, Real c) { return __builtin_fma(a, b, c); }
-[[gnu::always_inline]] inline Real look_up(const double* table, Word index) { return table[index]; }
+[[gnu::always_inline]] inline Real look_up(const double* table, Word index, Real& next) {
+  next = table[index + 1];
+  return table[index];
+}
 [[gnu::always_inline]] inline Real square_root(Real x) { return __builtin_sqrt(x); }
 [[gnu::always_inline]] inline bool all_hold(Truth truth) { return truth; }
 template <auto rare>

@@ -90,6 +90,25 @@ template <int chains>
 
 namespace tidewright::field::maths {
 
+namespace {
+
+// A fifth of all registers have a rare word, so one loop takes the whole batch's.
+[[gnu::always_inline]] inline void make_normals(const double* words, int count, double* numbers) {
+  std::uint64_t rare_lanes = 0;
+  for (int lane = 0; lane < count; lane += width) {
+    Real these;
+    __builtin_memcpy(&these, &words[lane], sizeof these);
+    Truth usual{};
+    these = normal_formula(usual, these);
+    __builtin_memcpy(&numbers[lane], &these, sizeof these);
+    rare_lanes |= std::uint64_t{lanes_without(usual)} << lane;
+  }
+  for (; rare_lanes != 0; rare_lanes &= rare_lanes - 1)
+    numbers[__builtin_ctzll(rare_lanes)] = rare::normal(words[__builtin_ctzll(rare_lanes)]);
+}
+
+}  // namespace
+
 #define DEFINE(name, arity, parameters, ...) \
   extern "C" Real VECTOR_NAME(name, arity) parameters { return whole_##name(__VA_ARGS__); }
 TIDEWRIGHT_FORMULAS(DEFINE, Real)

@@ -7,6 +7,7 @@
 #include <tidewright/atmosphere.hpp>
 
 #include "field/kernels/in_vectors.hpp"
+#include "field/maths/randoms.hpp"
 #include "job/grids.hpp"
 #include "physics/calls/float_mode.hpp"
 #include "physics/view/field_view.hpp"
@@ -67,13 +68,19 @@ double rebound(double z, field::Walls walls, const field::Vertical& vertical) {
 }
 
 // The other lanes' Randoms are left as they were.
-[[gnu::always_inline]] inline void draw_normals(LaneMask lanes, int count, Random* randoms,
-                                                Lanes<double>& numbers) {
+[[gnu::always_inline]] inline void draw_normals(field::InstructionSet set, LaneMask lanes, int count,
+                                                Random* randoms, Lanes<double>& numbers) {
   Lanes<Random> before;
   const LaneMask idle = field::first_lanes(count) & ~lanes;
   if (idle != 0) std::copy_n(randoms, count, before.begin());
-#pragma GCC ivdep
-  for (int i = 0; i < count; ++i) numbers[i] = randoms[i].normal();
+  if (set == field::InstructionSet::plain) {
+    for (int i = 0; i < count; ++i) numbers[i] = randoms[i].normal();
+  } else {
+    alignas(64) Lanes<double> words;
+    for (int i = 0; i < count; ++i) words[i] = std::bit_cast<double>(randoms[i].bits());
+    (set == field::InstructionSet::avx512 ? maths::make_normals_avx512 : maths::make_normals_avx2)(
+        words.data(), count, numbers.data());
+  }
   for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
     randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
 }
@@ -162,8 +169,8 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
     alignas(64) Lanes<Random> drawn;
     std::copy_n(randoms, count, drawn.begin());
     if (jumping != 0) {
-      draw_normals(jumping | (all & ~lanes), count, drawn.data(), east);
-      draw_normals(jumping | (all & ~lanes), count, drawn.data(), north);
+      draw_normals(sampler_.set(), jumping | (all & ~lanes), count, drawn.data(), east);
+      draw_normals(sampler_.set(), jumping | (all & ~lanes), count, drawn.data(), north);
       for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
         const bool jumps = (jumping >> i & 1) != 0;
         const double variance = 2 * horizontal[i] * std::abs(dt[i]), metres = std::sqrt(jumps ? variance : 0);
@@ -184,7 +191,7 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
           where(count, [&](LaneMask i) -> bool { return (to[2][i] >= tops[i]) & (to[2][i] <= grounds[i]); });
 
     if (rising != 0) {
-      draw_normals(rising | (all & ~lanes), count, drawn.data(), up);
+      draw_normals(sampler_.set(), rising | (all & ~lanes), count, drawn.data(), up);
       const auto metres = [&](LaneMask i) { return std::sqrt(2 * vertical[i] * std::abs(dt[i])); };
       if (pascals == 0) {
         for (int i = 0; i < count; ++i) up[i] = to[2][i] + metres(i) * up[i];
