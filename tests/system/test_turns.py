@@ -113,7 +113,7 @@ def test_a_crash_in_turns_still_fails_the_job(tmp_path):
     assert "particle 50, step 60" in tidewright("reference", job, "--fast", expect=1).stderr
 
 
-@pytest.mark.parametrize("minute", [0, pytest.param(36, marks=pytest.mark.xfail(strict=True, reason="science-54"))])
+@pytest.mark.parametrize("minute", [0, 36])
 def test_a_slow_table_is_not_built_for_each_lane(tmp_path, minute):
     def processor_seconds(*arguments):
         before = sum(os.times()[2:4])

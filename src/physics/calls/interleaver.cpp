@@ -53,8 +53,10 @@ bool Interleaver::make_objects() {
   return true;
 }
 
-void Interleaver::retire() {
-  for (; !objects_.empty(); objects_.pop_back()) entry_.destroy(objects_.back().data());
+// An object whose step was abandoned may be in any state, so it is not destroyed.
+void Interleaver::retire(LaneMask abandoned) {
+  for (; !objects_.empty(); objects_.pop_back())
+    if ((abandoned >> (objects_.size() - 1) & 1) == 0) entry_.destroy(objects_.back().data());
   has_retired_ = true;
   steps_left_ = 0;
 }
@@ -76,23 +78,26 @@ bool Interleaver::step(Bunch& bunch, double dt) {
   const std::clock_t used = are_new ? std::clock() : 0;
   const Clock::time_point began = Clock::now();
   field_.for_steps_in(are_new ? nullptr : &turns_);
+  LaneMask unfinished = 0;
   const auto step_lane = [&](int lane) {
     if (!is_sound) return;
+    unfinished ^= LaneMask{1} << lane;
     try {
       entry_.step(objects_[lane].data(), bunch, progress_, field_, dt);
     } catch (...) {
       is_sound = false;
     }
+    unfinished ^= LaneMask{1} << lane;
     if (are_new && (has_grown() || is_too_long_since(used))) is_sound = false;
   };
-  turns_.take(bunch, std::ref(step_lane));
+  if (!turns_.take(bunch, std::ref(step_lane))) is_sound = false;
   field_.for_steps_in(nullptr);
 
   const Clock::time_point now = Clock::now();
   losses_ = now - began > usual_ * bunch.size ? losses_ + 1 : 0;
   if (--steps_left_; losses_ == losses_max)
     steps_left_ = 0, rests_until_ = now + steps_in_a_row * usual_ * bunch.size;
-  if (!is_sound || ((steps_left_ == 0 || losses_ > 0) && has_grown())) retire();
+  if (!is_sound || ((steps_left_ == 0 || losses_ > 0) && has_grown())) retire(unfinished);
   return is_sound;
 }
 

@@ -29,7 +29,7 @@ class Interleaver {
 
   bool make_objects();
   bool has_grown() const;
-  void retire();
+  void retire(LaneMask abandoned = 0);
 
   const detail::Entry& entry_;
   const Parameters& parameters_;

@@ -19,6 +19,7 @@ struct Progress : detail::Cursor {
   // A batch's step sampled a fill value for one particle, which the engine cannot identify.
   std::uint8_t one_is_missing;
   std::uint8_t has_many_objects;  // or has had: see Interleaver
+  std::uint8_t looks;             // the owner's, which it takes ten times a second while it waits
   std::uint32_t member;
   Lanes<std::uint64_t> id;
   Lanes<Step> step;

@@ -38,7 +38,7 @@ void Turns::begin(Turns* self) {
   __builtin_trap();
 }
 
-void Turns::take(detail::Bunch& bunch, const std::function<void(int)>& step) {
+bool Turns::take(detail::Bunch& bunch, const std::function<void(int)>& step) {
   const int size = bunch.size;
   bunch_ = &bunch, step_ = &step;
   exceptions_ = reinterpret_cast<const Exceptions*>(abi::__cxa_get_globals());
@@ -47,13 +47,24 @@ void Turns::take(detail::Bunch& bunch, const std::function<void(int)>& step) {
     places_[lane] = {end_of_stack(lane) - std::uintptr_t{64} * (lane * 25 % 64) - 8, 0,
                      std::bit_cast<std::uintptr_t>(&begin)};
   const auto due = std::chrono::steady_clock::now() + time_max;
-  is_overdue_ = false;
+  is_overdue_ = is_abandoned_ = false;
+  looks_ = std::atomic_ref(cursor_.looks).load(std::memory_order_relaxed);
+  timed_from_.reset();
   for (to_run_ = field::first_lanes(size); to_run_ != 0; to_run_ = std::exchange(asking_, 0)) {
     pass_on(caller_);
     answer_all();
     is_overdue_ = std::chrono::steady_clock::now() > due;
   }
   bunch.size = size;
+  return !is_abandoned_;
+}
+
+// As when each lane's object builds a table. Only processor time counts, so a busy machine changes nothing.
+void Turns::abandon_if_slow() {
+  const std::clock_t now = std::clock();
+  if (!timed_from_) timed_from_ = now;
+  is_abandoned_ = std::chrono::microseconds(now - *timed_from_) > time_max / 2;
+  if (is_abandoned_) to_run_ = asking_ = 0;
 }
 
 void Turns::answer_all() {

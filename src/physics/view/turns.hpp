@@ -5,10 +5,13 @@
 // question is rare, or is left undone by the kernels, works it out alone as ever.
 #pragma once
 
+#include <atomic>
+#include <ctime>
 #include <functional>
 
 #include "field/air_lanes.hpp"
 #include "physics/calls/bunch.hpp"
+#include "physics/calls/progress.hpp"
 
 namespace tidewright::physics {
 
@@ -32,11 +35,11 @@ class Turns {
   // Once in a process, before it is confined. They grow as far as its own does. False if there can be none.
   static bool make_stacks();
 
-  Turns(detail::Cursor& cursor, Answerer answerer) : cursor_(cursor), answerer_(std::move(answerer)) {}
+  Turns(Progress& cursor, Answerer answerer) : cursor_(cursor), answerer_(std::move(answerer)) {}
 
   // Calls `step` for each of the bunch's lanes. While one runs, the cursor is at it and the bunch ends after
-  // it. It must not throw.
-  void take(detail::Bunch& bunch, const std::function<void(int lane)>& step);
+  // it. It must not throw. False if the calls took so long that the rest were abandoned, even halfway.
+  bool take(detail::Bunch& bunch, const std::function<void(int lane)>& step);
 
   // From within `step`. If this is true, answer() has the answer.
   [[gnu::always_inline]] bool ask(const Topic& topic, const Vec& position, double time, double height = 0) {
@@ -64,6 +67,8 @@ class Turns {
 
   // swapcontext() makes a system call, and Boost's switch sets the float mode. Either costs more than a read.
   [[gnu::always_inline]] void pass_on(Place& own) {
+    if (std::atomic_ref(cursor_.looks).load(std::memory_order_relaxed) != looks_) [[unlikely]]
+      abandon_if_slow();
     Place *from = &own, *to = &caller_;
     if (to_run_ != 0) {
       const int lane = std::countr_zero(to_run_);
@@ -86,14 +91,18 @@ class Turns {
   }
   static void begin(Turns* self);
   void answer_all();
+  void abandon_if_slow();
 
-  detail::Cursor& cursor_;
+  Progress& cursor_;
   const Answerer answerer_;
   const Exceptions* exceptions_ = nullptr;
   detail::Bunch* bunch_ = nullptr;
   const std::function<void(int)>* step_ = nullptr;
   LaneMask to_run_ = 0, asking_ = 0, answered_ = 0;
-  bool is_overdue_ = false;
+  bool is_overdue_ = false, is_abandoned_ = false;
+  // A clock is too slow to read at every turn, so that begins only once the owner has looked in.
+  std::uint8_t looks_ = 0;
+  std::optional<std::clock_t> timed_from_;
   Place caller_{};
   Lanes<Place> places_{};
   Lanes<Topic> topics_{};

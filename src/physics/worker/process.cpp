@@ -227,6 +227,7 @@ Served<> Process::look(bool was_silent) {
   if (watch_.ticks_stopped > ticks_stopped_max) return from_outside("has been paused");
 
   const Progress now = desk().progress;
+  std::atomic_ref(desk().progress.looks).store(now.looks + 1, std::memory_order_relaxed);
   const double clock_s = processor_seconds(pid_);
   if (now.calls != watch_.calls || now.lane != watch_.lane) {
     watch_ = {.calls = now.calls, .lane = now.lane, .clock_s = clock_s, .next_look = watch_.next_look};
