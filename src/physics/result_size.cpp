@@ -45,6 +45,8 @@ class Sample final : public Outlet {
     return stepper.advance({member, {&visit, 1}, std::chrono::milliseconds(20)}, bricks, *this).has_value();
   }
 
+  bool have_all_ended() const { return ended_ == lives_.size(); }
+
   double bytes_min() const {
     const auto count = static_cast<double>(lives_.size()), all = static_cast<double>(job_.trajectories());
     double sum = 0, squares = 0;
@@ -78,17 +80,18 @@ class Sample final : public Outlet {
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
     append(waiting_[{window, member_, brick}], particles);
   }
-  void arrive(ByteView) override {}
+  void arrive(ByteView particles) override { ended_ += particles.size() / job_.particle_bytes(); }
   void add(std::span<const sums::Entry>) override {}
 
   const job::Job& job_;
   std::uint32_t member_ = 0;
+  std::size_t ended_ = 0;
   std::map<Trajectory, Life> lives_;
   std::map<Place, Bytes> waiting_;
 };
 
-double trace_sample(const job::Submission& submission, std::uint64_t sample_size, double enough_bytes,
-                    std::chrono::duration<double> time_max) {
+SampledSize trace_sample(const job::Submission& submission, std::uint64_t sample_size, double enough_bytes,
+                         std::chrono::duration<double> time_max) {
   const auto deadline = Clock::now() + time_max;
   const std::uint64_t all = submission.job.trajectories(), size = std::min(all, sample_size);
   Sample sample(submission.job);
@@ -99,7 +102,7 @@ double trace_sample(const job::Submission& submission, std::uint64_t sample_size
       .leg_steps = job->timeline.steps};
   job->physics.step_seconds_max = std::min(job->physics.step_seconds_max, time_max.count());
   const auto program = Program::load(job);
-  if (!program) return sample.bytes_min();
+  if (!program) return {sample.bytes_min()};
   const std::unique_ptr<Stepper> stepper = (*program)->stepper();
   const field::Bricks bricks(job->field, job->plan.bricks);
   const job::Windows windows(*job);
@@ -115,7 +118,7 @@ double trace_sample(const job::Submission& submission, std::uint64_t sample_size
     Bytes particle;
     if (!stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), provider, particle) ||
         Clock::now() > deadline)
-      return sample.bytes_min();
+      return {sample.bytes_min()};
     const auto header = load<job::ParticleHeader>(particle.data());
     sample.take(static_cast<std::uint32_t>(id / job->seeding.count), windows.containing(header.step),
                 bricks.containing(header.position), particle);
@@ -125,7 +128,7 @@ double trace_sample(const job::Submission& submission, std::uint64_t sample_size
   while (Clock::now() < (sample.bytes_min() > enough_bytes ? soon : deadline) &&
          sample.make_a_visit(*stepper, provider)) {
   }
-  return sample.bytes_min();
+  return {sample.bytes_min(), sample.have_all_ended()};
 }
 
 }  // namespace
@@ -135,16 +138,15 @@ double result_bytes_if_all_last(const job::Job& job) {
   return static_cast<double>(job.trajectories()) * bytes_of(job, records, job.legs() - 1);
 }
 
-double sample_result_bytes(const job::Submission& submission, double enough_bytes,
-                           std::chrono::duration<double> time_max) {
-  const auto time_each = time_max / sample_sizes.size();
-  double bytes = 0;
+SampledSize sample_result_bytes(const job::Submission& submission, double enough_bytes,
+                                std::chrono::duration<double> time_max) {
+  SampledSize best;
   for (const std::uint64_t size : sample_sizes) {
-    const auto began = Clock::now();
-    bytes = std::max(bytes, trace_sample(submission, size, enough_bytes, time_each));
-    if (bytes > enough_bytes || Clock::now() - began < time_each) break;
+    const SampledSize found = trace_sample(submission, size, enough_bytes, time_max / sample_sizes.size());
+    best = {std::max(best.bytes_min, found.bytes_min), found.is_whole};
+    if (best.bytes_min > enough_bytes || best.is_whole) break;
   }
-  return bytes;
+  return best;
 }
 
 }  // namespace tidewright::physics

@@ -10,9 +10,14 @@ namespace tidewright::physics {
 // For a job with its plan, if every particle lasts from the start to the end. Grids and headers are left out.
 double result_bytes_if_all_last(const job::Job& job);
 
-// A lower bound, from a sample that is traced here. It stops once the bound is over `enough_bytes`, or after
+struct SampledSize {
+  double bytes_min = 0;
+  bool is_whole = false;  // every particle of the sample has ended
+};
+
+// From a sample that is traced here. It stops once the bound is over `enough_bytes`, or after
 // `time_max`, or if the physics or the wind fails: the job itself will show that.
-double sample_result_bytes(const job::Submission& submission, double enough_bytes,
-                           std::chrono::duration<double> time_max);
+SampledSize sample_result_bytes(const job::Submission& submission, double enough_bytes,
+                                std::chrono::duration<double> time_max);
 
 }  // namespace tidewright::physics

@@ -75,6 +75,14 @@ def test_the_least_that_a_job_is_said_to_need_is_near_what_it_takes(start_cluste
         subprocess.run(["umount", "--lazy", data], check=True)
 
 
+def test_a_job_whose_sample_settles_nothing_is_taken_with_a_warning(cluster, tmp_path):
+    code = LADEN.replace("p.state.load[p.id % 40] += 1;", "if (p.time > 0.02) throw 1;")
+    job = write_job(tmp_path, code=code, particles={"count": 10**6}, time={"end": 1e4, "record_every": 0.01})
+    answer = cluster("submit", job)
+    assert "warning: unless its particles stop early" in answer.stderr
+    cluster("delete", answer.stdout.strip())
+
+
 def test_run_says_at_once_that_etcd_has_too_little_address_space(tmp_path):
     line = ["prlimit", f"--as={4 << 30}", BINARY, "run", write_job(tmp_path), "-o", tmp_path / "out.nc"]
     answer = subprocess.run(line, capture_output=True, text=True, check=False, timeout=30)
