@@ -66,11 +66,7 @@ std::unique_ptr<std::byte[]> unpack(std::span<Run> runs) {
   return room;
 }
 
-auto order_of(const Run& bundle) {
-  const BundleHead head = bundle.head;
-  return std::tuple(ResultKind{head.kind}, std::uint32_t{head.member}, std::uint32_t{head.leg},
-                    Step{head.step});
-}
+auto order_of(const Run& bundle) { return bundle.head.order(); }
 
 // A counting sort of bundles that have one head.
 class Splitter {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/delta_packing.hpp"
+
 namespace tidewright::ledger {
 namespace {
 
@@ -11,37 +13,62 @@ using namespace std::chrono_literals;
 constexpr std::size_t batch_bytes = 2 * MiB;
 constexpr platform::Duration patience = 48ms;
 
-struct Piece {
-  ByteView enclosed;
-  std::size_t unpacked_bytes;
+// What precedes a bundle's items among those of one task.
+struct [[gnu::packed]] Address {
+  NodeId home;
+  BundleHead head;
+  std::uint16_t item_bytes, bytes;
 };
 
-// Takes as many pieces as one letter's head can count.
-Gathering::Letter make_letter(NodeId home, std::span<const Piece>& pieces) {
-  constexpr std::size_t counted_bytes_max = std::numeric_limits<decltype(BundleHead::unpacked_bytes)>::max();
-  std::size_t count = 0, bytes = 0, unpacked_bytes = 0;
-  for (; count < pieces.size() && unpacked_bytes + pieces[count].unpacked_bytes <= counted_bytes_max;
-       ++count) {
-    bytes += pieces[count].enclosed.size();
-    unpacked_bytes += pieces[count].unpacked_bytes;
+struct Piece {
+  BundleHead head;
+  std::size_t item_bytes;
+  ByteView items;
+};
+
+// Joins bundles that have one head, and packs them, since a small one would be mostly overhead.
+class LetterWriter {
+ public:
+  // Takes as many pieces as one letter's head can count.
+  Gathering::Letter write(NodeId home, std::span<Piece>& pieces) {
+    constexpr std::size_t bytes_max = std::numeric_limits<decltype(BundleHead::unpacked_bytes)>::max();
+    const auto bytes_of_piece = [&](std::size_t i) { return sizeof(Enclosure) + pieces[i].items.size(); };
+    std::size_t count = 0, bytes = 0;
+    for (; count < pieces.size() && bytes + bytes_of_piece(count) <= bytes_max; ++count)
+      bytes += bytes_of_piece(count);
+    letter_.clear();
+    for (std::size_t i = 0; i < count; ++i) {
+      if (i + 1 < count) prefetch_items(pieces[i + 1].items);
+      append(joined_, pieces[i].items);
+      if (i + 1 == count || pieces[i + 1].head.order() != pieces[i].head.order()) enclose_joined(pieces[i]);
+    }
+    pieces = pieces.subspan(count);
+    return {
+        home, {.kind = ResultKind::several, .unpacked_bytes = static_cast<std::uint16_t>(bytes)}, letter_};
   }
-  Gathering::Letter letter{home};
-  letter.head.unpacked_bytes = static_cast<std::uint16_t>(unpacked_bytes);
-  letter.bundles.reserve(bytes);
-  for (const Piece& piece : pieces.first(count)) append(letter.bundles, piece.enclosed);
-  pieces = pieces.subspan(count);
-  return letter;
-}
+
+ private:
+  void enclose_joined(Piece last) {
+    const std::optional<ByteView> packed = pack_deltas(joined_, last.item_bytes, packed_);
+    const ByteView items = packed.value_or(joined_);
+    last.head.unpacked_bytes = static_cast<std::uint16_t>(packed ? joined_.size() : 0);
+    append(letter_, bytes_of(Enclosure{last.head, static_cast<std::uint16_t>(items.size())}));
+    append(letter_, items);
+    joined_.clear();
+  }
+
+  Bytes joined_, packed_, letter_;
+};
 
 }  // namespace
 
-void add_addressed(Bytes& addressed, NodeId home, const BundleHead& head, ByteView items) {
-  struct [[gnu::packed]] Front {
-    NodeId home;
-    Enclosure enclosure;
-  };
-  TW_CHECK(items.size() <= gathered_bytes_max);
-  append(addressed, bytes_of(Front{home, {head, static_cast<std::uint16_t>(items.size())}}));
+std::size_t addressed_bytes(ByteView items) { return sizeof(Address) + items.size(); }
+
+void add_addressed(Bytes& addressed, NodeId home, const BundleHead& head, ByteView items,
+                   std::size_t item_bytes) {
+  TW_CHECK(item_bytes <= items.size() && items.size() <= gathered_bytes_max);
+  append(addressed, bytes_of(Address{home, head, static_cast<std::uint16_t>(item_bytes),
+                                     static_cast<std::uint16_t>(items.size())}));
   append(addressed, items);
 }
 
@@ -49,18 +76,19 @@ void Gathering::run() {
   std::vector<std::vector<Piece>> by_home;
   for (ByteView rest : addressed) {
     while (!rest.empty()) {
-      const auto home = load<NodeId>(rest.data());
-      const auto enclosure = load<Enclosure>(&rest[sizeof home]);
-      const ByteView enclosed = rest.subspan(sizeof home, sizeof enclosure + enclosure.bytes);
-      if (home >= by_home.size()) by_home.resize(home + 1);
-      by_home[home].push_back(
-          {enclosed, std::max(enclosed.size(), std::size_t{enclosure.head.unpacked_bytes})});
-      rest = rest.subspan(sizeof home + enclosed.size());
+      const auto address = load<Address>(rest.data());
+      if (address.home >= by_home.size()) by_home.resize(address.home + 1);
+      by_home[address.home].push_back(
+          {address.head, address.item_bytes, rest.subspan(sizeof address, address.bytes)});
+      rest = rest.subspan(sizeof address + address.bytes);
     }
   }
-  for (std::size_t home = 0; home < by_home.size(); ++home)
-    for (std::span<const Piece> rest = by_home[home]; !rest.empty();)
-      letters.push_back(make_letter(static_cast<NodeId>(home), rest));
+  LetterWriter writer;
+  for (std::size_t home = 0; home < by_home.size(); ++home) {
+    std::ranges::stable_sort(by_home[home], {}, [](const Piece& piece) { return piece.head.order(); });
+    for (std::span<Piece> rest = by_home[home]; !rest.empty();)
+      letters.push_back(writer.write(static_cast<NodeId>(home), rest));
+  }
   addressed.clear();
 }
 

@@ -11,9 +11,11 @@
 
 namespace tidewright::ledger {
 
-// Adds a bundle of at most `gathered_bytes_max` to what one task has for the outbox.
-constexpr std::size_t gathered_bytes_max = 8 * KiB;
-void add_addressed(Bytes& addressed, NodeId home, const BundleHead& head, ByteView items);
+// Adds an unpacked bundle of at most `gathered_bytes_max` to what one task has for the outbox.
+constexpr std::size_t gathered_bytes_max = 12 * KiB;
+void add_addressed(Bytes& addressed, NodeId home, const BundleHead& head, ByteView items,
+                   std::size_t item_bytes);
+std::size_t addressed_bytes(ByteView items);
 
 // A task that makes the letters.
 struct Gathering {

@@ -24,6 +24,10 @@ struct [[gnu::packed]] BundleHead {
   Step step = 0;
   ResultKind kind = ResultKind::record;
   std::uint16_t unpacked_bytes = 0;  // unless 0, the items are as a DeltaPacker left them
+
+  auto order() const {
+    return std::tuple(ResultKind{kind}, std::uint32_t{member}, std::uint32_t{leg}, Step{step});
+  }
 };
 
 struct [[gnu::packed]] Enclosure {

@@ -150,6 +150,10 @@ class RowPacker {
   RowPacker(DeltaPacker& packer, std::size_t record_bytes) : packer_(packer), record_bytes_(record_bytes) {}
 
   void add(const Row& row) {
+    // Rows are found one after another, and packed by columns, so the processor would not read ahead by
+    // itself.
+    for (std::size_t at = 0; at < std::min(stride_, KiB); at += 64)
+      __builtin_prefetch(row.values.data() + slice_bytes_wanted + at);
     const bool has_position = row.position.data() == row.values.data() + row.values.size();
     const std::size_t stride = row.values.size() + (has_position ? row.position.size() : 0) + 1;
     if (stride != stride_ || row.values.size() != first_.size() ||

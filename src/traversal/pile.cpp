@@ -43,11 +43,10 @@ Pile Pile::take(std::size_t bytes) {
   return taken;
 }
 
-ByteView Pile::joined(Bytes& room) const {
+ByteView Pile::joined_after(Bytes& room) const {
   if (buffers_.size() == 1) return buffers_.front();
-  room.clear();
   for (const Bytes& buffer : buffers_) append(room, buffer);
-  return room;
+  return ByteView(room).last(bytes_);
 }
 
 }  // namespace tidewright::traversal

@@ -14,7 +14,9 @@ class Pile {
   // `bytes` is of whole particles.
   Pile take(std::size_t bytes);
   // All of them together. If they do not lie so, they are copied to `room`.
-  ByteView joined(Bytes& room) const;
+  ByteView joined(Bytes& room) const { return room.clear(), joined_after(room); }
+  // The same, but what is in the room is kept.
+  ByteView joined_after(Bytes& room) const;
 
   std::vector<Bytes> buffers() && { return std::move(buffers_); }
   std::size_t bytes() const { return bytes_; }

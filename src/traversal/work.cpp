@@ -29,17 +29,20 @@ Task::Effort Work::run() {
   bench->departures.clear();
   bench->results.clear();
   std::vector<physics::Visit> planned;
-  if (bench->joined.size() < visits.size()) bench->joined.resize(visits.size());
+  std::size_t bytes = 0;
+  for (const Visit& visit : visits) bytes += visit.particles.bytes();
+  bench->joined.clear();
+  bench->joined.reserve(std::bit_ceil(bytes));
   for (const Visit& visit : visits) {
-    planned.push_back({visit.queue.window, visit.queue.brick,
-                       visit.particles.joined(bench->joined[planned.size()]), visit.may_linger});
+    planned.push_back({visit.queue.window, visit.queue.brick, visit.particles.joined_after(bench->joined),
+                       visit.may_linger});
     audit_steps -= steps_of_audits(planned.back().particles);
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
   const Result<> advanced = kit->job->grids.empty() ? advance(planned) : advance_and_count(planned);
   if (!advanced) error = advanced.error();
-  pack_results();
   address_results();
+  pack_results();
   for (const Visit& visit : visits) effort.steps += visit.outcome.steps;
   effort.field_bytes_generated = bricks.bytes_generated();
   return effort;
@@ -70,13 +73,15 @@ void Work::address_results() {
   for (const Bins::Bin& bin : bench->results) {
     if (!is_gathered(bin)) continue;
     ++count;
-    bytes += sizeof(NodeId) + sizeof(ledger::Enclosure) + bin.used;
+    bytes += ledger::addressed_bytes(bin.contents());
   }
   if (count <= few_letters) return;
   addressed.reserve(bytes);
   for (Bins::Bin& bin : bench->results) {
     if (!is_gathered(bin)) continue;
-    ledger::add_addressed(addressed, Bundle::of(bin.key).home, head_of(bin), bin.contents());
+    const Bundle bundle = Bundle::of(bin.key);
+    ledger::add_addressed(addressed, bundle.home, head_of(bin), bin.contents(),
+                          ledger::item_bytes(*kit->job, bundle.kind));
     bin.used = 0;
   }
 }

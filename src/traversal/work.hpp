@@ -43,7 +43,7 @@ struct Workbench {
   explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()) {}
 
   std::unique_ptr<physics::Stepper> stepper;
-  std::vector<Bytes> joined;  // for each visit
+  Bytes joined;  // the visits' particles
   Bins departures, results;
   Bytes packed;
 };

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "base/delta_packing.hpp"
 #include "ledger/inbox.hpp"
 #include "unit/store/sample.hpp"
 
@@ -24,10 +23,7 @@ struct Gathered : testing::Test {
       append(items, bytes_of(store::sample::position(id, step)));
       sent.insert({home, id / job.plan.shard_size, step, Bytes(items.end() - size, items.end())});
     }
-    Bytes room;
-    const auto packed = pack_deltas(items, size, room);
-    add_addressed(addressed, home, {.step = step, .unpacked_bytes = std::uint16_t(packed ? items.size() : 0)},
-                  packed.value_or(items));
+    add_addressed(addressed, home, {.step = step}, items, size);
   }
 
   std::multiset<Item> receive(const Gathering::Letter& letter) {
@@ -69,10 +65,19 @@ TEST_F(Gathered, EveryResultReachesItsHomeAndShardOnceInFewLetters) {
   EXPECT_LE(gathering.letters.size(), 9U);
 }
 
+TEST_F(Gathered, ResultsThatWereMadeOneByOneArePackedTogether) {
+  Gathering gathering{.addressed = std::vector<Bytes>(600)};
+  for (std::size_t task = 0; task < 600; ++task) add(gathering.addressed[task], 1, task % 2 * 10, 1);
+  gathering.run();
+  ASSERT_EQ(gathering.letters.size(), 1U);
+  EXPECT_LT(gathering.letters[0].bundles.size(), 600 * size / 3);
+  EXPECT_EQ(receive(gathering.letters[0]), sent);
+}
+
 TEST_F(Gathered, ALetterThatIsCutShortOrNamesNoLegYieldsOnlyWholeBundles) {
   Gathering gathering{.addressed = {{}}};
-  add_addressed(gathering.addressed[0], 1, {.leg = job.legs()}, Bytes(size));
-  add_addressed(gathering.addressed[0], 1, {.kind = ResultKind::several}, Bytes(size));
+  add_addressed(gathering.addressed[0], 1, {.leg = job.legs()}, Bytes(size), size);
+  add_addressed(gathering.addressed[0], 1, {.kind = ResultKind::several}, Bytes(size), size);
   add(gathering.addressed[0], 1, 10, 20);
   add(gathering.addressed[0], 1, 20, 20);
   gathering.run();
@@ -81,7 +86,7 @@ TEST_F(Gathered, ALetterThatIsCutShortOrNamesNoLegYieldsOnlyWholeBundles) {
   while (!letter.bundles.empty()) {
     letter.bundles.pop_back();
     const auto received = receive(letter);
-    EXPECT_TRUE(std::ranges::includes(sent, received) && (received.empty() || received.size() == 20));
+    EXPECT_TRUE(std::ranges::includes(sent, received) && received.size() % 20 == 0);
   }
 }
 
