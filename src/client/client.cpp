@@ -109,7 +109,7 @@ Result<JobId> Client::submit(job::Submission submission) {
     return tl::unexpected(control::definition_too_large());
   }
 
-  TW_TRY(check_room(*enquirer_, submission, shape->threads));
+  TW_TRY(check_room(*enquirer_, submission));
 
   const JobId id = connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));

@@ -9,15 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double long_steps = 1e10;  // for each thread: some minutes
-
 std::string size_text(double bytes) {
   return bytes < 10.0 * GiB ? fmt::format("{:.0f} MiB", bytes / MiB) : fmt::format("{:.1f} GiB", bytes / GiB);
 }
 
 }  // namespace
 
-Result<> check_room(Enquirer& enquirer, job::Submission& submission, std::uint32_t threads) {
+Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   job::Job& job = submission.job;
   const double most = physics::result_bytes_if_all_last(job);
   if (most <= control::DiskRoom::kept_bytes) {
@@ -37,14 +35,11 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission, std::uint32
   const auto usable = static_cast<double>(room->usable_bytes());
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
-  // One that surely fits gets a brief look, for the sake of later jobs, only if it is both large and long.
-  const bool is_long = static_cast<double>(job.trajectories()) * job.timeline.steps > long_steps * threads;
-  if (seeds + most <= (is_long ? usable / 16 : usable)) return {};
-  const auto [least, is_whole] =
-      physics::sample_result_bytes(submission, usable - seeds, seeds + most <= usable ? 1s : 20s);
+  if (seeds + most <= usable) return {};
+  const auto [least, is_whole] = physics::sample_result_bytes(submission, usable - seeds, 20s);
   const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
   if (seeds + least <= usable) {
-    if (!is_whole && seeds + most > usable)
+    if (!is_whole)
       fmt::print(stderr,
                  "tidewright: warning: unless its particles stop early the job takes {}, and the nodes' "
                  "disks have room for {}\n",

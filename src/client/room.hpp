@@ -6,6 +6,6 @@
 namespace tidewright::client {
 
 // The job has its plan. This sets its `result_bytes`.
-Result<> check_room(Enquirer& enquirer, job::Submission& submission, std::uint32_t threads);
+Result<> check_room(Enquirer& enquirer, job::Submission& submission);
 
 }  // namespace tidewright::client
