@@ -33,10 +33,11 @@ Bugs have [an index of their own](bugs/README.md).
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
 - [A step in vectors: 64 lanes, float stages, and a user's own loop](a-step-in-vectors.md)
-- [A step is bound by its instructions, and not by its chains](fewer-instructions-a-step.md)
+- [A step is bound by its instructions, and not by its chains](fewer-instructions-a-step.md), and [has little left to give](what-is-left-in-a-step.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
 - [A job's start and end do things at once, and once](start-and-end-of-a-job.md)
+- [On one machine, fresh memory cost more than the steps](fresh-memory.md)
 - [One-particle physics is answered from a batch](one-particle-steps.md)
 - [What a user's physics pays beyond the built-in](what-users-physics-pays.md)
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)

@@ -439,6 +439,6 @@ Worst class first. Each entry names its test in full.
 | [science-32](bug-science-32-first-particles-of-each-member-refused.md) | the first particles of each member cannot go on | other promise | `system/test_going_on.py` | fixed |
 | [science-36](bug-science-36-metres-above-ground-refused.md) | a boundary layer in "m AGL" is refused | other promise | `system/test_well_mixed.py` | fixed |
 | [science-40](bug-science-40-more-ways-to-say-metres.md) | metres in "m (AGL)" and the like are refused | other promise | `system/test_well_mixed.py` | fixed |
-| [science-54](bug-science-54-a-late-table-is-built-65-times.md) | a table that a step builds late is built 65 times | other promise | `system/test_turns.py` | open |
+| [science-54](bug-science-54-a-late-table-is-built-65-times.md) | a table that a step builds late is built 65 times | other promise | `system/test_turns.py` | fixed |
 | [operating-01](bug-operating-01-healthy-without-a-zone.md) | after a stop of all, a cluster that lacks one of its two zones is called healthy | other promise | `system/test_departures.py` | fixed |
 | [operating-02](bug-operating-02-safe-to-stop-beside-a-hung-member.md) | a member of etcd is called safe to stop just after another hangs | other promise | `system/test_departures.py` | fixed |

@@ -59,6 +59,25 @@ def test_times_in_memory_are_those_that_xarray_decodes(field, seeds, tmp_path):
     xr.testing.assert_equal(loaded, tw.trace(carry, field, seeds, out=tmp_path / "out.nc", **run))
 
 
+def test_piped_records_of_several_bands_are_the_exports(field, seeds, tmp_path):
+    (source := tmp_path / "named.cpp").write_text("""
+        #include <tidewright/physics.hpp>
+        namespace tw = tidewright;
+        struct Named {
+          void step(tw::Batch<>& batch, const tw::Field& field, double dt) const { tw::rk4(batch, field, dt); }
+          void record(const tw::Particle<>& p, const tw::Field&, tw::Recorder& out) const {
+            out.position(p);
+            out("nume\u0301ro 1 2", int(p.id));
+          }
+        };
+        TIDEWRIGHT_PHYSICS(Named)""")
+    job, run = (
+        (source, [field, field], {name: seeds[name] for name in ("x", "y", "time")}),
+        RUN | {"record_every": "1h"},
+    )
+    xr.testing.assert_equal(tw.trace(*job, **run), tw.trace(*job, out=tmp_path / "out.nc", **run))
+
+
 def test_a_late_seed_is_refused_or_dropped_by_its_number(field, seeds):
     seeds["x"][31_234] = -5
     with pytest.raises(tw.BadInput, match="seed 31234: -5 is outside"):
