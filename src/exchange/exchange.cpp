@@ -320,4 +320,12 @@ std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) c
   return oldest;
 }
 
+std::vector<NodeId> Exchange::laggards(std::uint32_t tag) const {
+  std::vector<NodeId> nodes;
+  if (const std::optional<std::uint32_t> oldest = oldest_window_nearby(tag))
+    for (const auto& [at, mark, from] : marks_)
+      if (mark.tag == tag && mark.window - *oldest <= 1 && view_->alive(from)) nodes.push_back(from);
+  return nodes;
+}
+
 }  // namespace tidewright::exchange

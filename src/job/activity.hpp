@@ -43,10 +43,11 @@ struct Counts {
 // Seconds of a node's stepping threads, since it started.
 struct TimeSpent {
   double stepping = 0, loading = 0, messaging = 0, storing = 0, idle = 0;
+  float efficiency = 0;  // as in node::Availability; 0 if it is not known
 
   double busy() const { return stepping + loading + messaging + storing; }
   double all() const { return busy() + idle; }
-  void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
+  void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle, efficiency); }
 };
 
 // By member: the first leg whose results some home has no room for yet.

@@ -18,6 +18,25 @@ struct NodeSpan {
   void serialize(auto& archive) { archive(from, to); }
 };
 
+// Names a tile. That of the next row has the next key.
+using TileKey = std::uint32_t;
+
+// Who owns the tiles of one member.
+struct Ownership {
+  struct Run {
+    TileKey first = 0, last = 0;
+    NodeId owner = no_node;
+
+    bool operator==(const Run&) const = default;
+    void serialize(auto& archive) { archive(first, last, owner); }
+  };
+
+  NodeSpan span;
+  std::vector<Run> dealt;  // in order; any other tile has a fixed owner in the span
+
+  void serialize(auto& archive) { archive(span, dealt); }
+};
+
 struct Cut {
   // Divides some nodes' bricks in two. Bricks are ordered along `axis` first. Those before `brick` go to the
   // lower nodes, those after it to the upper, and `brick` itself may be shared.
@@ -32,12 +51,13 @@ struct Cut {
   struct Tree {
     std::vector<NodeId> nodes;
     std::vector<Plane> planes;
-    // If bricks have owners: the span of those, and the only bricks that the tree divides, in order.
-    NodeSpan owners;
+    // If bricks have owners: those, and the only bricks that the tree divides, in order.
+    Ownership owners;
     std::vector<field::BrickIndex> shed;
     std::vector<field::BrickIndex> recalled;  // those whose crowds are to go back to their owners, in order
+    std::vector<NodeId> keepers;              // whose crowds stay with them in any brick, in order
 
-    void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled); }
+    void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled, keepers); }
   };
 
   std::uint32_t version = 0;            // it only rises; 0 before the first
@@ -58,7 +78,7 @@ struct MemberWork {
   };
 
   // Where there are many, some stand for their neighbours too. But if bricks have owners, these are the
-  // heaviest, and `rest` is the sum of the others.
+  // heaviest, and `rest` is the sum of the others; or, until the member is placed, a sample.
   std::vector<Brick> bricks;
   Brick rest;
   float loading_s = 0;  // to get one brick from another node, at every snapshot that is left
@@ -80,9 +100,11 @@ struct Workload {
   // Since the cut: what it has spent on stepping, and on loading bricks outside its block.
   float stepping_s = 0, straying_s = 0;
   float availability = 1;  // see node::Availability
+  bool shares_wind =
+      false;  // with other jobs, now or through its disk cache, so owners must be the fixed ones
 
   void serialize(auto& archive) {
-    archive(cut, settled, members, moving_s, stepping_s, straying_s, availability);
+    archive(cut, settled, members, moving_s, stepping_s, straying_s, availability, shares_wind);
   }
 };
 

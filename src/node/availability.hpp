@@ -18,21 +18,36 @@ class Availability {
   void note_tasks(std::size_t in_hand, platform::Instant now) {
     const double passed_s = platform::seconds(now - std::exchange(noted_at_, now));
     const double idle = 1 - std::min(static_cast<double>(in_hand) / threads_, 1.0);
-    value_ = (memory_s * value_ + passed_s * idle * idle_worth) / (memory_s + passed_s);
+    value_ = (memory_s * value_ + passed_s * idle * idle_worth * efficiency_) / (memory_s + passed_s);
   }
   void note_stepping(platform::Duration processor_time) {
     value_ += platform::seconds(processor_time) / threads_ / memory_s;
   }
+  // Of any task that did not wait.
+  void note_task(platform::Duration processor_time, platform::Duration took) {
+    const double weight_s = efficiency_memory_s * threads_;
+    efficiency_ = (weight_s * efficiency_ + platform::seconds(std::min(processor_time, took))) /
+                  (weight_s + platform::seconds(took));
+    measured_s_ += platform::seconds(took);
+  }
+  // The part of its tasks' time in which they lately had a processor; 0 if it has had too few.
+  float efficiency(platform::Instant now) const {
+    const bool is_known =
+        measured_s_ > 4 * efficiency_memory_s * threads_ && now - noted_at_ < efficiency_life;
+    return is_known ? static_cast<float>(efficiency_) : 0;
+  }
   double value() const { return std::min(value_, 1.0); }
 
  private:
-  static constexpr double memory_s = 1.5;
+  static constexpr double memory_s = 1.5, efficiency_memory_s = 0.5;
+  static constexpr std::chrono::minutes efficiency_life{10};
   // What a sound node would make of it. If idle time did not count, a node with little work would seem slow,
   // and get still less.
-  static constexpr double idle_worth = 0.7;
+  static constexpr double idle_worth = 0.85;
 
   double threads_;
-  double value_ = idle_worth;
+  double efficiency_ = 0.8, measured_s_ = 0;
+  double value_ = idle_worth * efficiency_;
   platform::Instant noted_at_{};
 };
 

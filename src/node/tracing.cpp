@@ -196,7 +196,7 @@ void Tracing::announce_load() {
     if (!run.traversal) continue;
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
-    for (const auto& [member, window] : scheduler.surveyed_oldest())
+    for (const auto& [member, window] : scheduler.rear_windows())
       if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
   }
   load.backlog_us = sum(&Traversal::waiting_bytes) > waiting_room() / 3 * 2
@@ -264,6 +264,9 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
     for (const auto& visit : work.visits) used += Duration(visit.outcome.worker_ns);
     in_tasks_ += used;
     if (!work.visits.empty()) availability_.note_stepping(used);
+    // A machine that is starved under load looks sound while its host is quiet.
+    if (tasks_out_ > 0 && !work.seeding && work.bricks.time_loading() < took / 8)
+      availability_.note_task(used, took);
     restraint_.note_task(used / settings_.threads, took / settings_.threads, platform_.clock.now());
   }
   loading_ += work.bricks.time_loading();
@@ -286,6 +289,7 @@ std::vector<job::Activity> Tracing::activities() const {
     activities.back().job = id;
     if (settings_.loop_processor_time && !shares_core())
       activities.back().workload.availability = static_cast<float>(availability_.value());
+    activities.back().workload.shares_wind = settings_.cache_disk_bytes > 0 || runs_.size() > 1;
     if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
@@ -304,8 +308,12 @@ Duration Tracing::time_worked() const {
 job::TimeSpent Tracing::time_spent() const {
   using platform::seconds;
   const Duration all = (platform_.clock.now() - started_) * settings_.threads;
-  return {seconds(stepping_), seconds(loading_), seconds(in_loop_), seconds(storing_),
-          std::max(seconds(all - stepping_ - loading_ - in_loop_ - storing_), 0.0)};
+  return {seconds(stepping_),
+          seconds(loading_),
+          seconds(in_loop_),
+          seconds(storing_),
+          std::max(seconds(all - stepping_ - loading_ - in_loop_ - storing_), 0.0),
+          shares_core() ? 0 : availability_.efficiency(platform_.clock.now())};
 }
 
 }  // namespace tidewright::node

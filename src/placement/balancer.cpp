@@ -12,6 +12,9 @@ namespace {
 // node.
 constexpr double speed_min = 0.25, speed_max = 2;
 constexpr double availability_min = 0.1;
+constexpr double starved_pace = 0.33;          // of the median
+constexpr std::uint32_t starved_reviews = 60;  // without work it seems sound, and each change takes a cut
+constexpr std::size_t nodes_per_starved_min = 12;
 constexpr double speed_learning = 0.2;  // at each review
 constexpr double speed_evidence_s = 0.01;
 // Of the busiest node's time. One that steps less has few particles in each visit, and only seems slow.
@@ -34,7 +37,7 @@ constexpr double stepping_per_move_min = 20;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
 // Where bricks have owners, a cut moves only the dense particles, and the flow soon outdates it.
-constexpr double stepping_per_shedding = 10, excess_min = 0.2, excess_learning = 0.5;
+constexpr double stepping_per_shedding = 15, excess_min = 0.2, excess_learning = 0.5;
 // New owners read several snapshots again.
 constexpr std::uint32_t reviews_between_moves = 12;
 
@@ -112,6 +115,28 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
     }
   }
   return shares;
+}
+
+// Such a node has enough to do for its homes, and whatever passed through it would be late.
+void Balancer::leave_out_starved(const membership::View& view, std::vector<Share>& shares) {
+  const auto pace_of = [&](Share share) {
+    return share.size / std::max<int>(view.members[share.node].threads, 1);
+  };
+  std::vector<Share> slowest = shares;
+  std::ranges::stable_sort(slowest, {}, pace_of);
+  const double usual = pace_of(slowest[slowest.size() / 2]);
+  const auto is_out = [this](Share share) { return nodes_.at(share.node).starved_reviews > 0; };
+  std::size_t out = std::ranges::count_if(shares, is_out);
+  const std::size_t out_max = shares.size() / nodes_per_starved_min;
+  for (const Share share : slowest) {
+    std::uint32_t& reviews = nodes_.at(share.node).starved_reviews;
+    out -= is_out(share) ? 1 : 0;
+    reviews = out >= out_max                          ? 0
+              : pace_of(share) < starved_pace * usual ? starved_reviews
+                                                      : std::max(reviews, 1U) - 1;
+    out += is_out(share) ? 1 : 0;
+  }
+  std::erase_if(shares, is_out);
 }
 
 // Where particles stay, the work of a brick is what its particles have left to do. Where they hop, they are
@@ -291,8 +316,9 @@ const char* Balancer::review(const membership::View& view, bool only_present) {
   has_settled_ |= cut_.version > 0 && ((is_settled(view) && everyone_has_cut(view)) ||
                                        reviews_since_cut_ > unsettled_reviews_max);
   learn_speeds(view);
-  const std::vector<Share> nodes = shares(view);
+  std::vector<Share> nodes = shares(view);
   if (nodes.empty()) return nullptr;
+  if (plan_.grid.has_owners()) leave_out_starved(view, nodes);
   const char* reason = nullptr;
   if (version_seen_ > cut_.version)
     reason = "the coordinator has changed";

@@ -31,7 +31,8 @@ class Balancer {
     job::Workload workload;
     double speed = 1;  // of one thread, against the mean
     std::uint32_t timings = 0;
-    double lag = 0;  // how much longer than the mean it will need, as a part of the mean
+    std::uint32_t starved_reviews = 0;  // for which it is yet to be passed over
+    double lag = 0;                     // how much longer than the mean it will need, as a part of the mean
   };
   // In seconds of a mean thread.
   struct Demand {
@@ -46,6 +47,7 @@ class Balancer {
   std::map<std::uint32_t, Totals> totals(const membership::View& view) const;
   void learn_speeds(const membership::View& view);
   std::vector<Share> shares(const membership::View& view) const;
+  void leave_out_starved(const membership::View& view, std::vector<Share>& shares);
   bool lacks_a_member(const membership::View& view) const;
   bool is_settled(const membership::View& view) const;
   Demand demand(const membership::View& view) const;

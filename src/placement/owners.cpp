@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidewright::placement {
 namespace {
@@ -64,13 +65,34 @@ NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, 
   return draw_node(hash, span, nodes, can_serve);
 }
 
-NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell, job::NodeSpan span,
-                std::size_t nodes, const NodeFilter& can_serve) {
+NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell,
+                const job::Ownership& owners, std::size_t nodes, const NodeFilter& can_serve) {
+  const auto& [span, dealt] = owners;
+  const job::TileKey key = tile_of(grid, cell);
+  const auto run = std::ranges::lower_bound(dealt, key, {}, &job::Ownership::Run::last);
+  if (run != dealt.end() && run->first <= key && can_serve(run->owner)) return run->owner;
+
   const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
   const double turns = tile[2] * layer_turn + tile[0] * column_turn + member * member_turn;
   const double start = lies_within(span, nodes) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
   return node_in_turn(static_cast<std::uint64_t>(start) + tile[1], XXH3_64bits(tile.data(), sizeof tile),
                       span, nodes, can_serve);
+}
+
+// Tiles of a field that is too large for this share keys, and so are dealt together.
+job::TileKey tile_of(const job::BrickGrid& grid, field::Index cell) {
+  const auto place = [&](int axis) { return static_cast<job::TileKey>(cell[axis] / grid.tile[axis]); };
+  return (place(0) << 21) + (place(2) << 13) + place(1);
+}
+
+void reassign(job::Ownership& owners, std::map<job::TileKey, NodeId> tiles) {
+  for (const auto [first, last, owner] : std::exchange(owners.dealt, {}))
+    for (std::uint64_t key = first; key <= last; ++key) tiles.try_emplace(key, owner);
+  for (const auto& [key, owner] : tiles) {
+    if (owners.dealt.empty() || owners.dealt.back().last + 1 != key || owners.dealt.back().owner != owner)
+      owners.dealt.push_back({key, key, owner});
+    owners.dealt.back().last = key;
+  }
 }
 
 field::Index middle_of(const job::Plan& plan, field::BrickIndex brick) {

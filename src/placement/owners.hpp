@@ -4,7 +4,7 @@
 //
 // Each member has a span of the nodes. Its tiles go round that span, row by row, and each layer and member
 // begins elsewhere, so that a plume has many owners. The tiles of a node that cannot serve are scattered over
-// the others, and no other tile moves.
+// the others, and no other tile moves. A cut may deal some tiles to other nodes than these fixed owners.
 #pragma once
 
 #include <functional>
@@ -22,8 +22,13 @@ NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, 
                     const NodeFilter& can_serve);
 
 // The owner of the tile that has this cell. no_node if none is found.
-NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell, job::NodeSpan span,
-                std::size_t nodes, const NodeFilter& can_serve);
+NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell,
+                const job::Ownership& owners, std::size_t nodes, const NodeFilter& can_serve);
+
+job::TileKey tile_of(const job::BrickGrid& grid, field::Index cell);
+
+// Gives these tiles those owners. The others keep theirs.
+void reassign(job::Ownership& owners, std::map<job::TileKey, NodeId> tiles);
 
 // The cell by which a brick belongs to a tile.
 field::Index middle_of(const job::Plan& plan, field::BrickIndex brick);

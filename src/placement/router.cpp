@@ -5,12 +5,14 @@
 #include "job/plan.hpp"
 
 #include "placement/owners.hpp"
+#include "placement/shedding.hpp"
 
 namespace tidewright::placement {
 namespace {
 
-// Particles stay if loading their brick adds no more than this to their work.
-constexpr double load_share_max = 0.05, fetch_share_max = 0.33;
+constexpr double load_share_max = 0.05;  // like fetch_share_max, for a brick that is generated
+// A crowd enters a brick a part at a time. If each part had to pay for the brick, all would leave their node.
+constexpr double inflow_windows = 2;
 
 // How much busier than this node an owner must be for particles to stay, in rounds: the time in which a node
 // visits each of its particles once. The first to stay in a window cost a load, and a passing backlog is not
@@ -97,18 +99,20 @@ NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
   return self_;
 }
 
-// A crowd may have moved into a brick since the reports, and would bury its owner.
-bool Router::is_unforeseen_crowd(const Batch& batch) const {
+// Besides those that the cut left here, one may have moved into a brick since the reports, and would bury its
+// owner.
+bool Router::is_crowd_that_stays(const Batch& batch) const {
   const auto tree = cut_.trees.find(batch.member);
   return job_.plan.grid.has_owners() && tree != cut_.trees.end() && !is_left_out(batch.member) &&
          batch.work_us * fetch_share_max >= load_us_ &&
-         !std::ranges::binary_search(tree->second.shed, batch.brick) &&
-         !std::ranges::binary_search(tree->second.recalled, batch.brick);
+         (std::ranges::binary_search(tree->second.keepers, self_) ||
+          (!std::ranges::binary_search(tree->second.shed, batch.brick) &&
+           !std::ranges::binary_search(tree->second.recalled, batch.brick)));
 }
 
 std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced) {
   parts_.clear();
-  if (is_displaced && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
+  if (is_displaced && is_crowd_that_stays(batch)) return parts_ = {{self_, batch.particles}};
   const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
   // Rounding from a random offset gives each owner its share on average, however small the batch.
   double end = std::uniform_real_distribution()(random_);
@@ -158,7 +162,8 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
   const bool may_load = stream.kept || here.has_room;
   const bool is_fetched = job_.plan.grid.has_owners();
   const double work_us = std::max(stream.work_us, stream.work_before_us);
-  if (may_load && work_us * (is_fetched ? fetch_share_max : load_share_max) >= load_us_) return keep();
+  if (may_load && work_us * (is_fetched ? inflow_windows * fetch_share_max : load_share_max) >= load_us_)
+    return keep();
 
   const NodeId one = draw(owners), other = draw(owners);
   const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
@@ -179,8 +184,17 @@ bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) co
   return victims_us >= 4 * least_us && thiefs_us <= thief_share * victims_us;
 }
 
+bool Router::may_steal() const {
+  return view_->present(self_) && !std::ranges::binary_search(cut_.passed_over, self_);
+}
+
+NodeId Router::find_laggard(std::uint32_t tag) {
+  const std::vector<NodeId> laggards = exchange_.laggards(tag);
+  return laggards.empty() || !may_steal() ? no_node : laggards[random_() % laggards.size()];
+}
+
 NodeId Router::find_victim(double backlog_us, unsigned threads) {
-  if (!view_->present(self_)) return no_node;
+  if (!may_steal()) return no_node;
   const double ours_us = std::max(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
   const std::size_t nodes = view_->members.size(), first = random_() % nodes;
   NodeId victim = no_node, stranger = no_node;

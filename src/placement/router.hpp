@@ -62,7 +62,11 @@ class Router {
   double strays() const { return strays_; }
   double load_us() const { return load_us_; }
 
+  // One of the nodes that this one waits for, under a tag of exchange::Load; or no_node.
+  NodeId find_laggard(std::uint32_t tag);
+
  private:
+  bool may_steal() const;
   // The work that this node has lately had for a brick.
   struct Stream {
     std::uint32_t window = 0;
@@ -71,7 +75,7 @@ class Router {
   };
 
   std::span<const NodeId> nodes_of(std::uint32_t member) const;
-  bool is_unforeseen_crowd(const Batch& batch) const;
+  bool is_crowd_that_stays(const Batch& batch) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
   NodeId stand_in_for(NodeId lost, std::uint32_t member);

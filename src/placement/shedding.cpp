@@ -8,6 +8,8 @@ namespace {
 
 // Of the level. Less room than this would not pay for the wind that comes with the work.
 constexpr double room_min = 0.08;
+// To send the wind of sparse particles spares their owner little, and stalls them meanwhile.
+constexpr double sparse_overload_min = 1.3;
 constexpr int bisections = 16;
 
 class Leveller {
@@ -59,7 +61,7 @@ class Leveller {
       const double most = level * nodes_[place].size;
       double cost = costs_[place];
       for (const OwnedBrick& brick : bricks_[place]) {
-        if (cost <= most) break;
+        if (cost <= most * (brick.is_dense() ? 1 : sparse_overload_min)) break;
         // A brick that is more than one node's work goes to several.
         cost -= brick.stepping - std::min(brick.sending * (1 + brick.stepping / most), brick.stepping);
         plan.shed.push_back(brick);

@@ -8,6 +8,9 @@
 
 namespace tidewright::placement {
 
+// Particles stay on their node if fetching their brick adds no more than this to their work.
+constexpr double fetch_share_max = 0.33;
+
 // Costs are seconds of a mean thread, until the end of the run.
 struct OwnedBrick {
   std::uint32_t member = 0;
@@ -16,6 +19,11 @@ struct OwnedBrick {
   double stepping = 0;
   double reading = 0;  // which stays with the owner
   double sending = 0;  // to one other node, for each of the two
+  job::TileKey tile = 0;
+
+  // So much work stays where it is, and has its wind sent to it.
+  bool is_crowd(double work) const { return work * fetch_share_max > 2 * sending; }
+  bool is_dense() const { return is_crowd(stepping); }
 };
 
 struct Shedding {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "placement/members.hpp"
 #include "placement/owners.hpp"
@@ -14,6 +13,9 @@ namespace {
 // Of the cost of getting a brick from another node: what the owner spends on reading it, and what each of
 // the two spends on sending it.
 constexpr double reading_share = 0.25, sending_share = 0.5;
+// A node keeps its crowds unless it has this much of the mean cost, or they have scattered until fetching
+// their wind costs it this part of their steps. To move them all would stall every node.
+constexpr double kept_load_max = 1.1, kept_sending_max = 0.08;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -26,6 +28,7 @@ double median_of(std::vector<double> values) {
 }  // namespace
 
 void TileCutter::add(NodeId node, const job::Workload& workload) {
+  shares_wind_ |= workload.shares_wind;
   for (const auto& [member, work] : workload.members) {
     if (!(work.particles > 0) || member >= members_) continue;
     Member& its = work_[member];
@@ -53,7 +56,7 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
   std::map<std::uint32_t, double> costs;
   for (const auto& [member, its] : work_) {
     if (const auto tree = before.trees.find(member); tree != before.trees.end() && members_ > 1)
-      spans[member] = tree->second.owners;
+      spans[member] = tree->second.owners.span;
     double& cost = costs[member];
     for (const auto& [node, stepping] : its.unlisted) cost += stepping;
     for (std::size_t i = 0; i < its.holdings.size(); ++i) {
@@ -70,17 +73,18 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
   return may_move ? plan_spans(std::move(spans), costs, nodes, moving_s) : spans;
 }
 
-void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
-                             std::map<NodeId, double>& costs_now) const {
+void TileCutter::list_bricks(std::uint32_t member, const job::Ownership& owners,
+                             std::vector<OwnedBrick>& bricks, std::map<NodeId, double>& costs_now) const {
   const Member& its = work_.at(member);
   const auto can_step = [this](NodeId node) {
     return std::ranges::binary_search(shares_, node, {}, &Share::node);
   };
   for (const auto [brick, node, stepping] : its.holdings) {
     if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
-      const NodeId owner =
-          owner_of(plan_.grid, member, middle_of(plan_, brick), span, view_.members.size(), can_step);
-      bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading});
+      const field::Index middle = middle_of(plan_, brick);
+      const NodeId owner = owner_of(plan_.grid, member, middle, owners, view_.members.size(), can_step);
+      bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading,
+                        tile_of(plan_.grid, middle)});
       costs_now[owner] += bricks.back().reading;
     }
     OwnedBrick& all = bricks.back();
@@ -89,6 +93,62 @@ void TileCutter::list_bricks(std::uint32_t member, job::NodeSpan span, std::vect
     if (node == all.owner) continue;
     costs_now[node] += all.sending;
     costs_now[all.owner] += all.sending;
+  }
+}
+
+void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, double>& unlisted,
+                            std::span<OwnedBrick> bricks, job::Cut& cut) const {
+  std::map<std::uint32_t, job::NodeSpan> beginners;
+  for (const auto& [member, tree] : cut.trees)
+    if (!before.trees.contains(member)) beginners[member] = tree.owners.span;
+  if (beginners.empty()) relieve_owners(bricks, shares_, unlisted);
+  for (const auto& [member, span] : beginners)
+    deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span);
+
+  // Readers know only the view. So the tiles of a node that is passed over are listed too.
+  const auto can_read = [this](NodeId node) { return view_.present(node); };
+  for (auto& [member, tree] : cut.trees) {
+    std::map<job::TileKey, NodeId> moved;
+    for (const OwnedBrick& brick : std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member)) {
+      const NodeId reader = owner_of(plan_.grid, member, middle_of(plan_, brick.brick), tree.owners,
+                                     view_.members.size(), can_read);
+      if (brick.owner != no_node && brick.owner != reader) moved[brick.tile] = brick.owner;
+    }
+    reassign(tree.owners, std::move(moved));
+  }
+}
+
+void TileCutter::keep_crowds(const job::Cut& before, const std::map<NodeId, double>& costs_now,
+                             std::span<OwnedBrick> bricks, std::map<NodeId, double>& fixed,
+                             job::Cut& cut) const {
+  double all_cost = 0, threads = 0;
+  for (const auto& [node, cost] : costs_now) all_cost += cost;
+  for (const Share& node : shares_) threads += node.size;
+  for (auto& [member, tree] : cut.trees) {
+    if (!before.trees.contains(member) || before.trees.at(member).owners.span != tree.owners.span) continue;
+    const std::span its_bricks = std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member);
+    std::map<NodeId, std::vector<std::pair<OwnedBrick*, double>>> crowds;
+    for (const auto [index, node, stepping] : work_.at(member).holdings) {
+      OwnedBrick& brick = *std::ranges::lower_bound(its_bricks, index, {}, &OwnedBrick::brick);
+      if (brick.is_crowd(stepping)) crowds[node].emplace_back(&brick, stepping);
+    }
+    for (const auto& [node, its] : crowds) {
+      const auto share = std::ranges::lower_bound(shares_, node, {}, &Share::node);
+      if (share == shares_.end() || share->node != node ||
+          costs_now.at(node) > kept_load_max * all_cost / threads * share->size)
+        continue;
+      double unaffordable = 0;
+      for (const auto& [brick, stepping] : its)
+        unaffordable += (brick->owner == node ? 0 : brick->sending) - kept_sending_max * stepping;
+      if (unaffordable > 0) continue;
+      tree.keepers.push_back(node);
+      for (const auto& [brick, stepping] : its) {
+        const double sending = brick->owner == node ? 0 : brick->sending;
+        brick->stepping = std::max(brick->stepping - stepping, 0.0);
+        fixed[node] += stepping + sending;
+        fixed[brick->owner] += sending;
+      }
+    }
   }
 }
 
@@ -102,7 +162,7 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
   }
   // Its own nodes come first, since they have its homes and some of its wind.
   for (auto& [member, demand] : demands) {
-    const job::NodeSpan span = cut.trees.at(member).owners;
+    const job::NodeSpan span = cut.trees.at(member).owners.span;
     for (const Share& taker : shedding.takers)
       if (taker.node + 1 > span.from && taker.node < span.to)
         demand.held.push_back({taker.node, demand.work});
@@ -125,22 +185,24 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
   std::vector<OwnedBrick> bricks;
   std::map<NodeId, double> unlisted, costs_now;
   for (const auto& [member, span] : place_members(before, may_move_members)) {
-    next.moves_members |= !before.trees.contains(member) || before.trees.at(member).owners != span;
-    next.cut.trees[member].owners = span;
-    list_bricks(member, span, bricks, costs_now);
+    const bool stays = before.trees.contains(member) && before.trees.at(member).owners.span == span;
+    next.moves_members |= !stays;
+    job::Ownership& owners = next.cut.trees[member].owners;
+    owners = stays && !shares_wind_ ? before.trees.at(member).owners : job::Ownership{span};
+    list_bricks(member, owners, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;
   }
-  const Shedding shedding = plan_shedding(bricks, shares_, unlisted);
-  divide(shedding, before, next.cut);
-  // An owner that sheds nothing has room for the crowds that were counted in its bricks.
-  std::set<NodeId> crowded;
-  for (const OwnedBrick& brick : shedding.shed) crowded.insert(brick.owner);
-  for (const OwnedBrick& brick : bricks)
-    if (brick.stepping > 2 * brick.sending && !crowded.contains(brick.owner))
-      next.cut.trees.at(brick.member).recalled.push_back(brick.brick);
-  next.cost_s = shedding.level;
+  if (!shares_wind_) deal_tiles(before, unlisted, bricks, next.cut);
+  for (const auto& [node, stepping] : unlisted) costs_now[node] += stepping;
   for (const auto [node, threads] : shares_)
-    next.cost_now_s = std::max(next.cost_now_s, (costs_now[node] + unlisted[node]) / threads);
+    next.cost_now_s = std::max(next.cost_now_s, costs_now[node] / threads);
+  std::map<NodeId, double> fixed = unlisted;
+  keep_crowds(before, costs_now, bricks, fixed, next.cut);
+  const Shedding shedding = plan_shedding(bricks, shares_, fixed);
+  divide(shedding, before, next.cut);
+  for (const OwnedBrick& brick : bricks)
+    if (brick.stepping > 2 * brick.sending) next.cut.trees.at(brick.member).recalled.push_back(brick.brick);
+  next.cost_s = shedding.level;
   for (NodeId node = 0; node < view_.members.size(); ++node)
     if (view_.alive(node) && !std::ranges::binary_search(shares_, node, {}, &Share::node))
       next.cut.passed_over.push_back(node);

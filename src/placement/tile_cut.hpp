@@ -4,6 +4,7 @@
 
 #include "membership/view.hpp"
 #include "placement/shedding.hpp"
+#include "placement/tile_deal.hpp"
 
 namespace tidewright::placement {
 
@@ -42,8 +43,15 @@ class TileCutter {
   static void price(Member& member);
   std::map<std::uint32_t, job::NodeSpan> place_members(const job::Cut& before, bool may_move) const;
   // Also adds to `costs_now` what the nodes would spend if the particles stayed where they are.
-  void list_bricks(std::uint32_t member, job::NodeSpan span, std::vector<OwnedBrick>& bricks,
+  void list_bricks(std::uint32_t member, const job::Ownership& owners, std::vector<OwnedBrick>& bricks,
                    std::map<NodeId, double>& costs_now) const;
+  std::vector<Share> shares_within(job::NodeSpan span) const;
+  // Changes the owners of `bricks` too.
+  void deal_tiles(const job::Cut& before, const std::map<NodeId, double>& unlisted,
+                  std::span<OwnedBrick> bricks, job::Cut& cut) const;
+  // Takes the crowds that are to stay where they are out of `bricks`, and adds them to `fixed`.
+  void keep_crowds(const job::Cut& before, const std::map<NodeId, double>& costs_now,
+                   std::span<OwnedBrick> bricks, std::map<NodeId, double>& fixed, job::Cut& cut) const;
   void divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const;
 
   const job::Plan& plan_;
@@ -51,6 +59,7 @@ class TileCutter {
   const membership::View& view_;
   std::span<const Share> shares_;
   std::map<std::uint32_t, Member> work_;
+  bool shares_wind_ = false;
 };
 
 }  // namespace tidewright::placement

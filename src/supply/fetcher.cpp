@@ -350,7 +350,13 @@ void Fetcher::note_loss(Ticket ticket) {
   const Request& request = requests_.at(ticket);
   Job& job = jobs_.at(request.job);
   const platform::Instant now = platform_.clock.now();
+  // A file would soon take a reader of another zone too.
+  const auto may_be_one_fault = [this](NodeId one, NodeId other) {
+    const std::string& zone = view_->members[one].zone;
+    return zone == view_->members[other].zone && zone != view_->members[self_].zone;
+  };
   if (job.lost_reader != no_node && job.lost_reader != request.reader && now - job.lost_at < losses_within &&
+      !may_be_one_fault(job.lost_reader, request.reader) &&
       (!job.held_at || now - *job.held_at > between_holds))
     job.held_at = now;
   job.lost_reader = request.reader;

@@ -85,13 +85,14 @@ NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Span
   const std::size_t nodes = view.members.size();
   const std::uint32_t together = slabs.layout().slab_members, first = slabs.leader().member;
   const auto moved = together == 1 ? spans.find(first) : spans.end();
-  const job::NodeSpan span =
-      moved != spans.end()
-          ? moved->second
-          : job::Pools(teams_, nodes).span_of(first, std::min(together, field_.members - first));
+  job::Ownership fixed;
+  if (moved == spans.end())
+    fixed.span = job::Pools(teams_, nodes).span_of(first, std::min(together, field_.members - first));
+  const job::Ownership& owners = moved == spans.end() ? fixed : moved->second;
+  const job::NodeSpan span = owners.span;
   const auto can_read = [&](NodeId node) { return node != avoided && view.present(node); };
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
-    return placement::owner_of(grid_, first, *cell, span, nodes, can_read);
+    return placement::owner_of(grid_, first, *cell, owners, nodes, can_read);
   const std::uint64_t turn = turn_of(slabs, span.size());
   const double time = field_.times[slabs.leader().snapshot];
   return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), span, nodes, can_read);

@@ -12,7 +12,7 @@
 
 namespace tidewright::supply {
 
-using Spans = std::map<std::uint32_t, job::NodeSpan>;  // of the owners, by member
+using Spans = std::map<std::uint32_t, job::Ownership>;  // by member
 
 // It refers to the job.
 class Readers {

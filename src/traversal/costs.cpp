@@ -46,6 +46,18 @@ void keep_heaviest(job::MemberWork& work, std::size_t count_max) {
   }
 }
 
+// Takes the bricks that lie at equal intervals of the work. Each stands for its intervals.
+void sample(std::vector<job::MemberWork::Brick>& bricks, std::size_t count, double phase) {
+  double interval = 1e-30;
+  for (const auto& brick : bricks) interval += brick.left_s / static_cast<double>(count);
+  for (auto& brick : bricks) {
+    double intervals = 0;
+    phase = std::modf(phase + brick.left_s / interval, &intervals);
+    brick.left_s = static_cast<float>(intervals * interval);
+  }
+  std::erase_if(bricks, [](const auto& brick) { return brick.left_s == 0; });
+}
+
 }  // namespace
 
 Costs::Cost Costs::measured(std::uint32_t member, field::BrickIndex brick) const {
@@ -123,7 +135,7 @@ void Costs::age() {
 }
 
 void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary,
-                     std::size_t bricks_max) const {
+                     std::size_t bricks_max, double phase) const {
   for (const auto& [key, brick] : bricks_)
     if (brick.lately_ns > 0)
       members[key >> 32].bricks.push_back(
@@ -142,7 +154,12 @@ void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, Summary 
     }
     work.bricks = std::move(summed);
     const std::size_t count_max = std::max<std::size_t>(bricks_max / members.size(), 4);
-    summary == Summary::merged ? thin_out(work.bricks, count_max) : keep_heaviest(work, count_max);
+    if (summary == Summary::merged)
+      thin_out(work.bricks, count_max);
+    else if (work.unplaced && work.bricks.size() > count_max)
+      sample(work.bricks, count_max, phase);
+    else
+      keep_heaviest(work, count_max);
   }
 }
 

@@ -37,8 +37,9 @@ class Costs {
 
   enum class Summary { merged, heaviest };  // as in job::MemberWork
   // Adds what was done lately to `members`, whose bricks say what is left, and leaves `bricks_max` in all.
-  void complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary,
-                std::size_t bricks_max) const;
+  // Nodes whose `phase` differs, from 0 to 1, take different samples.
+  void complete(std::map<std::uint32_t, job::MemberWork>& members, Summary summary, std::size_t bricks_max,
+                double phase = 0) const;
 
  private:
   // Of many visits, so that one stalled task hardly moves their ratios.

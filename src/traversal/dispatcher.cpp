@@ -1,5 +1,7 @@
 #include "traversal/dispatcher.hpp"
 
+#include <cmath>
+#include <numbers>
 #include <set>
 
 #include "base/delta_packing.hpp"
@@ -15,6 +17,8 @@ constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the even
 constexpr std::uint32_t born_windows_ahead = 4;
 // The work in a stolen queue, over the load of its brick. A thief that must fetch it holds the member back.
 constexpr double stolen_loads_min = 2, stolen_fetches_min = 10;
+constexpr double given_fetches_min = 3, gift_share = 0.08;  // of the giver's particles
+constexpr int gifts_per_window_max = 3;
 constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
@@ -225,14 +229,31 @@ void Dispatcher::place() {
 // A thief asks one node at a time. When busy nodes gave unasked, a hundred of them buried the same idle one.
 void Dispatcher::steal() {
   const platform::Instant now = clock_.now();
-  if (!may_steal_ || now < next_theft_ || !displaced_.empty()) return;
+  if (now < next_theft_ || !displaced_.empty()) return;
   next_theft_ = now + exchange_.batch_delay();
   const double backlog_us = scheduler_.backlog_ns() / 1000 / threads_;
-  const NodeId victim = router_.find_victim(backlog_us, threads_);
+  const std::uint32_t held = scheduler_.member_held_at_lead().value_or(Steal::no_member);
+  NodeId victim = no_node;
+  if (held == Steal::no_member) {
+    if (may_steal_) victim = router_.find_victim(backlog_us, threads_);
+  } else if (const QueueKey at{scheduler_.queues().begin()->first.window, held};
+             std::exchange(held_at_, at) != at) {
+    victim = router_.find_laggard(scheduler_.tag_of(held));
+  }
   if (victim == no_node) return;
   next_theft_ = now + answer_awaited;
   exchange_.send(victim, exchange::Topic::stealing,
-                 bytes_of(Steal{kit_.id, static_cast<float>(backlog_us), 0}), {});
+                 bytes_of(Steal{kit_.id, static_cast<float>(backlog_us), 0, held}), {});
+}
+
+// No cut foresees all that slows a node. So one that holds others back gives them a little in each window,
+// until it no longer does. Only crowds are given, and those stay where they go.
+double Dispatcher::spare_for_leader_ns(std::uint32_t member) {
+  const auto rear = scheduler_.rear_windows().find(member);
+  if (rear == scheduler_.rear_windows().end()) return 0;
+  auto& [window, gifts] = gifts_[member];
+  if (std::exchange(window, rear->second) != rear->second) gifts = 0;
+  return ++gifts <= gifts_per_window_max ? gift_share * scheduler_.round_ns(member) : 0;
 }
 
 void Dispatcher::take_steal(NodeId from, ByteView message) {
@@ -245,14 +266,19 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
   // Near the end, the particles would be done here before the thief had their wind.
   const bool has_time = scheduler_.left_ns() / threads_ >= kit_.job->plan.grid.settling_s * 1e9 / 2;
   const double backlog_ns = scheduler_.backlog_ns();
+  const bool holds_it_back = steal.held_member != Steal::no_member;
   const double kept_ns =
       backlog_ns -
-      1000.0 * threads_ * router_.spare_us(backlog_ns / 1000 / threads_, steal.backlog_us, threads_);
+      (holds_it_back
+           ? spare_for_leader_ns(steal.held_member)
+           : 1000.0 * threads_ * router_.spare_us(backlog_ns / 1000 / threads_, steal.backlog_us, threads_));
   Bytes room;
   while (has_time && scheduler_.backlog_ns() > kept_ns && !exchange_.crowded()) {
     const auto stolen =
-        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns,
-                              (kit_.from_files() ? stolen_fetches_min : stolen_loads_min) * kit_.load_ns());
+        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, (holds_it_back       ? given_fetches_min
+                                                                  : kit_.from_files() ? stolen_fetches_min
+                                                                                      : stolen_loads_min) *
+                                                                     kit_.load_ns());
     if (!stolen) break;
     send(from, stolen->queue, stolen->particles.joined(room));
     hops_ += stolen->particles.bytes() / kit_.particle_bytes;
@@ -323,7 +349,8 @@ job::Workload Dispatcher::workload() const {
   if (kit_.from_files()) {
     costs_.complete(
         workload.members, Costs::Summary::heaviest,
-        std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max));
+        std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max),
+        std::fmod(self_ * std::numbers::phi, 1));
   } else {
     // A member's last few particles may lie in all its bricks. To load those is then most of its work.
     std::set<std::pair<std::uint32_t, field::BrickIndex>> loaded;

@@ -55,6 +55,7 @@ class Dispatcher {
   placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
   void send(NodeId to, QueueKey key, ByteView particles);
   void bring_forth();
+  double spare_for_leader_ns(std::uint32_t member);
   void place_from(Queues& pool, bool are_hops);
 
   const Kit& kit_;
@@ -77,6 +78,9 @@ class Dispatcher {
   std::uint32_t survey_ = 0;
   platform::Instant delivered_until_{};  // as of that survey
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
+  std::map<std::uint32_t, std::pair<std::uint32_t, int>>
+      gifts_;         // by member: a rear window, and thefts in it
+  QueueKey held_at_;  // where this node last waited for a laggard, and asked it for work
   std::uint64_t hops_ = 0;
   double stepped_s_at_cut_ = 0;
   bool dealing_ = false;    // what had been released when the cut came

@@ -31,23 +31,23 @@ struct Queue {
 class Queues {
  public:
   using Map = std::map<QueueKey, Queue>;
+  using WindowBytes = std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t>;  // by member and window
 
-  void add(QueueKey key, ByteView particles) {
-    bytes_ += particles.size();
-    pile_of(key).add(particles);
-  }
+  void add(QueueKey key, ByteView particles) { pile_for(key, particles.size()).add(particles); }
   void adopt(QueueKey key, Bytes particles) {
-    bytes_ += particles.size();
-    pile_of(key).adopt(std::move(particles));
+    Pile& pile = pile_for(key, particles.size());
+    pile.adopt(std::move(particles));
   }
   void adopt(QueueKey key, Pile particles) {
-    bytes_ += particles.bytes();
-    pile_of(key).adopt(std::move(particles));
+    Pile& pile = pile_for(key, particles.bytes());
+    pile.adopt(std::move(particles));
   }
 
   // As Pile::take. An empty queue is removed.
   Pile take(Map::iterator queue, std::size_t bytes) {
     Pile taken = queue->second.particles.take(bytes);
+    const auto window = windows_.try_emplace({queue->first.member, queue->first.window}).first;
+    if ((window->second -= taken.bytes()) == 0) windows_.erase(window);
     if (queue->second.particles.bytes() == 0) queues_.erase(queue);
     bytes_ -= taken.bytes();
     return taken;
@@ -87,13 +87,16 @@ class Queues {
   std::uint64_t made() const { return made_; }  // ever
   bool empty() const { return queues_.empty(); }
   std::size_t bytes() const { return bytes_; }
+  const WindowBytes& window_bytes() const { return windows_; }
   Map::iterator begin() { return queues_.begin(); }
   Map::iterator end() { return queues_.end(); }
   Map::const_iterator begin() const { return queues_.begin(); }
   Map::const_iterator end() const { return queues_.end(); }
 
  private:
-  Pile& pile_of(QueueKey key) {
+  Pile& pile_for(QueueKey key, std::size_t bytes) {
+    bytes_ += bytes;
+    windows_[{key.member, key.window}] += bytes;
     const auto [queue, is_new] = queues_.try_emplace(key);
     if (is_new) ++made_;
     return queue->second.particles;
@@ -101,6 +104,7 @@ class Queues {
 
   std::uint64_t made_ = 0;
   Map queues_;
+  WindowBytes windows_;
   std::size_t bytes_ = 0;
 };
 

@@ -17,6 +17,7 @@ constexpr std::size_t held_queues_max = 256, passed_queues_max = 16;
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
 constexpr std::size_t unfelt_wind_bytes = 64 * MiB, heavy_wind_bytes = 256 * MiB;
 constexpr std::uint32_t lead_windows_max = 6, heavy_lead_windows_max = 3;
+constexpr double stragglers_share_max = 0.1;
 // Where very many nodes share cores, visits and letters are tiny, and one that waits leaves its core to
 // others.
 constexpr std::uint32_t crowded_lead_windows_max = 1;
@@ -77,11 +78,49 @@ void Scheduler::advance_frontier() {
   frontier_ = std::move(frontier);
 }
 
+// Those that were released again after a fault are many windows behind. They come first, and soon catch up.
+void Scheduler::find_rear() {
+  Queues::WindowBytes windows = queues_.window_bytes();
+  for (const auto& [key, particles] : being_stepped_)
+    windows[{key.member, key.window}] += particles * kit_.particle_bytes;
+  std::map<std::uint32_t, double> stragglers_bytes;
+  for (const auto& [at, bytes] : windows)
+    stragglers_bytes[at.first] += stragglers_share_max * static_cast<double>(bytes);
+  own_rear_.clear();
+  for (const auto& [at, bytes] : windows)
+    if ((stragglers_bytes[at.first] -= static_cast<double>(bytes)) <= 0) own_rear_.insert(at);
+  for (auto& [member, window] : own_rear_)
+    window =
+        windows.lower_bound({member, window - std::min<std::uint32_t>(window, lead_max() + 1)})->first.second;
+  rear_ = own_rear_;
+  for (auto& [member, window] : rear_)
+    window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
+}
+
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
 bool Scheduler::has_room() const { return 4 * live_.size() < 3 * supply_.bricks_max(); }
 
 std::size_t Scheduler::live_wind_bytes() const {
   return kit_.from_files() ? live_.size() * kit_.brick_bytes() : 0;
+}
+
+std::uint32_t Scheduler::lead_max() const {
+  return live_wind_bytes() > heavy_wind_bytes ? heavy_lead_windows_max : lead_windows_max;
+}
+
+std::optional<std::uint32_t> Scheduler::member_held_at_lead() const {
+  if (!kit_.from_files() || queues_.empty() || queues_.begin()->second.admitted) return std::nullopt;
+  const QueueKey first = queues_.begin()->first;
+  const auto rear = rear_.find(first.member);
+  return rear != rear_.end() && first.window > rear->second + lead_max() ? std::optional(first.member)
+                                                                         : std::nullopt;
+}
+
+double Scheduler::round_ns(std::uint32_t member) const {
+  double ns = 0;
+  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue)
+    if (queue->first.member == member) ns += work_ns(queue);
+  return ns;
 }
 
 bool Scheduler::is_within_limit(QueueKey key) const {
@@ -100,9 +139,7 @@ bool Scheduler::owes_own_steps() const {
 
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
-  const std::uint32_t frontier = frontier_.at(key.member);
-  if (key.window > frontier + lead_windows_max && live_wind_bytes() > unfelt_wind_bytes) return false;
-  if (key.window > frontier + heavy_lead_windows_max && live_wind_bytes() > heavy_wind_bytes) return false;
+  if (key.window > rear_.at(key.member) + lead_max() && live_wind_bytes() > unfelt_wind_bytes) return false;
   if (key.window > frontier_.at(key.member) + crowded_lead_windows_max && generates_on_shared_core() &&
       exchange_.routes().uses_gateways())
     return false;
@@ -170,7 +207,7 @@ void Scheduler::read_ahead_for_strays(const Work& work) {
   }
 }
 
-double Scheduler::work_ns(Queues::Map::iterator queue) const {
+double Scheduler::work_ns(Queues::Map::const_iterator queue) const {
   const std::size_t particles = queue->second.particles.bytes() / kit_.particle_bytes;
   return static_cast<double>(particles) * costs_.of(queue->first.member, queue->first.brick).visit_ns;
 }
@@ -207,6 +244,7 @@ void Scheduler::survey(platform::Instant now) {
   if (!needs_survey(now)) return;
   tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max * threads_);
   advance_frontier();
+  find_rear();
   while (!fetching_.empty() && fetching_.front().ready()) fetching_.pop_front();
   // Later queues give their leases up, so that the oldest can always have some.
   std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);

@@ -50,6 +50,9 @@ class Scheduler {
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
+  // If nothing more can be stepped until another node has caught up.
+  std::optional<std::uint32_t> member_held_at_lead() const;
+  double round_ns(std::uint32_t member) const;  // to visit each of its waiting particles once
   // Particles that must be stepped here are free to be, and have not been yet.
   bool owes_own_steps() const;
   const job::LegLimits& leg_limits() const { return leg_limits_; }
@@ -57,8 +60,8 @@ class Scheduler {
 
   // By member, of the particles that wait or are being stepped.
   std::map<std::uint32_t, std::uint32_t> oldest_windows() const;
-  // The same, as of the last survey.
-  const std::map<std::uint32_t, std::uint32_t>& surveyed_oldest() const { return surveyed_oldest_; }
+  // The same without a few stragglers, as of the last survey. Other nodes keep within a lead of these.
+  const std::map<std::uint32_t, std::uint32_t>& rear_windows() const { return own_rear_; }
   const std::multimap<QueueKey, std::size_t>& being_stepped() const { return being_stepped_; }  // particles
   // Tells this job's members from others' in exchange::Load.
   std::uint32_t tag_of(std::uint32_t member) const {
@@ -69,7 +72,9 @@ class Scheduler {
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
   bool needs_survey(platform::Instant now);
   void advance_frontier();
+  void find_rear();
   bool has_room() const;
+  std::uint32_t lead_max() const;
   std::size_t live_wind_bytes() const;  // from files
   // To make a brick twice costs nothing on an idle core, whereas to fetch it twice would cost the source.
   bool may_load_twice() const { return !kit_.from_files() && !shares_core_; }
@@ -81,7 +86,7 @@ class Scheduler {
   void read_ahead_for_strays(const Work& work);
   float progress_at(std::uint32_t member, std::uint32_t window) const;
   std::optional<std::uint32_t> passed_over_member() const;
-  double work_ns(Queues::Map::iterator queue) const;
+  double work_ns(Queues::Map::const_iterator queue) const;
 
   const Kit& kit_;
   supply::JobSupply& supply_;
@@ -98,9 +103,10 @@ class Scheduler {
   BrickSet live_{kit_.job->timeline.dt < 0};  // asked for, and not behind the frontier
   std::deque<supply::Lease> fetching_;        // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
-  std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
-  std::vector<QueueKey> candidates_;  // the next is last
-  QueueKey last_held_;                // no later queue has a lease
+  std::map<std::uint32_t, std::uint32_t> surveyed_oldest_, own_rear_;
+  std::map<std::uint32_t, std::uint32_t> rear_;  // like `frontier_`, but without the stragglers that are here
+  std::vector<QueueKey> candidates_;             // the next is last
+  QueueKey last_held_;                           // no later queue has a lease
   std::size_t tasks_until_survey_ = 0;
   std::optional<std::pair<std::uint64_t, std::uint64_t>> surveyed_changes_;
   platform::Instant surveyed_at_{};

@@ -137,7 +137,8 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
 
 bool Detector::is_late(const Node& node, const Climate& climate) {
   // Among many nodes some always stall a little, and letters wait about as long anyway.
-  const Duration unfelt = std::clamp<Duration>(700us * climate.alive, stalled_max, 70ms);
+  const Duration unfelt =
+      std::clamp<Duration>(3ms * (static_cast<int>(climate.alive) - 32), stalled_max, 200ms);
   return node.lateness.stalled > std::max({unfelt, slow_lateness_factor * climate.usual, climate.strain / 2});
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
+#include "control/coordinator/starvation.hpp"
 #include "job/pools.hpp"
 
 namespace tidewright::control {
@@ -15,14 +16,15 @@ constexpr Duration settled_after =
     10s;  // a home that turns slow later than this was not made so by a new shard
 // Moved shards fall behind, and all the others wait for them. A slow home costs less than that in this time.
 constexpr Duration passing_slowness = 2s;
+constexpr std::uint32_t legs_worth_a_move = 6;  // from a starved home
 
 }  // namespace
 
 // Deals shards to the least loaded nodes.
 class Homes::Chooser {
  public:
-  Chooser(const Homes& homes, const membership::View& view)
-      : homes_(homes), view_(view), shards_(view.members.size()), sums_(shards_.size()) {
+  Chooser(const Homes& homes, const membership::View& view, std::span<const double> weights)
+      : homes_(homes), view_(view), weights_(weights), shards_(view.members.size()), sums_(shards_.size()) {
     for (std::uint32_t index = 0; index < homes.shards_.size(); ++index) {
       const Shard& shard = homes.shards_[index];
       if (shard.ordered) add(shard.chosen, index, 1);
@@ -65,7 +67,8 @@ class Homes::Chooser {
             ? job::Pools(job.teams(), shards_.size()).home_of(shard / each, shard % each, each)
             : (shard + 0.5) / shards;
     const NodeId node = row_[static_cast<std::size_t>(place * static_cast<double>(row_.size()))];
-    if (is_full(node, shard) || is_stocked(node, shard)) return choose(shard, {}, no_node);
+    if (weights_[node] < 1 || is_full(node, shard) || is_stocked(node, shard))
+      return choose(shard, {}, no_node);
     add(node, shard, 1);
     return node;
   }
@@ -80,7 +83,7 @@ class Homes::Chooser {
 
   // If another node would be clearly less loaded with a shard than `home` is, takes one off `home`.
   bool relieve(NodeId home, std::uint32_t shard) {
-    if (std::get<double>(*queue_.begin()) >= static_cast<double>(shards_[home]) / threads_of(home))
+    if (std::get<double>(*queue_.begin()) >= static_cast<double>(shards_[home]) / capacity_of(home))
       return false;
     add(home, shard, -1);
     return true;
@@ -90,10 +93,11 @@ class Homes::Chooser {
   using Queue = std::set<std::tuple<double, std::uint64_t, NodeId>>;
 
   int threads_of(NodeId node) const { return std::max<int>(view_.members[node].threads, 1); }
+  double capacity_of(NodeId node) const { return threads_of(node) * weights_[node]; }
 
   // Ties go round from a node that depends on the job, so that small jobs do not all share one home.
   Queue::value_type place_of(NodeId node) const {
-    return {(shards_[node] + 1.0) / threads_of(node), (node + homes_.id_ % shards_.size()) % shards_.size(),
+    return {(shards_[node] + 1.0) / capacity_of(node), (node + homes_.id_ % shards_.size()) % shards_.size(),
             node};
   }
 
@@ -119,12 +123,14 @@ class Homes::Chooser {
 
   const Homes& homes_;
   const membership::View& view_;
+  std::span<const double> weights_;
   std::vector<std::uint32_t> shards_, sums_;  // by NodeId: all its shards, and the sum shards among them
   Queue queue_;
   std::vector<NodeId> row_;  // once for each thread
 };
 
-Homes::Homes(JobId id, const job::Job& outline) : id_(id), outline_(outline), shards_(outline.shards()) {}
+Homes::Homes(JobId id, const job::Job& outline)
+    : id_(id), outline_(outline), shards_(outline.shards()), foremost_legs_(outline.field.members) {}
 
 void Homes::report(NodeId node, const std::vector<std::uint32_t>& shards, const Census& census) {
   std::vector<std::uint32_t>& before = reported_[node];
@@ -314,6 +320,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
   const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);
+  const std::vector<double> weights = home_weights(census.view, census.nodes);
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
   has_holes_ = lacks_room_ = false;
@@ -336,8 +343,14 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (slow != seen.slow_since.has_value())
       shards_.edit(index).slow_since = slow ? std::optional(census.now) : std::nullopt;
     const bool homeless = needs_home(seen, census, present > 0);
-    if (!homeless && !(spread && seen.homes.size() == 1 && !seen.ordered && first_leg + 2 < legs)) continue;
-    if (!chooser) chooser.emplace(*this, census.view);
+    std::uint32_t& foremost = foremost_legs_[outline_.member_of_shard(index)];
+    const std::uint32_t stored = std::min(first_leg, catalog.cover(index).first_single);
+    foremost = std::max(foremost, stored);
+    const bool may_move = seen.homes.size() == 1 && !seen.ordered && first_leg + 2 < legs;
+    const bool lags = may_move && weights[seen.homes.front()] < 1 && stored + 2 <= foremost &&
+                      foremost + legs_worth_a_move <= legs;
+    if (!homeless && !(spread && may_move) && !lags) continue;
+    if (!chooser) chooser.emplace(*this, census.view, weights);
     // An order that was lost must not take the room that is needed to give it again.
     if (homeless && seen.ordered) {
       chooser->withdraw(seen.chosen, index);

@@ -76,6 +76,7 @@ class Homes {
   JobId id_;
   const job::Job& outline_;
   Sparse<Shard> shards_;
+  std::vector<std::uint32_t> foremost_legs_;  // by member: the most that any shard has stored
   std::map<NodeId, std::vector<std::uint32_t>> reported_;
   std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
   std::size_t present_ = 0;

@@ -76,11 +76,11 @@ TEST_F(FourOwners, ANodeThatHasTimedOnlyStragglersDoesNotSkewTheCut) {
   EXPECT_TRUE(propose().cut.trees.at(0).shed.empty());
 }
 
-TEST_F(FourOwners, CrowdsGoBackOnlyToOwnersThatShedNothing) {
+TEST_F(FourOwners, CrowdsThatAreNotShedGoBackToTheirOwners) {
   hold(1, 0, 10);
   hold(1, 9, 10);
   hold(1, 10, 1000);
-  EXPECT_EQ(propose().cut.trees.at(0).recalled, std::vector<field::BrickIndex>{0});
+  EXPECT_EQ(propose().cut.trees.at(0).recalled, (std::vector<field::BrickIndex>{0, 9, 10}));
 }
 
 TEST_F(FourOwners, ASlowNodeShedsWhatItCannotStep) {
@@ -103,12 +103,13 @@ TEST_F(FourOwners, ANodeThatMayNotStepIsPassedOver) {
 TEST_F(FourOwners, MembersKeepTheirSpansUntilTheirWorkDiffersMuch) {
   for (NodeId member = 0; member < 4; ++member) hold(member, 0, member == 1 ? 120 : 100, member);
   const job::Cut first = propose(4).cut;
-  EXPECT_EQ(first.trees.at(0).owners, (job::NodeSpan{0, 1}));
-  EXPECT_EQ(first.trees.at(1).owners, (job::NodeSpan{1, 2}));
+  EXPECT_EQ(first.trees.at(0).owners.span, (job::NodeSpan{0, 1}));
+  EXPECT_EQ(first.trees.at(1).owners.span, (job::NodeSpan{1, 2}));
   reports.erase(0);
   reports.erase(2);
   const job::Cut second = propose(4, first).cut;
-  for (const std::uint32_t member : {1, 3}) EXPECT_EQ(second.trees.at(member).owners, (job::NodeSpan{0, 4}));
+  for (const std::uint32_t member : {1, 3})
+    EXPECT_EQ(second.trees.at(member).owners.span, (job::NodeSpan{0, 4}));
   reports.erase(3);
   EXPECT_FALSE(propose(4, second).moves_members);
 }

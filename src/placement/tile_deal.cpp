@@ -1,0 +1,129 @@
+#include "placement/tile_deal.hpp"
+
+#include <algorithm>
+
+namespace tidewright::placement {
+namespace {
+
+constexpr std::size_t tiles_per_node_min = 2;
+constexpr double heaviest_over_mean_max = 2;
+constexpr int bisections = 24;
+// Of a node's share. A move reads a few snapshots of the tile again, and the shares are only roughly known.
+constexpr double overload_min = 1.1, gain_min = 1.05;
+
+struct Tile {
+  NodeId owner = no_node;
+  double cost = 0;
+};
+using Tiles = std::map<std::pair<std::uint32_t, job::TileKey>, Tile>;  // by member and key
+
+Tiles weigh_tiles(std::span<const OwnedBrick> bricks, bool with_crowds) {
+  Tiles tiles;
+  for (const OwnedBrick& brick : bricks) {
+    Tile& tile = tiles[{brick.member, brick.tile}];
+    tile.owner = brick.owner;
+    tile.cost += brick.reading + (with_crowds || !brick.is_dense() ? brick.stepping : brick.sending);
+  }
+  return tiles;
+}
+
+void take_owners(const Tiles& tiles, std::span<OwnedBrick> bricks) {
+  for (OwnedBrick& brick : bricks) brick.owner = tiles.at({brick.member, brick.tile}).owner;
+}
+
+std::vector<Share> shares_within(std::span<const Share> nodes, job::NodeSpan span) {
+  std::vector<Share> within;
+  for (const auto [node, size] : nodes)
+    if (const double part = std::min<double>(span.to, node + 1) - std::max<double>(span.from, node); part > 0)
+      within.push_back({node, part * size});
+  return within;
+}
+
+// Fills the nodes in turn up to a level. Returns whether all the tiles found room.
+bool fill(std::span<const Share> nodes, double level, Tiles& tiles) {
+  auto tile = tiles.begin();
+  for (const auto [node, size] : nodes)
+    for (double room = level * size; tile != tiles.end() && tile->second.cost <= room; ++tile) {
+      room -= tile->second.cost;
+      tile->second.owner = node;
+    }
+  return tile == tiles.end();
+}
+
+struct Owner {
+  NodeId node = no_node;
+  double size = 0, cost = 0;
+  std::vector<Tile*> tiles;  // that it may give up
+
+  double level_with(double more) const { return (cost + more) / size; }
+};
+
+// Returns whether any tile was worth moving.
+bool move_a_tile(Owner& from, std::span<Owner> owners) {
+  if (from.tiles.empty()) return false;
+  const double usual = from.cost / static_cast<double>(from.tiles.size());
+  Owner& to = *std::ranges::min_element(owners, {}, [&](const Owner& its) { return its.level_with(usual); });
+  const auto level_after = [&](const Tile* tile) {
+    return std::max(from.level_with(-tile->cost), to.level_with(tile->cost));
+  };
+  const auto best = std::ranges::min_element(from.tiles, {}, level_after);
+  if (level_after(*best) * gain_min > from.level_with(0)) return false;
+  (*best)->owner = to.node;
+  to.cost += (*best)->cost;
+  from.cost -= (*best)->cost;
+  from.tiles.erase(best);
+  return true;
+}
+
+}  // namespace
+
+void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span) {
+  const std::vector<Share> owners = shares_within(nodes, span);
+  Tiles tiles = weigh_tiles(bricks, true);
+  double cost = 0, heaviest = 0;
+  for (const auto& [key, tile] : tiles) {
+    cost += tile.cost;
+    heaviest = std::max(heaviest, tile.cost);
+  }
+  if (owners.size() < 2 || tiles.size() < tiles_per_node_min * owners.size() ||
+      heaviest * static_cast<double>(tiles.size()) > heaviest_over_mean_max * cost)
+    return;
+  double low = 0, high = 2 * cost / std::ranges::max(owners, {}, &Share::size).size;
+  for (int turn = 0; turn < bisections; ++turn) {
+    const double middle = (low + high) / 2;
+    (fill(owners, middle, tiles) ? high : low) = middle;
+  }
+  fill(owners, high, tiles);
+  take_owners(tiles, bricks);
+}
+
+void relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
+                    const std::map<NodeId, double>& unlisted) {
+  std::vector<Owner> owners;
+  double sizes = 0, all_cost = 0;
+  for (const auto [node, size] : nodes) sizes += owners.emplace_back(Owner{node, size}).size;
+  for (const OwnedBrick& brick : bricks) all_cost += brick.reading + brick.stepping;
+  Tiles tiles = weigh_tiles(bricks, false);
+  for (auto& [key, tile] : tiles) {
+    const auto owner = std::ranges::lower_bound(owners, tile.owner, {}, &Owner::node);
+    if (owner == owners.end() || owner->node != tile.owner) continue;
+    owner->cost += tile.cost;
+    owner->tiles.push_back(&tile);
+  }
+  // What a node did not list is sparse, and so lies in its own tiles.
+  for (Owner& owner : owners) {
+    const auto more = unlisted.find(owner.node);
+    if (more == unlisted.end()) continue;
+    for (Tile* tile : owner.tiles) tile->cost *= 1 + more->second / owner.cost;
+    owner.cost += more->second;
+    all_cost += more->second;
+  }
+
+  std::ranges::stable_sort(owners, std::greater(), [](const Owner& owner) { return owner.level_with(0); });
+  for (Owner& owner : owners)
+    while (owner.level_with(0) > overload_min * all_cost / sizes)
+      if (!move_a_tile(owner, owners)) break;
+  take_owners(tiles, bricks);
+}
+
+}  // namespace tidewright::placement
