@@ -55,9 +55,8 @@ struct Cut {
     Ownership owners;
     std::vector<field::BrickIndex> shed;
     std::vector<field::BrickIndex> recalled;  // those whose crowds are to go back to their owners, in order
-    std::vector<NodeId> keepers;              // whose crowds stay with them in any brick, in order
 
-    void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled, keepers); }
+    void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled); }
   };
 
   std::uint32_t version = 0;            // it only rises; 0 before the first

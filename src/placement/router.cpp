@@ -99,20 +99,18 @@ NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
   return self_;
 }
 
-// Besides those that the cut left here, one may have moved into a brick since the reports, and would bury its
-// owner.
-bool Router::is_crowd_that_stays(const Batch& batch) const {
+// A crowd may have moved into a brick since the reports, and would bury its owner.
+bool Router::is_unforeseen_crowd(const Batch& batch) const {
   const auto tree = cut_.trees.find(batch.member);
   return job_.plan.grid.has_owners() && tree != cut_.trees.end() && !is_left_out(batch.member) &&
          batch.work_us * fetch_share_max >= load_us_ &&
-         (std::ranges::binary_search(tree->second.keepers, self_) ||
-          (!std::ranges::binary_search(tree->second.shed, batch.brick) &&
-           !std::ranges::binary_search(tree->second.recalled, batch.brick)));
+         !std::ranges::binary_search(tree->second.shed, batch.brick) &&
+         !std::ranges::binary_search(tree->second.recalled, batch.brick);
 }
 
 std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced) {
   parts_.clear();
-  if (is_displaced && is_crowd_that_stays(batch)) return parts_ = {{self_, batch.particles}};
+  if (is_displaced && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
   const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
   // Rounding from a random offset gives each owner its share on average, however small the batch.
   double end = std::uniform_real_distribution()(random_);

@@ -75,7 +75,7 @@ class Router {
   };
 
   std::span<const NodeId> nodes_of(std::uint32_t member) const;
-  bool is_crowd_that_stays(const Batch& batch) const;
+  bool is_unforeseen_crowd(const Batch& batch) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
   NodeId stand_in_for(NodeId lost, std::uint32_t member);

@@ -22,8 +22,7 @@ struct OwnedBrick {
   job::TileKey tile = 0;
 
   // So much work stays where it is, and has its wind sent to it.
-  bool is_crowd(double work) const { return work * fetch_share_max > 2 * sending; }
-  bool is_dense() const { return is_crowd(stepping); }
+  bool is_dense() const { return stepping * fetch_share_max > 2 * sending; }
 };
 
 struct Shedding {

@@ -13,9 +13,6 @@ namespace {
 // Of the cost of getting a brick from another node: what the owner spends on reading it, and what each of
 // the two spends on sending it.
 constexpr double reading_share = 0.25, sending_share = 0.5;
-// A node keeps its crowds unless it has this much of the mean cost, or they have scattered until fetching
-// their wind costs it this part of their steps. To move them all would stall every node.
-constexpr double kept_load_max = 1.1, kept_sending_max = 0.08;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -118,40 +115,6 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
   }
 }
 
-void TileCutter::keep_crowds(const job::Cut& before, const std::map<NodeId, double>& costs_now,
-                             std::span<OwnedBrick> bricks, std::map<NodeId, double>& fixed,
-                             job::Cut& cut) const {
-  double all_cost = 0, threads = 0;
-  for (const auto& [node, cost] : costs_now) all_cost += cost;
-  for (const Share& node : shares_) threads += node.size;
-  for (auto& [member, tree] : cut.trees) {
-    if (!before.trees.contains(member) || before.trees.at(member).owners.span != tree.owners.span) continue;
-    const std::span its_bricks = std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member);
-    std::map<NodeId, std::vector<std::pair<OwnedBrick*, double>>> crowds;
-    for (const auto [index, node, stepping] : work_.at(member).holdings) {
-      OwnedBrick& brick = *std::ranges::lower_bound(its_bricks, index, {}, &OwnedBrick::brick);
-      if (brick.is_crowd(stepping)) crowds[node].emplace_back(&brick, stepping);
-    }
-    for (const auto& [node, its] : crowds) {
-      const auto share = std::ranges::lower_bound(shares_, node, {}, &Share::node);
-      if (share == shares_.end() || share->node != node ||
-          costs_now.at(node) > kept_load_max * all_cost / threads * share->size)
-        continue;
-      double unaffordable = 0;
-      for (const auto& [brick, stepping] : its)
-        unaffordable += (brick->owner == node ? 0 : brick->sending) - kept_sending_max * stepping;
-      if (unaffordable > 0) continue;
-      tree.keepers.push_back(node);
-      for (const auto& [brick, stepping] : its) {
-        const double sending = brick->owner == node ? 0 : brick->sending;
-        brick->stepping = std::max(brick->stepping - stepping, 0.0);
-        fixed[node] += stepping + sending;
-        fixed[brick->owner] += sending;
-      }
-    }
-  }
-}
-
 void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const {
   if (shedding.takers.empty()) return;
   std::map<std::uint32_t, std::vector<WeightedBrick>> bricks;
@@ -196,9 +159,7 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
   for (const auto& [node, stepping] : unlisted) costs_now[node] += stepping;
   for (const auto [node, threads] : shares_)
     next.cost_now_s = std::max(next.cost_now_s, costs_now[node] / threads);
-  std::map<NodeId, double> fixed = unlisted;
-  keep_crowds(before, costs_now, bricks, fixed, next.cut);
-  const Shedding shedding = plan_shedding(bricks, shares_, fixed);
+  const Shedding shedding = plan_shedding(bricks, shares_, unlisted);
   divide(shedding, before, next.cut);
   for (const OwnedBrick& brick : bricks)
     if (brick.stepping > 2 * brick.sending) next.cut.trees.at(brick.member).recalled.push_back(brick.brick);

@@ -49,9 +49,6 @@ class TileCutter {
   // Changes the owners of `bricks` too.
   void deal_tiles(const job::Cut& before, const std::map<NodeId, double>& unlisted,
                   std::span<OwnedBrick> bricks, job::Cut& cut) const;
-  // Takes the crowds that are to stay where they are out of `bricks`, and adds them to `fixed`.
-  void keep_crowds(const job::Cut& before, const std::map<NodeId, double>& costs_now,
-                   std::span<OwnedBrick> bricks, std::map<NodeId, double>& fixed, job::Cut& cut) const;
   void divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const;
 
   const job::Plan& plan_;

@@ -24,6 +24,7 @@ bool CutWatcher::on_pulse(JobId id, const job::Pulse& pulse) {
   const job::Cut before = std::exchange(cuts_[id], *pulse.cut);
   for (const auto& [member, tree] : pulse.cut->trees) {
     if (!tree.shed.empty()) note("bricks were shed by their owners");
+    if (!tree.owners.dealt.empty()) note("tiles were dealt to other nodes than their fixed owners");
     if (before.trees.contains(member) && before.trees.at(member).owners.span != tree.owners.span)
       note("a member's tiles passed to other owners");
   }

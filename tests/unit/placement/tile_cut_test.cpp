@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "placement/owners.hpp"
+
 namespace tidewright::placement {
 namespace {
 
@@ -112,6 +114,65 @@ TEST_F(FourOwners, MembersKeepTheirSpansUntilTheirWorkDiffersMuch) {
     EXPECT_EQ(second.trees.at(member).owners.span, (job::NodeSpan{0, 4}));
   reports.erase(3);
   EXPECT_FALSE(propose(4, second).moves_members);
+}
+
+// Sixteen rows, which go round the four nodes unless they are dealt.
+struct SixteenTiles : FourOwners {
+  SixteenTiles() { plan.grid.counts[1] = 16; }
+
+  std::vector<NodeId> owners_by(const job::Cut& cut) const {
+    std::vector<NodeId> owners(16);
+    for (int row = 0; row < 16; ++row)
+      owners[row] =
+          owner_of(plan.grid, 0, {0, 16 * row, 0}, cut.trees.at(0).owners, 4, [](NodeId) { return true; });
+    return owners;
+  }
+  // Leaves the reports that would follow it.
+  job::Cut first_cut(field::BrickIndex rows) {
+    for (field::BrickIndex brick = 0; brick < 8 * rows; ++brick) hold(0, brick, 1);
+    job::Cut cut = propose().cut;
+    for (auto& [node, workload] : reports) workload.members.clear();
+    for (field::BrickIndex brick = 0; brick < 8 * rows; ++brick) hold(owners_by(cut)[brick / 8], brick, 1);
+    return cut;
+  }
+
+  const std::vector<NodeId> fixed{0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3};
+};
+
+TEST_F(SixteenTiles, ThoseThatAreEvenlyFilledAreDealtInRunsAndEmptyOnesKeepTheirOwners) {
+  const job::Cut cut = first_cut(12);
+  EXPECT_EQ(owners_by(cut), (std::vector<NodeId>{0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 0, 1, 2, 3}));
+  EXPECT_EQ(cut.trees.at(0).owners.dealt.size(), 4);
+  EXPECT_TRUE(cut.trees.at(0).shed.empty());
+  EXPECT_EQ(owners_by(propose(1, cut).cut), owners_by(cut));
+}
+
+TEST_F(SixteenTiles, APlumeKeepsTheFixedOwners) {
+  hold(0, 3, 100);
+  EXPECT_EQ(owners_by(first_cut(16)), fixed);
+}
+
+TEST_F(SixteenTiles, NoneIsDealtWhileAnyNodeSharesItsWind) {
+  const job::Cut cut = first_cut(16);
+  reports[2].shares_wind = true;
+  EXPECT_EQ(owners_by(propose().cut), fixed);
+  EXPECT_EQ(owners_by(propose(1, cut).cut), fixed);
+}
+
+TEST_F(SixteenTiles, ASlowOwnerGivesUpWholeTilesAndNoOthersMove) {
+  const job::Cut cut = first_cut(16);
+  shares[1].size = 0.25;
+  const job::Cut next = propose(1, cut).cut;
+  const std::vector<NodeId> before = owners_by(cut), after = owners_by(next);
+  EXPECT_EQ(std::ranges::count(after, 1), 1);
+  for (int row = 0; row < 16; ++row) EXPECT_TRUE(before[row] == 1 || before[row] == after[row]);
+  EXPECT_TRUE(next.trees.at(0).shed.empty());
+}
+
+TEST_F(SixteenTiles, ANodeThatIsPassedOverReadsNone) {
+  const job::Cut cut = first_cut(16);
+  shares.erase(shares.begin() + 1);
+  EXPECT_EQ(std::ranges::count(owners_by(propose(1, cut).cut), 1), 0);
 }
 
 }  // namespace

@@ -24,5 +24,15 @@ TEST(Availability, ABusyNodeHasWhatItsStepsGet) {
 
 TEST(Availability, ANodeWithLittleWorkDoesNotSeemSlow) { EXPECT_GT(settled(1, 100us), 0.6); }
 
+TEST(Availability, AStarvedNodeSeemsSlowEvenWhenIdleUntilThatIsForgotten) {
+  Availability availability(8);
+  EXPECT_EQ(availability.efficiency({}), 0);
+  for (int task = 0; task < 10'000; ++task) availability.note_task(1ms, 4ms);
+  availability.note_tasks(0, platform::Instant(1min));
+  EXPECT_NEAR(availability.efficiency(platform::Instant(2min)), 0.25, 0.01);
+  EXPECT_LT(availability.value(), 0.25);
+  EXPECT_EQ(availability.efficiency(platform::Instant(1h)), 0);
+}
+
 }  // namespace
 }  // namespace tidewright::node
