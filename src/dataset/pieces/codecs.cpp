@@ -107,10 +107,7 @@ Access access_with(const Codecs& codecs) {
 Scratch::Scratch(Pages& pages, std::size_t bytes) : size_(bytes) {
   const std::size_t step = std::max(std::bit_floor(bytes) / 4, sizeof(float));
   const std::size_t floats = divide_up(bytes, step) * step / sizeof(float);
-  if (bytes <= 16 * MiB)
-    memory_ = pages.allocate(floats, floats);
-  else
-    memory_.reset(new float[floats], std::default_delete<float[]>());
+  memory_ = pages.allocate(floats, floats);
 }
 
 Result<ByteView> decode_up_to(std::span<const Codec> codecs, ByteView bytes, std::size_t decoded_bytes,

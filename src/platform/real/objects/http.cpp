@@ -63,7 +63,7 @@ const char* ca_file_for(const HttpRequest& request) {
                            "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
                            "/etc/ssl/ca-bundle.pem",  // SUSE
                            "/etc/ssl/cert.pem"}) {
-    if (path != nullptr && ::access(path, F_OK) == 0) return path;
+    if (path != nullptr && *path != 0 && ::access(path, F_OK) == 0) return path;
   }
   return nullptr;
 }
@@ -94,10 +94,9 @@ std::size_t on_body(char* bytes, std::size_t /*one*/, std::size_t size, void* co
   return transfer.ended_by_sink ? CURL_WRITEFUNC_ERROR : size;
 }
 
-// Returns the list of headers, which must outlive the transfer.
+// The handle is new, or was reset. Returns the list of headers, which must outlive the transfer.
 curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* cookies) {
   const auto set = [&](CURLoption option, auto value) { curl().easy_setopt(transfer.handle, option, value); };
-  curl().easy_reset(transfer.handle);
   set(CURLOPT_URL, request.url.c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_NOBODY, long{request.head});
@@ -112,8 +111,10 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* co
   set(CURLOPT_WRITEFUNCTION, on_body);
   set(CURLOPT_WRITEDATA, &transfer);
   if (!request.range.empty()) set(CURLOPT_RANGE, request.range.c_str());
-  set(CURLOPT_CAINFO, ca_file_for(request));
-  if (const char* folder = variable("SSL_CERT_DIR")) set(CURLOPT_CAPATH, folder);
+  if (!request.url.starts_with("http:")) {
+    set(CURLOPT_CAINFO, ca_file_for(request));
+    if (const char* folder = variable("SSL_CERT_DIR")) set(CURLOPT_CAPATH, folder);
+  }
   if (request.browses) {
     TW_CHECK(request.headers.empty() && !request.signing);
     set(CURLOPT_NETRC, long{CURL_NETRC_OPTIONAL});
