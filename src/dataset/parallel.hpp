@@ -26,17 +26,19 @@ void in_parallel(std::size_t count, std::size_t threads_max, const auto& work, s
 }
 
 // The same for work that may fail. It gives the error of the first piece that did, and leaves out later ones.
-Result<> try_in_parallel(std::size_t count, std::size_t threads_max, const auto& work) {
+Result<> try_in_parallel(std::size_t count, std::size_t threads_max, const auto& work,
+                         std::size_t each_min = 4) {
   std::mutex mutex;
   std::atomic<std::size_t> failed = count;
   Result<> outcome;
-  in_parallel(count, threads_max, [&](std::size_t piece) {
+  const auto attempt = [&](std::size_t piece) {
     if (piece > failed) return;
     Result<> done = work(piece);
     if (done) return;
     const std::scoped_lock lock(mutex);
     if (piece < failed) failed = piece, outcome = std::move(done);
-  });
+  };
+  in_parallel(count, threads_max, attempt, each_min);
   return outcome;
 }
 

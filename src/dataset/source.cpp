@@ -25,7 +25,7 @@ Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::siz
       bytes_max_(slab_bytes_max),
       threads_(is_remote(bricks.field().files) ? threads_max : std::min(threads, threads_max)),
       objects_(platform::make_objects()),
-      dataset_({std::shared_ptr<void>(), &bricks.field()}) {}
+      dataset_({std::shared_ptr<void>(), &bricks.field()}, piece_scratch_bytes_max) {}
 
 Result<> Source::fill(BrickKey key, float* values, bool is_last) {
   if (bricks_.field().flow != Flow::files) {
@@ -45,10 +45,15 @@ Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values
   return {};
 }
 
-Result<> Source::paste(BrickKey key, const std::vector<Part>& parts, float* values, bool is_last) {
+Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, bool is_last) {
   std::set<SlabKey> wanted;
   std::map<SlabKey, int> parts_left;
   for (const Part& part : parts) wanted.insert(part.slab), ++parts_left[part.slab];
+  // If there is room for all, threads begin on different variables, and do not wait for one piece.
+  std::size_t bytes = 0;
+  for (const SlabKey slab : wanted) bytes += field::Slabs(bricks_.field(), slab).bytes();
+  if (bytes <= bytes_max_ / 2)
+    std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.slab.slab; });
   return try_in_parallel(parts.size(), threads_, [&](std::size_t i) {
     const SlabKey of = parts[i].slab;
     return slab_of(of, wanted).map([&](const SharedSlab& slab) {
@@ -65,6 +70,7 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
   std::unique_lock lock(mutex_);
   std::vector<SlabKey> keys;
   std::size_t bytes = 0;
+  const std::size_t scratch = dataset_.scratch_bytes(key);
   for (;; was_read_.wait(lock)) {
     if (const auto found = by_key_.find(key); found != by_key_.end()) {
       by_age_.splice(by_age_.end(), by_age_, found->second);
@@ -72,15 +78,19 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
     }
     if (being_read_.contains(key)) continue;
     keys = worth_reading_with(key, wanted);
-    bytes = keys.size() * field::Slabs(bricks_.field(), key).bytes() + dataset_.scratch_bytes(key);
-    if (being_read_.empty() || bytes_being_read_ + bytes <= bytes_max_ / 2) break;
+    bytes = keys.size() * field::Slabs(bricks_.field(), key).bytes();
+    if (being_read_.empty() ||
+        (bytes_being_read_ + bytes <= bytes_max_ / 2 && scratch_bytes_ + scratch <= all_scratch_bytes_max))
+      break;
   }
   bytes_being_read_ += bytes;
+  scratch_bytes_ += scratch;
   // Even if memory runs out, nobody is left waiting.
   const std::shared_ptr<void> turn(nullptr, [&](void*) {
     if (!lock) lock.lock();
     for (const SlabKey each : keys) being_read_.erase(each);
     bytes_being_read_ -= bytes;
+    scratch_bytes_ -= scratch;
     was_read_.notify_all();
   });
   being_read_.insert(keys.begin(), keys.end());
@@ -92,8 +102,8 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
   return read->front();
 }
 
-// Of the member's slabs that are decoded anyway, as many as half fill the cache: `key`, those that the
-// brick wants next, and then the nearest.
+// Of the member's slabs that are decoded anyway, as many as half fill the cache: `key`, and those that the
+// brick wants next. Then the nearest, up to their variable's share of that half.
 std::vector<SlabKey> Source::worth_reading_with(SlabKey key, const std::set<SlabKey>& wanted) const {
   const field::Description& field = bricks_.field();
   const field::Slabs slabs(field, key);
@@ -105,11 +115,15 @@ std::vector<SlabKey> Source::worth_reading_with(SlabKey key, const std::set<Slab
     return other.member != key.member || other.snapshot - first >= snapshots || by_key_.contains(other) ||
            being_read_.contains(other);
   });
+  const auto is_next = [&](SlabKey other) { return other >= key && wanted.contains(other); };
   std::ranges::sort(keys, {}, [&](SlabKey other) {
-    const bool is_next = other >= key && wanted.contains(other);
-    return std::tuple(!is_next, std::abs(std::int64_t{other.slab} - key.slab), other);
+    return std::tuple(!is_next(other), std::abs(std::int64_t{other.slab} - key.slab), other);
   });
-  keys.resize(std::clamp<std::size_t>(bytes_max_ / 2 / slabs.bytes(), 1, keys.size()));
+  const std::size_t room = bytes_max_ / 2 / slabs.bytes();
+  const std::size_t share = std::uint64_t{slabs.count()} * (bytes_max_ / 2) / field.snapshot_bytes();
+  const auto count =
+      std::clamp<std::size_t>(std::ranges::count_if(keys, is_next), std::min(share, room), room);
+  keys.resize(std::clamp<std::size_t>(count, 1, keys.size()));
   return keys;
 }
 

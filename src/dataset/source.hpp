@@ -11,6 +11,9 @@
 
 namespace tidewright::dataset {
 
+// For decoding, where no --field-memory rules. A larger piece is decoded a part at a time, in thrice as long.
+constexpr std::size_t piece_scratch_bytes_max = 64 * MiB, all_scratch_bytes_max = 256 * MiB;
+
 // Safe on any thread. The bricks must outlive it.
 class Source {
  public:
@@ -27,8 +30,7 @@ class Source {
  private:
   using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
 
-  Result<> paste(field::BrickKey key, const std::vector<field::Part>& parts, float* values,
-                 bool is_last = false);
+  Result<> paste(field::BrickKey key, std::vector<field::Part> parts, float* values, bool is_last = false);
   Result<field::SharedSlab> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
   std::vector<field::SlabKey> worth_reading_with(field::SlabKey key,
                                                  const std::set<field::SlabKey>& wanted) const;
@@ -43,7 +45,7 @@ class Source {
   std::mutex mutex_;  // for all that follows
   std::condition_variable was_read_;
   std::set<field::SlabKey> being_read_;
-  std::size_t bytes_being_read_ = 0;
+  std::size_t bytes_being_read_ = 0, scratch_bytes_ = 0;
   Kept by_age_;
   std::map<field::SlabKey, Kept::iterator> by_key_;
   std::size_t bytes_ = 0;

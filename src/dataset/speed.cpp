@@ -4,8 +4,8 @@
 #include <cmath>
 #include <map>
 
-#include "dataset/dataset.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/source.hpp"
 #include "field/grids/locator.hpp"
 #include "field/maths.hpp"
 
@@ -17,7 +17,7 @@ namespace maths = field::maths;
 
 constexpr std::uint32_t slabs_sampled_max = 32;  // for each component
 constexpr std::uint64_t bytes_sampled_max = 8 * MiB;
-constexpr std::size_t threads = 8;
+constexpr std::size_t threads_max = 8;
 // Cells narrow to nothing at a pole, and a halo wide enough for them would be wasted everywhere else.
 constexpr double latitude_max = 70;
 
@@ -57,7 +57,7 @@ double speed_max_in(const Slab& slab, const Description& field, int axis) {
 
 Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Description& field,
                                       std::uint32_t snapshot) {
-  const Dataset dataset({std::shared_ptr<void>(), &field});
+  const Dataset dataset({std::shared_ptr<void>(), &field}, piece_scratch_bytes_max);
   std::map<SlabKey, std::vector<SlabKey>> by_piece;  // so that none is decoded twice
   for (std::uint32_t axis = 0; axis < field.wind_components; ++axis) {
     if (field.axes[axis].points.size() < 2) continue;
@@ -81,9 +81,12 @@ Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Descript
   };
   const std::vector pieces(by_piece.begin(), by_piece.end());
   std::vector<double> speeds(pieces.size());
-  TW_TRY(try_in_parallel(pieces.size(), threads, [&](std::size_t i) {
+  std::size_t scratch = 1;
+  for (const auto& [leader, keys] : pieces) scratch = std::max(scratch, dataset.scratch_bytes(leader));
+  const auto sample = [&](std::size_t i) {
     return speed_in(pieces[i].second).map([&](double speed) { speeds[i] = speed; });
-  }));
+  };
+  TW_TRY(try_in_parallel(pieces.size(), std::min(threads_max, all_scratch_bytes_max / scratch), sample, 1));
   field::Vec fastest{};
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     double& along = fastest[pieces[i].second[0].variable];

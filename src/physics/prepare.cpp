@@ -141,7 +141,11 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
     physics.library = *library;
   }
   const field::Bricks bricks(submission.job.field, probe_bricks);
-  LocalBricks source(bricks, 16 * MiB);
+  // Even one point needs a whole piece of each variable.
+  const bool has_large_pieces =
+      std::ranges::any_of(submission.job.field.files.layouts,
+                          [](const field::Layout& layout) { return layout.scratch_bytes > MiB; });
+  LocalBricks source(bricks, (has_large_pieces ? 256 : 16) * MiB, has_large_pieces ? 8 : 1);
   const auto blame = [&](const Error& error) { return blamed_on(physics, error); };
   const Result<Findings> findings = probe_first(submission, confinement, bricks, source).map_error(blame);
   TW_TRY(findings);
