@@ -52,3 +52,18 @@ A simple scan costs the nodes 17 ns a record, most of it in reading and checking
 - One client deals out at most 256 batches, and adds up all of a grid's partial sums itself, at a tenth of the nodes' cost. So a fine grid stops gaining at about ten workers. Merging on the nodes would need state there.
 - A node could keep the last program that it checked.
 - A list of ids is held whole, at 24 bytes for each run of them.
+
+## Sparse footprints
+
+The sums were sparse already, from the steps to the chunks. Only the export was dense, so its limit of 2^26 cells now applies there, and Parquet has none.
+Each row of a table becomes a `[[release]]` and gets the same checks. 100,000 of them overflowed a job's 6 MiB, so over 20,000 are stored compressed, in a new field. A job that could be stored before has the same bytes.
+The greatest age is counted in a word that the atmosphere's State had to spare, so no other job's State or records change. That is why it needs steps of whole seconds.
+
+100,000 receptors on 500 by 400 cells of 0.1°, with hourly bins and an age of 12 hours, on the same four nodes; single runs:
+
+| | Particles | Traced in | Cells | Export | Its size |
+|---|---|---|---|---|---|
+| Scattered through a week, by height | 2 million | 10 s | 5.1 million | 5 s | 63 MB |
+| Twelve towers through a year | 1 million | 4 s | 5.7 million | 10 s | 12 MB |
+
+The year's export first took 73 s. A leg's thousands of bins share 64 slices, and each bin fetched and decoded its slice again. Now the bins of a slice are written together.

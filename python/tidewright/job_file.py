@@ -240,3 +240,6 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
             # `files` and `mesh` are patterns, in which the folder's own name must match only itself.
             base = escaped(str(folder)) if key in ("files", "mesh") else str(folder)
             keys[key] = anchored(keys[key], base)
+    for release in table["release"] if isinstance(table.get("release"), list) else ():
+        if isinstance(release, dict) and "file" in release:
+            release["file"] = anchored(release["file"], str(folder))

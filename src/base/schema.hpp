@@ -122,12 +122,21 @@ class Encoder {
     retired(number);
     out_.add_bytes(number, compress(contents_of(member)));
   }
+  // A list that is visited by both is stored under one of two numbers, and is compressed if it is long.
+  void short_list(Number number, const auto& list) {
+    list.size() <= short_list_max ? (*this)(number, list) : retired(number);
+  }
+  void long_list(Number number, const auto& list) {
+    list.size() > short_list_max ? compressed(number, list) : retired(number);
+  }
   void retired(Number number) {
     const bool numbers_ascend = number > std::exchange(last_, number);
     TW_CHECK(numbers_ascend);
   }
 
  private:
+  static constexpr std::size_t short_list_max = 20'000;
+
   pbf_writer& out_;
   Number last_ = 0;
 };
@@ -153,6 +162,8 @@ class Decoder {
     fill(member, decompress(take_bytes(in_)));
     more_ = in_.next();
   }
+  void short_list(Number number, auto& list) { (*this)(number, list); }
+  void long_list(Number number, auto& list) { compressed(number, list); }
   void retired(Number number) {
     if (!reach(number)) return;
     in_.skip();

@@ -167,6 +167,13 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
   const Step every = job_->grids.at(sheet.grid).every, first_step = sheet.bin * every;
   const std::uint32_t end_leg = job_->leg_of(first_step + (every - 1)) + 1,
                       slice = sums::SliceIndex(*job_).of(sheet);
+  const std::array place = {sheet.member, slice, job_->leg_of(first_step), end_leg};
+  const sums::Cells cells(*job_);
+  const sums::CellRange range = cells.range_of(sheet);
+  if (place == later_->place && range.first >= later_->first) {
+    const std::span<const sums::Entry> entries = sums::within(later_->entries, range);
+    return sums::Entries(entries.begin(), entries.end());
+  }
   TW_TRY(fetch_proofs_of_sums(sheet.member));
   std::vector<Reader::Piece> pieces;
   for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part) {
@@ -189,12 +196,16 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
       const ByteView bytes = store::sums_in(leg.bytes);
       const std::optional<sums::Entries> entries = bytes.empty() ? sums::Entries() : sums::decode(bytes);
       if (!entries) return failure("a chunk of the grid's sums does not fit its job");
-      table.add(sums::within(*entries, sums::Cells(*job_).range_of(sheet)));
+      table.add(sums::within(*entries, {range.first, cells.end()}));
     }
     return {};
   };
   TW_TRY(drive(reader, take));
-  return table.take_sorted();
+  sums::Entries entries = table.take_sorted();
+  const auto end = std::ranges::lower_bound(entries, range.end, {}, &sums::Entry::cell);
+  *later_ = {place, range.end, {end, entries.end()}};
+  entries.erase(end, entries.end());
+  return entries;
 }
 
 Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle) const {

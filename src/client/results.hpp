@@ -47,7 +47,8 @@ class Results {
   bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;
-  // For a job that is complete. Like the source, it waits at any chunk that is being made again.
+  // For a job that is complete. Like the source, it waits at any chunk that is being made again. Sheets that
+  // share a slice of a leg are fetched once, if they are asked for in a row.
   Result<sums::Entries> sheet(sums::Sheet sheet) const;
   Result<Verification> verify() const;
 
@@ -64,6 +65,12 @@ class Results {
     // By member: each part's outcome after each leg.
     std::map<std::uint32_t, std::vector<std::vector<std::uint64_t>>> of_sums;
   };
+  // What came with the last sheet that was fetched.
+  struct LaterSheets {
+    std::array<std::uint32_t, 4> place{};  // the member, the slice, and the first and end of the legs
+    sums::Cell first = ~sums::Cell{0};
+    sums::Entries entries;
+  };
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const;
@@ -79,6 +86,7 @@ class Results {
   job::SharedJob job_;
   bool may_be_done_;
   std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
+  std::shared_ptr<LaterSheets> later_ = std::make_shared<LaterSheets>();
   std::shared_ptr<bool> has_met_prefixes_ = std::make_shared<bool>();
 };
 

@@ -145,6 +145,11 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input("--summary is of all members; leave out --member");
   const Result<Format> format = format_of_destination(request.out);
   TW_TRY(format);
+  constexpr std::uint64_t dense_cells_max = 1 << 26;  // of one time bin, which are held in memory
+  if (format != Format::parquet && !request.only_class && grid.cells() > dense_cells_max)
+    return bad_input(fmt::format(
+        "the grid \"{}\" is too large to write with its zeros; export it as .parquet, or one --class",
+        grid.name));
   if (format == Format::parquet && request.summary)
     return bad_input("--summary: Parquet has only the members' own cells; end the name with .nc or .zarr");
   TW_TRY(scaling_of(job, grid, request.quantity, request.molar_mass));

@@ -4,6 +4,7 @@
 
 #include "export/grid_layout.hpp"
 #include "export/parquet_file.hpp"
+#include "sums/parts.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -78,10 +79,20 @@ Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const 
     }
     return {};
   };
-  for (std::uint32_t bin = 0, bins = cells.bins(grid); bin < bins; ++bin) {
-    for (std::uint32_t member = 0; member < job.field.members; ++member) {
-      if (request.only_member.value_or(member) == member)
-        TW_TRY(write_sheet({grid, member, bin}, job.timeline.dt > 0 ? bin : bins - 1 - bin));
+  // The bins of a leg that are stored in one slice are asked for together.
+  const sums::SliceIndex slices(job);
+  const auto leg_of = [&](std::uint32_t bin) { return job.leg_of(bin * shape.every); };
+  for (std::uint32_t first = 0, end = 0, bins = cells.bins(grid); first < bins; first = end) {
+    std::map<std::uint32_t, std::vector<std::uint32_t>> by_slice;
+    do {
+      by_slice[slices.of({grid, 0, end})].push_back(end);
+    } while (++end < bins && !request.is_of_records && leg_of(end) == leg_of(first));
+    for (const auto& [slice, together] : by_slice) {
+      for (std::uint32_t member = 0; member < job.field.members; ++member) {
+        if (request.only_member.value_or(member) != member) continue;
+        for (const std::uint32_t bin : together)
+          TW_TRY(write_sheet({grid, member, bin}, job.timeline.dt > 0 ? bin : bins - 1 - bin));
+      }
     }
   }
   TW_TRY(rows.flush());

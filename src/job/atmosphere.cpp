@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "job/grids.hpp"
 
 namespace tidewright::job {
@@ -41,6 +43,10 @@ void check_atmosphere(const Section& physics, const Job& job) {
                                     "another variable, or give its units under [field.units]",
                                     *name));
   }
+  if (parameters.has("max_age_days") &&
+      (job.timeline.dt != std::floor(job.timeline.dt) ||
+       86400 * parameters.positive("max_age_days", "3") + std::abs(job.timeline.dt) > INT32_MAX))
+    parameters.refuse("max_age_days", "must be under 68 years, and needs a time.step of whole seconds");
   // The diffusivities are in m2/s.
   for (int a = field.radius > 0 ? 2 : 0; a < 3; ++a) {
     const field::Axis& axis = field.axes[a];

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t grids_max = 32;
 constexpr std::int64_t axis_cells_max = 50'000;
-constexpr double cells_max = 1 << 26;  // of one member and time bin, which an export holds in memory
+constexpr double cells_max = 1 << 26;  // of one member, time bin and class
 constexpr double cells_in_all_max = 0x1p48;
 constexpr double terms_max = 0x1p39;  // of a sums::Sum
 
@@ -94,14 +94,15 @@ Grid grid_in(const Section& section, const Job& job) {
     grid.classes = section.whole("classes", 1, 1 << 20);
   }
 
-  const double cells = static_cast<double>(grid.layer_cells() * grid.cells(2)) * grid.classes;
+  const double cells = static_cast<double>(grid.layer_cells() * grid.cells(2));
   if (cells > cells_max)
     section.refuse(
         "x",
-        fmt::format("the grid is too large: {:.3g} cells for each member and time, and {:.3g} is the most; "
-                    "use fewer, or several grids",
-                    cells, cells_max));
-  if (cells * job.field.members * divide_up(job.timeline.steps, grid.every) > cells_in_all_max)
+        fmt::format(
+            "the grid is too large: {:.3g} cells for each member, time and class, and {:.3g} is the most; "
+            "use fewer, or several grids",
+            cells, cells_max));
+  if (cells * grid.classes * job.field.members * divide_up(job.timeline.steps, grid.every) > cells_in_all_max)
     section.refuse("every", "the grid is too large, with so many times; make it longer");
   if (static_cast<double>(job.seeding.count) * grid.every > terms_max)
     section.refuse("every", "a cell could get so many steps that its sum would overflow; make it shorter");

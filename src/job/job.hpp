@@ -63,8 +63,9 @@ struct Seeding {
     visit(7, height);
     visit(8, uniform);
     visit(9, continued);
-    visit(10, releases);
+    visit.short_list(10, releases);
     visit(11, earlier_sources);
+    visit.long_list(12, releases);
   }
 };
 

@@ -6,11 +6,12 @@
 #include <set>
 
 #include "job/places.hpp"
+#include "job/release_table.hpp"
 
 namespace tidewright::job {
 namespace {
 
-constexpr std::size_t releases_max = 20'000;
+constexpr std::size_t releases_max = 200'000;
 
 void read_place(const Section& section, const field::Description& field, Region& region) {
   const std::vector<double> place = section.numbers("place", "[7.0, 51.5]");
@@ -27,7 +28,8 @@ void read_place(const Section& section, const field::Description& field, Region&
 
 // Its mass is 0 if it has none, and so is its count.
 Release release_in(const Section& section, const Job& job) {
-  section.allow_only({"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count"});
+  section.allow_only(
+      {"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count", "file"});
   const job::Timeline& timeline = job.timeline;
   Release release{.name = section.text("name", "\"ruhr\""), .period = {timeline.start, timeline.start}};
   if (release.name.find('\n') != std::string::npos ||
@@ -73,17 +75,20 @@ void share_out(std::uint64_t particles, std::span<Release* const> releases) {
 
 }  // namespace
 
-void read_releases(const Section& root, const Section& particles, Job& job) {
+void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,
+                   Job& job) {
   Seeding& seeding = job.seeding;
-  const std::vector<Section> sections = root.sections("release");
-  if (sections.size() > releases_max)
-    root.refuse("release", fmt::format("a job may have {} at most; use a seed file", releases_max));
   std::set<std::string> names;
-  for (const Section& section : sections) {
+  const auto add = [&](const Section& section) {
+    if (names.size() == releases_max)
+      root.refuse("release",
+                  fmt::format("a job may have {} at most; split it, or use a seed file", releases_max));
     seeding.releases.push_back(release_in(section, job));
     if (!names.insert(seeding.releases.back().name).second)
       section.refuse("name", "is another release's too; change one");
-  }
+  };
+  for (const Section& section : root.sections("release"))
+    section.has("file") ? for_each_row(section, folder, job.field, add) : add(section);
   std::uint64_t counted = 0;
   std::vector<Release*> uncounted;
   for (Release& release : seeding.releases) {

@@ -264,7 +264,7 @@ void read_sources(const Section& root, const std::filesystem::path& folder, cons
         particles, folder,
         read_continuation(particles, folder, read_job, has_releases, drops_outsiders(particles), submission));
   if (has_releases) {
-    read_releases(root, particles, submission.job);
+    read_releases(root, particles, folder, submission.job);
   } else if (particles.has("count") &&
              std::cmp_not_equal(particles.whole("count", 1, trajectories_max), seeding.count)) {
     particles.refuse("count", fmt::format("that job has {}; leave it out", seeding.count));

@@ -53,12 +53,20 @@ def test_times_are_timestamps_unless_the_calendar_is_a_models(cluster, tmp_path,
 def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
     for member, speed in enumerate((3.0, -2.0)):
         globe(v=(speed, "m/s")).to_netcdf(tmp_path / f"m{member}.nc")
-    grid = {"x": [-40, 40, 40], "y": [0, 60, 30], "z": [300, 600, 850], "every": "6h", "class": "source", "classes": 2}
+    grid = {
+        "x": [-40, 40, 20],
+        "y": [0, 60, 15],
+        "z": [300, 600, 850],
+        "every": "10min",
+        "class": "source",
+        "classes": 2,
+    }
     spec = {
         "field": {"source": "netcdf", "files": [tmp_path / "m0.nc", tmp_path / "m1.nc"], "wind": ["u", "v"]},
-        "time": {"runtime": "-2d", "step": "1h", "record_every": "2h"},
+        "time": {"runtime": "-2d", "step": "5min", "record_every": "10min"},
         "release": [{"name": f"{z}", "region": [[10, 20], [20, 30], [z, z]], "count": 50} for z in (500, 700)],
         "physics": {"name": "atmosphere"},
+        "tuning": {"leg_steps": 281},  # bins share slices, and some span two legs
         "grid": [grid | {"name": "stay"}],
     }
     job = tw.Cluster(cluster.file).submit(spec).wait(progress=False)

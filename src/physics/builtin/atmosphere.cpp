@@ -13,6 +13,37 @@ extern "C" double expm1(double) noexcept asm("tidewright_expm1");
 namespace tidewright::physics {
 namespace {
 
+// With a greatest age. It is counted in seconds, in the word that the State has to spare.
+struct Ageing {
+  using State = Atmosphere::State;
+  static constexpr auto age = &State::zero;
+  Atmosphere atmosphere;
+  double age_max;  // less the rounding of a fraction of a day
+
+  explicit Ageing(const Parameters& parameters)
+      : atmosphere(parameters), age_max(86400 * parameters.number("max_age_days") - 0.5) {}
+
+  void seed(Particle<State>& p, Random& random, const Parameters& start) const {
+    atmosphere.seed(p, random, start);
+    const double given = start.number("age", 0);
+    p.state.*age = given > 0 ? static_cast<std::int32_t>(std::min<double>(given, INT32_MAX)) : 0;
+  }
+
+  void step(Batch<State>& batch, const Field& field, double dt) const {
+    atmosphere.step(batch, field, dt);
+    for (int i = 0; i < batch.size; ++i) {
+      const double now = batch.state[i].*age + std::abs(dt);
+      batch.state[i].*age = static_cast<std::int32_t>(std::min<double>(now, INT32_MAX));
+      if (now >= age_max) batch.stop(i);
+    }
+  }
+
+  void record(const Particle<State>& p, const Field& field, Recorder& out) const {
+    atmosphere.record(p, field, out);
+    out("age", p.state.*age, "s");
+  }
+};
+
 // As Atmosphere::record(), for the picked variables alone.
 void pick(const void*, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor&, const Field& field,
           std::span<detail::Pick> picks) {
@@ -24,29 +55,36 @@ void pick(const void*, const detail::Bunch& bunch, LaneMask lanes, detail::Curso
       for (int i = 0; i < bunch.size; ++i) pick.values[i] = states[i].mass;
     else if (pick.name == "source")
       for (int i = 0; i < bunch.size; ++i) pick.values[i] = states[i].source;
+    else if (pick.name == "age")
+      for (int i = 0; i < bunch.size; ++i) pick.values[i] = states[i].*Ageing::age;
     else
       continue;
     pick.found = lanes;
   }
 }
 
-template <field::InstructionSet set>
+template <class Physics, field::InstructionSet set>
 constexpr detail::Entry entry = [] {
-  detail::Entry form = detail::entry_of<Atmosphere>();
+  detail::Entry form = detail::entry_of<Physics>();
   if (set == field::InstructionSet::plain) return form;
   form.step = [](const void* physics, detail::Bunch& bunch, detail::Cursor& cursor, const Field& field,
                  double dt) {
-    field::in_vectors(set, [&] { detail::Adapter<Atmosphere>::step(physics, bunch, cursor, field, dt); });
+    field::in_vectors(set, [&] { detail::Adapter<Physics>::step(physics, bunch, cursor, field, dt); });
   };
   form.pick = pick;
   return form;
 }();
 
+template <class Physics>
+const detail::Entry& entry_for(field::InstructionSet set) {
+  using enum field::InstructionSet;
+  return set == avx512 ? entry<Physics, avx512> : set == avx2 ? entry<Physics, avx2> : entry<Physics, plain>;
+}
+
 }  // namespace
 
-const detail::Entry& atmosphere_entry(field::InstructionSet set) {
-  using enum field::InstructionSet;
-  return set == avx512 ? entry<avx512> : set == avx2 ? entry<avx2> : entry<plain>;
+const detail::Entry& atmosphere_entry(const job::Physics& physics, field::InstructionSet set) {
+  return physics.parameters.contains("max_age_days") ? entry_for<Ageing>(set) : entry_for<Atmosphere>(set);
 }
 
 }  // namespace tidewright::physics

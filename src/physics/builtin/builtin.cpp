@@ -27,9 +27,10 @@ constexpr detail::Entry entry = [] {
   return scheme;
 }();
 
-const detail::Entry* builtin_named(std::string_view name, field::InstructionSet set) {
+const detail::Entry* builtin_named(const job::Physics& physics, field::InstructionSet set) {
+  const std::string& name = physics.builtin;
   if (name == "rk4") return &entry<Rk4>;
-  if (name == "atmosphere") return &atmosphere_entry(set);
+  if (name == "atmosphere") return &atmosphere_entry(physics, set);
   if (name == "midpoint") return &entry<Midpoint>;
   return name == "euler" ? &entry<Euler> : nullptr;
 }
@@ -39,7 +40,7 @@ const detail::Entry* builtin_named(std::string_view name, field::InstructionSet 
 Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set) {
   const job::Physics& physics = job.physics;
   if (!physics.program.empty()) return program::entry_for(job, set);
-  const detail::Entry* const found = builtin_named(physics.builtin, set);
+  const detail::Entry* const found = builtin_named(physics, set);
   if (!found) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
   return std::make_shared<const detail::Entry>(*found);
 }

@@ -16,6 +16,6 @@ inline bool is_native(const job::Physics& physics) {
 // For any other: a built-in one, or a Python physics' program. The job must outlive it.
 Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set);
 
-const detail::Entry& atmosphere_entry(field::InstructionSet set);
+const detail::Entry& atmosphere_entry(const job::Physics& physics, field::InstructionSet set);
 
 }  // namespace tidewright::physics

@@ -1,0 +1,115 @@
+#include "job/release_table.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "job/table.hpp"
+#include "job/times.hpp"
+
+namespace tidewright::job {
+namespace {
+
+constexpr std::array<std::string_view, 10> roles = {"name", "x",    "y",     "z",     "height",
+                                                    "time", "from", "until", "count", "mass"};
+
+std::string role_of(const std::string& heading, const field::Description& field) {
+  const std::string name = boost::to_lower_copy(heading);
+  if (field.radius > 0 && (name == "lon" || name == "longitude")) return "x";
+  return field.radius > 0 && (name == "lat" || name == "latitude") ? "y" : name;
+}
+
+class Rows {
+ public:
+  Rows(const std::string& path, const field::Description& field)
+      : table(
+            path,
+            [&](const Table::Names& names) {
+              const auto role = [&](const std::string& name) { return role_of(name, field); };
+              return std::ranges::count(names, "x", role) > 0 && std::ranges::count(names, "y", role) > 0;
+            },
+            field.radius > 0 ? "has no columns lon and lat" : "has no columns x and y"),
+        field_(field) {
+    using enum Table::Content;
+    // A column that was ignored might be meant for the time or the height.
+    for (const std::string& heading : table.names()) {
+      const std::string role = role_of(heading, field);
+      if (heading.empty()) continue;  // as over the numbers of a data frame's rows
+      if (std::ranges::count(roles, role) == 0 || has(role))
+        table.refuse(
+            fmt::format("the column `{}` is unknown, or given twice; remove it, or call it one of {}",
+                        heading, fmt::join(roles, ", ")));
+      const bool is_date = has_dates() && (role == "time" || role == "from" || role == "until");
+      const bool is_angle = field.radius > 0 && (role == "x" || role == "y");
+      columns_[role] = table.use(heading, role == "name" || is_date ? text
+                                          : is_angle                ? degrees
+                                                                    : numbers)
+                           .value_or(0);
+    }
+    if (has("from") != has("until") || (has("from") && has("time")))
+      table.refuse("give either a column time, or both from and until");
+  }
+
+  toml::table keys() const {
+    toml::table keys;
+    toml::array place{number("x"), number("y")};
+    if (has("z")) place.push_back(number("z"));
+    keys.insert("place", std::move(place));
+    if (has("name")) keys.insert("name", cell("name"));
+    for (const char* role : {"height", "count", "mass"})
+      if (has(role)) keys.insert(role, number(role));
+    toml::array period;
+    for (const char* role : {"time", "time", "from", "until"}) {
+      if (!has(role)) continue;
+      if (!moment_of(cell(role), field_))
+        table.refuse(fmt::format("the time '{}' cannot be read; write it like {}", cell(role),
+                                 moment_text(0, field_)));
+      has_dates() ? period.push_back(cell(role)) : period.push_back(number(role));
+    }
+    if (!period.empty()) keys.insert("period", std::move(period));
+    return keys;
+  }
+
+  Table table;
+
+ private:
+  bool has_dates() const { return field_.flow == field::Flow::files; }
+  bool has(const std::string& role) const { return columns_.contains(role); }
+  std::string_view cell(const char* role) const { return table.cell(columns_.at(role)); }
+  double number(const char* role) const {
+    const std::optional<double> value = number_in(cell(role));
+    if (!value)
+      table.refuse(fmt::format("{} is '{}'; make it a number", table.names()[columns_.at(role)], cell(role)));
+    return *value;
+  }
+
+  const field::Description& field_;
+  std::map<std::string, std::size_t> columns_;  // by role
+};
+
+}  // namespace
+
+void for_each_row(const Section& section, const std::filesystem::path& folder,
+                  const field::Description& field, const std::function<void(const Section&)>& take) try {
+  section.allow_only({"file", "height", "period", "mass", "rate", "count"});
+  const std::filesystem::path path = folder / section.text("file", "\"receptors.csv\"");
+  Rows rows(path, field);
+  std::size_t count = 0;
+  for (; rows.table.next_row(); ++count) {
+    toml::table keys = rows.keys();
+    keys.insert("name", fmt::format("{} {}", path.stem().string(), count));  // unless it has one
+    for (const std::string& key : section.keys())
+      if (key != "file" && !keys.insert(key, section.value(key, "")).second)
+        section.refuse(key, fmt::format("{} gives it too; remove one or the other", path.string()));
+    try {
+      take(Section(keys));
+    } catch (const Mistake& mistake) {
+      rows.table.refuse(mistake.message);
+    }
+  }
+  if (count == 0) section.refuse("file", fmt::format("{} has no rows; add some", path.string()));
+} catch (const Table::Malformed& malformed) {
+  section.refuse("file", malformed.message);
+}
+
+}  // namespace tidewright::job
