@@ -129,38 +129,63 @@ class LastColumn {
   Quad mask_;
 };
 
+// Where in its own item a column has something like it.
+struct Earlier {
+  std::size_t back = 0;  // 0 if nowhere
+  bool is_narrow = false;
+
+  Quad read(auto column, const std::byte* own) const {
+    const Quad words = column.read(own - back);
+    if (!is_narrow) return words;
+    // Two floats as doubles, if they are normal. In integers, so that no mode of the processor matters.
+    const Quad high = (words & 0x80000000) | ((words << 1 >> 4) + ((1023 - 127) << 20));
+    return __builtin_shufflevector(words << 29, high, 0, 4, 1, 5);
+  }
+};
+
 struct Block {
-  std::size_t items, item_bytes, distance;
+  std::size_t items, item_bytes;
+  DeltaPacker::Parts parts;
 
   std::size_t bits(Quad widths) const { return divide_up(items, 4) * sum_of(widths); }
-  // Calls visit(column, its place in an item, how far back an earlier part is or 0), until that fails.
-  bool for_each_column(const std::byte* end, auto&& visit) const {
-    const auto back = [this](std::size_t at) { return at >= distance ? distance : 0; };
-    std::size_t at = 0;
-    for (; at + quad_bytes <= item_bytes; at += quad_bytes)
-      if (!visit(WholeColumn(), at, back(at))) return false;
-    return at == item_bytes || visit(LastColumn(item_bytes - at, end), at, back(at));
+  Earlier earlier_than(std::size_t at) const {
+    if (parts.count == 0) return {};
+    if (const std::size_t end = parts.count * parts.bytes; at >= end)
+      return {parts.bytes < 2 * sizeof(float) ? 0 : parts.bytes + (at - end) / 2, true};
+    const std::size_t distance =
+        parts.bytes >= quad_bytes ? parts.bytes : parts.bytes * divide_up(quad_bytes, parts.bytes);
+    return {at >= distance ? distance : 0};
+  }
+  // Calls visit(column, its place in an item), until that fails.
+  bool for_each_column(const std::byte* whole_end, auto&& visit) const {
+    for (std::size_t at = 0; const std::size_t end : {parts.count * parts.bytes, item_bytes}) {
+      for (; at + quad_bytes <= end; at += quad_bytes)
+        if (!visit(WholeColumn(), at)) return false;
+      if (at < end && !visit(LastColumn(end - at, whole_end), at)) return false;
+      at = end;
+    }
+    return true;
   }
 };
 
 using Differences = std::array<Quad, block_items>;
 
-// From what lies `back` bytes before each. Returns their widths.
-Quad find_differences(Block block, auto column, const std::byte* from, std::size_t back, Differences& found) {
+// Returns their widths.
+Quad find_differences(Block block, auto column, const std::byte* from, Earlier earlier, Differences& found) {
   Quad all{};
   for (std::size_t i = 0; i < block.items; ++i, from += block.item_bytes)
-    all |= found[i] = zigzag(column.read(from) - column.read(from - back));
+    all |= found[i] = zigzag(column.read(from) - earlier.read(column, from));
   const auto width = [](std::uint64_t word) { return std::uint32_t(std::bit_width(2 * word + 1) - 1); };
   return Quad{width(all[0]), width(all[1]), width(all[2]), width(all[3])};
 }
 
-bool pack_column(Block block, auto column, const std::byte* from, std::size_t back, BitWriter& writer,
+bool pack_column(Block block, auto column, const std::byte* from, Earlier earlier, BitWriter& writer,
                  std::size_t bits_max) {
   Differences differences;
-  Quad widths = find_differences(block, column, from, block.item_bytes, differences), within{};
-  if (back > 0) {
+  Quad widths = find_differences(block, column, from, {block.item_bytes}, differences), within{};
+  if (earlier.back > 0) {
     Differences others;
-    const Quad narrower = find_differences(block, column, from, back, others);
+    const Quad narrower = find_differences(block, column, from, earlier, others);
     within = Quad(SignedQuad(narrower) < SignedQuad(widths));
     widths ^= (widths ^ narrower) & within;
     for (std::size_t i = 0; i < block.items; ++i) differences[i] ^= (differences[i] ^ others[i]) & within;
@@ -178,7 +203,7 @@ bool pack_column(Block block, auto column, const std::byte* from, std::size_t ba
   return true;
 }
 
-bool unpack_column(Block block, auto column, std::byte* to, std::size_t back, BitReader& reader) {
+bool unpack_column(Block block, auto column, std::byte* to, Earlier earlier, BitReader& reader) {
   if (reader.bits_left() < width_bits) return false;
   const Quad codes = reader.take(width_bits), widths = codes % by_part, within = Quad(codes != widths);
   if (std::max({widths[0], widths[1], widths[2], widths[3]}) > 32 || reader.bits_left() < block.bits(widths))
@@ -193,8 +218,8 @@ bool unpack_column(Block block, auto column, std::byte* to, std::size_t back, Bi
   }
   Quad last = column.read(to - block.item_bytes);
   for (std::size_t i = 0; i < block.items; ++i, to += block.item_bytes) {
-    last = back == 0 ? last + differences[i]
-                     : (last & ~within) + ((column.read(to - back) & within) + differences[i]);
+    last = earlier.back == 0 ? last + differences[i]
+                             : (last & ~within) + ((earlier.read(column, to) & within) + differences[i]);
     column.write(to, last);
   }
   return true;
@@ -224,22 +249,21 @@ void take_plain(BitReader& reader, std::span<std::byte> bytes) {
 
 }  // namespace
 
-void DeltaPacker::pack(ByteView run, std::size_t item_bytes, std::size_t part_bytes) {
+void DeltaPacker::pack(ByteView run, std::size_t item_bytes, Parts parts) {
   constexpr std::size_t items_min = 4;
   if (item_bytes > count_max || run.size() < items_min * item_bytes) return;
-  const std::size_t distance = part_bytes == 0 ? 0 : part_bytes * divide_up(quad_bytes, part_bytes);
   write(static_cast<std::size_t>(run.data() - from_) + item_bytes, run.size() / item_bytes - 1, item_bytes,
-        distance < item_bytes ? distance : 0);
+        parts.bytes == 0 ? Parts{} : parts);
 }
 
 std::optional<ByteView> DeltaPacker::finish() {
-  write(static_cast<std::size_t>(whole_.data() + whole_.size() - from_), 0, 0, 0);
+  write(static_cast<std::size_t>(whole_.data() + whole_.size() - from_), 0, 0, {});
   if (is_too_large_ || whole_.empty()) return std::nullopt;
   return ByteView(room_, divide_up(bits_, 32) * quad_bytes);
 }
 
 [[gnu::flatten]] void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
-                                         std::size_t distance) {
+                                         Parts parts) {
   if (std::exchange(is_too_large_, true)) return;
   const std::size_t bits_max = bits_in(whole_.size() - whole_.size() / 8);
   const std::byte *from = from_, *const end = whole_.data() + whole_.size();
@@ -249,16 +273,17 @@ std::optional<ByteView> DeltaPacker::finish() {
     plain_bytes -= its_plain_bytes;
     const std::size_t its_items = plain_bytes > 0 ? 0 : std::min(items, count_max);
     items -= its_items;
-    if (writer.bits() + head_bits + bits_of_plain(its_plain_bytes) > bits_max) return;
+    if (writer.bits() + 2 * head_bits + bits_of_plain(its_plain_bytes) > bits_max) return;
     writer.put(Quad{std::uint32_t(its_plain_bytes), std::uint32_t(its_items), std::uint32_t(item_bytes),
-                    std::uint32_t(distance)},
+                    std::uint32_t(parts.count)},
                head_bits);
+    if (parts.count > 0) writer.put(Quad{std::uint32_t(parts.bytes)}, head_bits);
     put_plain({from, its_plain_bytes}, writer);
     from += its_plain_bytes;
     for (std::size_t done = 0; done < its_items; done += block_items) {
-      const Block block{std::min(its_items - done, block_items), item_bytes, distance};
-      if (!block.for_each_column(end, [&](auto column, std::size_t at, std::size_t back) {
-            return pack_column(block, column, from + at, back, writer, bits_max);
+      const Block block{std::min(its_items - done, block_items), item_bytes, parts};
+      if (!block.for_each_column(end, [&](auto column, std::size_t at) {
+            return pack_column(block, column, from + at, block.earlier_than(at), writer, bits_max);
           }))
         return;
       from += block.items * item_bytes;
@@ -284,18 +309,23 @@ std::optional<ByteView> pack_deltas(ByteView items, std::size_t item_bytes, Byte
   while (to != end) {
     if (reader.bits_left() < head_bits) return false;
     const Quad head = reader.take(head_bits);
-    const std::size_t plain_bytes = head[0], items = head[1], item_bytes = head[2], distance = head[3];
+    const std::size_t plain_bytes = head[0], items = head[1], item_bytes = head[2];
+    DeltaPacker::Parts parts{head[3], 0};
+    if (parts.count > 0) {
+      if (reader.bits_left() >= head_bits) parts.bytes = reader.take(head_bits)[0];
+      if (parts.bytes == 0 || parts.count * parts.bytes > item_bytes) return false;
+    }
     if (plain_bytes + items * item_bytes > static_cast<std::size_t>(end - to) ||
-        reader.bits_left() < bits_of_plain(plain_bytes) || (distance > 0 && distance < quad_bytes))
+        reader.bits_left() < bits_of_plain(plain_bytes))
       return false;
     take_plain(reader, {to, plain_bytes});
     to += plain_bytes;
     if (items > 0 && (item_bytes == 0 || item_bytes > static_cast<std::size_t>(to - whole.data())))
       return false;
     for (std::size_t done = 0; done < items; done += block_items) {
-      const Block block{std::min(items - done, block_items), item_bytes, distance};
-      if (!block.for_each_column(end, [&](auto column, std::size_t at, std::size_t back) {
-            return unpack_column(block, column, to + at, back, reader);
+      const Block block{std::min(items - done, block_items), item_bytes, parts};
+      if (!block.for_each_column(end, [&](auto column, std::size_t at) {
+            return unpack_column(block, column, to + at, block.earlier_than(at), reader);
           }))
         return false;
       to += block.items * item_bytes;

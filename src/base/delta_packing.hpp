@@ -14,18 +14,23 @@ namespace tidewright {
 
 class DeltaPacker {
  public:
+  // An item may begin with parts that are like each other, and go on with doubles that the last part's first
+  // floats are roundings of. Only the size of the packed form depends on whether that is so.
+  struct Parts {
+    std::size_t count, bytes;
+  };
+
   // `room` must be as large as the whole.
   DeltaPacker(ByteView whole, std::byte* room) : whole_(whole), room_(room), from_(whole.data()) {}
 
   // `run` is items that lie in the whole, after the last run. What lies between runs goes as it is.
-  // A word is compared with the same one of the item before. If items have parts of one size, it may instead
-  // be compared with that of an earlier part.
-  void pack(ByteView run, std::size_t item_bytes, std::size_t part_bytes = 0);
+  // A word is compared with the same one of the item before, or of an earlier part.
+  void pack(ByteView run, std::size_t item_bytes, Parts parts = {});
   // The packed whole, in the room. Nothing if that saves too little to be worth unpacking.
   std::optional<ByteView> finish();
 
  private:
-  void write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes, std::size_t distance);
+  void write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes, Parts parts);
 
   ByteView whole_;
   std::byte* room_;

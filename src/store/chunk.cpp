@@ -166,9 +166,9 @@ class RowPacker {
   }
   // The first item is not packed, so a few long rows are better taken one by one.
   void flush() {
-    const std::size_t count = std::exchange(count_, 0);
-    if (count >= 4 + first_.size() / record_bytes_ / 3)
-      return packer_.pack({first_.data(), count * stride_}, stride_, record_bytes_);
+    const std::size_t count = std::exchange(count_, 0), records = first_.size() / record_bytes_;
+    if (count >= 4 + records / 3)
+      return packer_.pack({first_.data(), count * stride_}, stride_, {records, record_bytes_});
     for (std::size_t i = 0; i < count; ++i)
       packer_.pack({first_.data() + i * stride_, first_.size()}, record_bytes_);
   }

@@ -22,12 +22,6 @@ Bytes wandering_items(std::size_t count, std::size_t item_bytes, std::mt19937_64
   return items;
 }
 
-std::optional<Bytes> packed(ByteView items, std::size_t item_bytes) {
-  Bytes room;
-  const auto bytes = pack_deltas(items, item_bytes, room);
-  return bytes ? std::optional(Bytes(bytes->begin(), bytes->end())) : std::nullopt;
-}
-
 TEST(DeltaPacking, RunsOfAnyItemsAndWhatLiesBetweenThemComeBackExactly) {
   std::mt19937_64 random(1);
   for (std::size_t item_bytes = 1; item_bytes <= 300; ++item_bytes) {
@@ -44,8 +38,12 @@ TEST(DeltaPacking, RunsOfAnyItemsAndWhatLiesBetweenThemComeBackExactly) {
 
     Bytes room(whole.size()), back(whole.size());
     DeltaPacker packer(whole, room.data());
-    for (const auto& [at, size] : runs)
-      packer.pack(ByteView(whole).subspan(at, size), item_bytes, random() % 40);
+    for (const auto& [at, size] : runs) {
+      const std::size_t part_bytes = 1 + random() % 40;
+      packer.pack(ByteView(whole).subspan(at, size), item_bytes,
+                  {random() % (item_bytes / part_bytes + 1), part_bytes});
+    }
+    std::ranges::fill(back, std::byte{0xa5});
     ASSERT_TRUE(unpack_deltas(packer.finish().value(), back)) << item_bytes;
     ASSERT_EQ(back, whole) << item_bytes;
   }
@@ -62,11 +60,29 @@ TEST(DeltaPacking, AWordTakesOnlyTheBitsInWhichItDiffersFromTheItemOrThePartBefo
   const ByteView whole = std::as_bytes(std::span(words));
   Bytes room(whole.size()), back(whole.size());
   DeltaPacker packer(whole, room.data());
-  packer.pack(whole, 160, 16);
+  packer.pack(whole, 160, {10, 16});
   const ByteView bytes = packer.finish().value();
   EXPECT_LT(bytes.size(), 1000 * (32 + 9 * 4) / 8 * 1.2);
   ASSERT_TRUE(unpack_deltas(bytes, back));
   EXPECT_TRUE(std::ranges::equal(back, whole));
+}
+
+TEST(DeltaPacking, ADoubleTakesOnlyTheBitsThatItsFloatLacks) {
+  std::mt19937_64 random(6);
+  Bytes whole;
+  for (int item = 0; item < 1000; ++item) {
+    std::array<double, 3> position{};
+    for (double& x : position)
+      append(whole, bytes_of(float(x = std::normal_distribution(0.0, 100.0)(random))));
+    append(whole, bytes_of(position));
+  }
+  Bytes room(whole.size()), back(whole.size());
+  DeltaPacker packer(whole, room.data());
+  packer.pack(whole, 36, {1, 12});
+  const ByteView bytes = packer.finish().value();
+  EXPECT_LT(bytes.size(), 1000 * 24.5);
+  ASSERT_TRUE(unpack_deltas(bytes, back));
+  EXPECT_EQ(back, whole);
 }
 
 TEST(DeltaPacking, LongRunsAndGapsComeBackExactlyAndWithinTheBound) {
@@ -101,7 +117,12 @@ TEST(DeltaPacking, NoiseIsLeftAsItIsAndStaysInItsRoom) {
 
 TEST(DeltaPacking, DamageNeverWritesOutsideTheWhole) {
   std::mt19937_64 random(3);
-  const Bytes items = wandering_items(50, 20, random), sound = packed(items, 20).value();
+  const Bytes items = wandering_items(100, 20, random);
+  Bytes sound(items.size());
+  DeltaPacker packer(items, sound.data());
+  packer.pack(ByteView(items).first(800), 40, {2, 12});
+  packer.pack(ByteView(items).subspan(800), 20);
+  sound.resize(packer.finish().value().size());
   Bytes back(items.size() + 64);
   const std::span whole = std::span(back).subspan(32, items.size());
   for (std::size_t size = 0; size < sound.size(); ++size)
@@ -109,7 +130,7 @@ TEST(DeltaPacking, DamageNeverWritesOutsideTheWhole) {
   EXPECT_FALSE(unpack_deltas(sound, whole.first(whole.size() - 1)));
   for (int round = 0; round < 20'000; ++round) {
     Bytes damaged = sound;
-    damaged[random() % (round % 2 == 0 ? 8 : damaged.size())] = static_cast<std::byte>(random());
+    damaged[random() % (round % 2 == 0 ? 16 : damaged.size())] = static_cast<std::byte>(random());
     unpack_deltas(damaged, whole);
   }
   EXPECT_EQ(Bytes(back.begin(), back.begin() + 32), Bytes(32));
