@@ -15,8 +15,9 @@ void jemalloc_sdallocx(void* block, std::size_t bytes, int flags) noexcept;
 int jemalloc_mallctl(const char* name, void* old, std::size_t* old_bytes, void* value,
                      std::size_t value_bytes) noexcept;
 
-// Each arena grows to hold its peak, and each of a node's many readers has a cache.
-const char* jemalloc_malloc_conf = "narenas:4,tcache_max:8192";
+// Each arena grows to hold its peak, and each of a node's many readers has a cache. Chunks come and go all
+// the time, but the buffers in which wind is inflated are too large to keep.
+const char* jemalloc_malloc_conf = "narenas:4,tcache_max:8192,oversize_threshold:5242880";
 }
 
 namespace {

@@ -1,6 +1,6 @@
 // Where `new` finds its memory. It is glibc's heap, which catches a double free by a user's physics or a
-// library of file formats. But a node's threads pass most of their buffers to each other, and would spend a
-// sixth of their time in it (journal/the-heap.md).
+// library of file formats. But a node's threads pass most of their buffers to each other, and would spend an
+// eighth of their time in it (journal/the-heap.md).
 #pragma once
 
 namespace tidewright {

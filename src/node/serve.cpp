@@ -79,8 +79,8 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
 
 Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data,
                const Settings& settings, const Lodger& lodger) {
-  // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
-  // fault for every 4 KiB of the next. But the buffers in which wind is inflated are too large to keep.
+  // This heap serves libcurl, OpenSSL and the disk's aligned buffers; `new` has another (base/heap.hpp).
+  // Handing each block back to the kernel would cost a page fault for every 4 KiB of the next.
   mallopt(M_MMAP_THRESHOLD, 4 * MiB);
   mallopt(M_TRIM_THRESHOLD, 16 * MiB);
   // The event loop moves from thread to thread, and each heap grows to hold its peak. But many threads would
