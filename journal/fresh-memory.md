@@ -13,5 +13,5 @@ On this virtual machine a page that the host has taken back costs up to 3 ms a m
 
 Mapping the export would also have saved the copy. But the arrays would then hold a deleted file, on whatever disk `scratch` names.
 
-**What is left.** Importing numpy and xarray, and leaving Python, take 0.7 s of a command for which four times allows 1.3. Stepping and records take 0.6.
+**What is left.** In turn with 0.8.0, the call is now 3.7 times as fast, and the whole command 2.9. Importing numpy and xarray, and leaving Python, take 0.7 s of a command for which four times allows 1.3. Stepping and records take 0.6.
 With fresh pages, Python's one reading thread holds the others up. `tw.rk4` still runs through the interpreter, which copies each position four times a step.

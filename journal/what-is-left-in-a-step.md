@@ -31,6 +31,9 @@ These are from profiles of `bench/dispersion` with its grid. Each is a share of 
 | A layer's corners are kept in pairs, and its means are prefetched while the logarithms are taken. Pairs alone gained a third of this | 2.12 | 1.93 |
 | Diffusion mends a batch's rare normal numbers in one loop, and then loads pairs and does not gather. Neither gained alone | 0.52 | 0.24 |
 
+On four nodes of one core, mixing went from 2.5 s to 2.1, and with the grid from 3.5 to 2.9. So the grid costs less, but still adds 37% there, for an aim of 30.
+A third of that is in sorting, sending and storing 1.3 million sums for each leg, which does not shrink with the number of particles.
+
 ## What failed
 
 | Tried | Result |

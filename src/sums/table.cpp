@@ -22,6 +22,7 @@ inline std::uint32_t& Table::slot_for(Cell cell) {
 
 void Table::grow() {
   slots_.assign(std::max<std::size_t>(4 * slots_.size(), 64), 0);
+  entries_.reserve(slots_.size() / 3 + 1);
   for (std::uint32_t count = 0; const Entry& entry : entries_) slot_for(entry.cell) = ++count;
 }
 

@@ -106,6 +106,7 @@ void SumOutbox::Held::add_up() {
 std::vector<ledger::SumMessage> SumOutbox::Held::messages(std::uint32_t parts, std::uint8_t tag) && {
   add_up();
   std::vector<sums::Entries> by_part(parts);
+  for (sums::Entries& some : by_part) some.reserve(table.size() / parts * 5 / 4);
   for (const sums::Entry& entry : table.take_sorted())
     by_part[sums::part_of(entry.cell, parts)].push_back(entry);
   std::vector<ledger::SumMessage> all;
