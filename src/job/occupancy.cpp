@@ -15,10 +15,8 @@ void close_smallest_gap(std::vector<Occupancy::Range>& ranges) {
   ranges.erase(after);
 }
 
-}  // namespace
-
-void Occupancy::add(std::uint32_t member, Range range) {
-  std::vector<Range>& ranges = ranges_[member];
+void insert(std::vector<Occupancy::Range>& ranges, Occupancy::Range range) {
+  using Range = Occupancy::Range;
   const auto is_apart_before = [](Range one, Range other) {
     return std::uint64_t{one.last} + 1 < other.first;
   };
@@ -31,14 +29,29 @@ void Occupancy::add(std::uint32_t member, Range range) {
   if (ranges.size() > ranges_max) close_smallest_gap(ranges);
 }
 
-void Occupancy::add(const Occupancy& other) {
-  for (const auto& [member, ranges] : other.ranges_)
-    for (const Range range : ranges) add(member, range);
+}  // namespace
+
+void Occupancy::add(std::uint32_t member, Range range, bool is_copy) {
+  insert(ranges_[member], range);
+  if (!is_copy) insert(originals_[member], range);
 }
 
-bool Occupancy::overlaps(std::uint32_t member, Range range) const {
-  const auto found = ranges_.find(member);
-  return found != ranges_.end() && std::ranges::any_of(found->second, [&](Range known) {
+void Occupancy::add(const Occupancy& other) {
+  for (const auto& [member, ranges] : other.ranges_)
+    for (const Range range : ranges) insert(ranges_[member], range);
+  for (const auto& [member, ranges] : other.originals_)
+    for (const Range range : ranges) insert(originals_[member], range);
+}
+
+bool Occupancy::overlaps(std::uint32_t member, Range range) const { return overlaps(ranges_, member, range); }
+
+bool Occupancy::has_originals_in(std::uint32_t member, Range range) const {
+  return overlaps(originals_, member, range);
+}
+
+bool Occupancy::overlaps(const ByMember& ranges, std::uint32_t member, Range range) {
+  const auto found = ranges.find(member);
+  return found != ranges.end() && std::ranges::any_of(found->second, [&](Range known) {
            return known.first <= range.last && range.first <= known.last;
          });
 }

@@ -29,17 +29,23 @@ class Occupancy {
     void serialize(auto& archive) { archive(first, last); }
   };
 
-  void add(std::uint32_t member, Range range);
+  // A copy was released for one leg only, mostly since its particle was lost.
+  void add(std::uint32_t member, Range range, bool is_copy = false);
   void add(const Occupancy& other);
 
   bool overlaps(std::uint32_t member, Range range) const;
+  bool has_originals_in(std::uint32_t member, Range range) const;
   Frontier frontier() const;
   Frontier foremost() const;  // the newest steps instead
 
-  void serialize(auto& archive) { archive(ranges_); }
+  void serialize(auto& archive) { archive(ranges_, originals_); }
 
  private:
-  std::map<std::uint32_t, std::vector<Range>> ranges_;  // in order, and apart
+  using ByMember = std::map<std::uint32_t, std::vector<Range>>;  // in order, and apart
+
+  static bool overlaps(const ByMember& ranges, std::uint32_t member, Range range);
+
+  ByMember ranges_, originals_;
 };
 
 }  // namespace tidewright::job

@@ -187,7 +187,7 @@ void Home::release_seed(std::size_t i, std::uint8_t flags) {
 
 void Home::mark_released(std::uint8_t flags) {
   // A home that only fills a hole must stop its particles at the end of it.
-  if (end_leg_ < job_.legs()) flags |= ParticleHeader::returns;
+  if (fills_a_hole()) flags |= ParticleHeader::returns;
   std::byte* sent = &released_[released_.size() - job_.particle_bytes()];
   std::memcpy(sent + offsetof(ParticleHeader, home), &self_, sizeof self_);
   sent[offsetof(ParticleHeader, flags)] |= std::byte{flags};
@@ -214,18 +214,26 @@ Leg Home::close(Instant now) {
   return closed;
 }
 
+bool Home::Absence::review(bool is_occupied, bool is_quiet) {
+  surveys = is_occupied ? 0 : surveys + 1;
+  const bool was_sure = std::exchange(is_sure, surveys >= deserted_surveys_min && is_quiet);
+  return is_sure && !was_sure;
+}
+
 // Returns whether a stretch has just become deserted.
 bool Home::review_stretches(OpenLeg& open, const Survey& survey, Duration quiet, Instant now) const {
   const std::uint32_t number = open.leg.number(), member = job_.member_of_shard(next_.shard);
   bool any = false;
   for (std::size_t nth = 0; nth < open.stretches.size(); ++nth) {
     Stretch& stretch = open.stretches[nth];
-    const bool is_occupied = stretch.has_sign || survey.occupancy.overlaps(member, steps_of(number, nth));
-    if (std::exchange(stretch.has_sign, false)) stretch.last_sign = now;
-    stretch.deserted_surveys = is_occupied ? 0 : stretch.deserted_surveys + 1;
-    const bool is =
-        stretch.deserted_surveys >= deserted_surveys_min && survey.heard_at - stretch.last_sign >= quiet;
-    any |= !std::exchange(stretch.is_deserted, is) && is;
+    const job::Occupancy::Range steps = steps_of(number, nth);
+    const bool has_sign = std::exchange(stretch.has_sign, false);
+    if (has_sign) stretch.last_sign = now;
+    const bool is_quiet = survey.heard_at - stretch.last_sign >= quiet;
+    const bool has_any = survey.occupancy.overlaps(member, steps);
+    const bool has_originals = fills_a_hole() ? has_any : survey.occupancy.has_originals_in(member, steps);
+    any |= stretch.of_all.review(has_sign || has_any, is_quiet);
+    any |= stretch.of_originals.review(has_sign || has_originals, is_quiet);
   }
   return any;
 }
@@ -235,7 +243,7 @@ std::vector<std::size_t> Home::suspects_in(const OpenLeg& open, bool all) const 
   const std::uint32_t leg = open.leg.number();
   std::vector<std::uint64_t> words(divide_up(range_.size(), 64), all ? ~std::uint64_t{0} : 0);
   for (std::size_t nth = 0; nth < open.stretches.size(); ++nth) {
-    if (!open.stretches[nth].is_deserted) continue;
+    if (!open.stretches[nth].of_originals.is_sure) continue;
     const auto [first, last] = steps_of(leg, nth);
     const Step until = nth + 1 == open.stretches.size() ? job_.leg_end(leg) : last;
     for (std::size_t word = 0; word < words.size(); ++word)
@@ -259,7 +267,9 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
     // A copy may be anywhere on its way to that step.
     const bool copied = !open.copied.empty() && open.copied[i];
     const auto there = std::span(open.stretches).first(stretch_of(open.leg.number(), *reached) + 1);
-    if (!all && !std::ranges::all_of(copied ? there : there.last(1), &Stretch::is_deserted)) continue;
+    if (!all && !(copied ? std::ranges::all_of(there, &Absence::is_sure, &Stretch::of_all)
+                         : there.back().of_originals.is_sure))
+      continue;
     lost.push_back(i);
     lost_again |= copied;
   }
@@ -296,7 +306,7 @@ std::size_t Home::chase(const Survey& survey, Instant now) {
     const Duration silence = std::min(still, survey.heard_at - std::max(open.last_news, last_closed_));
     const bool forsaken = &open == &legs_.front() && silence >= job::stillness_borne(open.silences);
     open.silences += forsaken ? 1 : 0;
-    if (changed || forsaken || std::ranges::all_of(open.stretches, &Stretch::is_deserted))
+    if (changed || forsaken || std::ranges::all_of(open.stretches, &Absence::is_sure, &Stretch::of_originals))
       count += release_lost(open, survey.occupancy, forsaken, now);
   }
   return count;

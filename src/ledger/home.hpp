@@ -55,12 +55,18 @@ class Home {
   void audit();
 
  private:
+  struct Absence {
+    std::uint32_t surveys = 0;  // in a row, and since the last sign
+    bool is_sure = false;
+
+    bool review(bool is_occupied, bool is_quiet);  // returns whether it has just become sure
+  };
   // The steps of a leg between two records, or more of them if records are many.
   struct Stretch {
     platform::Instant last_sign;
-    std::uint32_t deserted_surveys = 0;  // in a row, and since that sign
-    bool is_deserted = false;            // for long enough
-    bool has_sign = true;                // since the last survey
+    // Other homes' copies must not hide a loss, or homes would find theirs one after another.
+    Absence of_all, of_originals;
+    bool has_sign = true;  // since the last survey
   };
   struct OpenLeg {
     Leg leg;
@@ -70,6 +76,7 @@ class Home {
     std::uint32_t attempts = 0, silences = 0;
   };
 
+  bool fills_a_hole() const { return end_leg_ < job_.legs(); }
   Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
   // Some particle has just told of this step, so it is there whatever the last survey found.
   void note_sign(Step step);

@@ -24,7 +24,12 @@ struct Gathering {
     BundleHead head{.kind = ResultKind::several};
     Bytes bundles;
   };
-  using Source = std::pair<std::uint32_t, std::uint32_t>;  // a member and a window
+  struct Source {
+    std::uint32_t member = 0, window = 0;
+    bool is_copy = false;
+
+    auto operator<=>(const Source&) const = default;
+  };
 
   void run();  // on any thread
 

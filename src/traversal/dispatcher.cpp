@@ -96,7 +96,7 @@ void Dispatcher::take_message(ByteView message) {
   if (head.window >= kit_.windows.count() || head.member >= kit_.job->field.members ||
       head.brick >= kit_.bricks.count() || particles.size() % kit_.particle_bytes != 0)
     return;
-  const QueueKey key{head.window, head.member, head.brick};
+  const QueueKey key{head.window, head.member, head.brick, false, head.is_copy != 0};
   costs_.hear(key.member, key.brick, {head.visit_ns, head.step_ns});
   router_.note_arrival(batch_of(key, particles.size()));
   // Only what was sent under an older cut is passed on, so nothing goes round in circles.
@@ -115,8 +115,8 @@ placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) c
 
 void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   const Costs::Cost cost = costs_.measured(key.member, key.brick);
-  ParticlesHead head{kit_.id,       key.window,  key.member, key.brick, router_.cut_version(),
-                     cost.visit_ns, cost.step_ns};
+  ParticlesHead head{kit_.id,       key.window,   key.member, key.brick, router_.cut_version(),
+                     cost.visit_ns, cost.step_ns, key.is_copy};
   const double work_us = batch_of(key, particles.size()).work_us / threads_;
   exchange_.add_work(to, static_cast<std::uint32_t>(std::min(work_us + 1, 1e8)));
   in_pieces(particles, kit_.particle_bytes, particles.size(), [&](ByteView piece) {
@@ -124,7 +124,7 @@ void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
     head.unpacked_bytes = packed ? piece.size() : 0;
     exchange_.send(to, exchange::Topic::particles, bytes_of(head), packed.value_or(piece));
   });
-  note_sent(key.member, key.window);
+  note_sent({key.member, key.window, key.is_copy});
 }
 
 void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, ByteView items) {
@@ -137,7 +137,7 @@ void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
   std::vector<ByteView> kept;
   for (Bins::Bin& bin : bins) {
     const auto to = Departure::of(bin.key);
-    const QueueKey key{to.window, from.member, to.brick, from.stays_home};
+    const QueueKey key{to.window, from.member, to.brick, from.stays_home, from.is_copy};
     const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
     std::size_t kept_bytes = 0;
     kept.clear();
@@ -304,18 +304,19 @@ void Dispatcher::shed(std::size_t bytes) {
   for (Queues* pool : {&early_, &displaced_, &scheduler_.queues()}) bytes -= pool->shed(bytes);
 }
 
-job::Occupancy Dispatcher::occupancy() const {
+job::Occupancy Dispatcher::occupancy(const std::multiset<Source>& unsent) const {
   job::Occupancy occupancy;
-  std::optional<std::pair<std::uint32_t, std::uint32_t>> added;
-  const auto add = [&](std::uint32_t member, std::uint32_t window) {
-    if (std::exchange(added, {{member, window}}) == std::pair(member, window)) return;
-    const Step first = kit_.windows.begin(window);
-    occupancy.add(member, {first, std::max(kit_.windows.end(window), first + 1) - 1});
+  std::optional<Source> added;
+  const auto add = [&](Source at) {
+    if (std::exchange(added, at) == at) return;
+    const Step first = kit_.windows.begin(at.window);
+    occupancy.add(at.member, {first, std::max(kit_.windows.end(at.window), first + 1) - 1}, at.is_copy);
   };
   for (const Queues* pool : {&unborn_, &released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
-    for (const auto& [key, queue] : *pool) add(key.member, key.window);
-  for (const auto& [key, particles] : scheduler_.being_stepped()) add(key.member, key.window);
-  for (const auto& [key, sent_at] : sent_) add(key.first, key.second);
+    for (const auto& [key, queue] : *pool) add({key.member, key.window, key.is_copy});
+  for (const auto& [key, particles] : scheduler_.being_stepped()) add({key.member, key.window, key.is_copy});
+  for (const auto& [source, sent_at] : sent_) add(source);
+  for (const Source source : unsent) add(source);
   return occupancy;
 }
 

@@ -2,6 +2,7 @@
 // way. It remembers what it has sent until that is delivered, so that no home takes it for lost.
 #pragma once
 
+#include "ledger/outbox.hpp"
 #include "placement/router.hpp"
 #include "traversal/scheduler.hpp"
 
@@ -10,6 +11,8 @@ namespace tidewright::traversal {
 // All that it is given must outlive it.
 class Dispatcher {
  public:
+  using Source = ledger::Gathering::Source;
+
   Dispatcher(const Kit& kit, platform::Platform platform, exchange::Exchange& exchange, Scheduler& scheduler,
              Costs& costs, unsigned threads);
 
@@ -23,7 +26,7 @@ class Dispatcher {
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
   void send_results(NodeId home, const ledger::BundleHead& head, ByteView items);
   // Call it after sending. The window counts as occupied until all that was sent before is delivered.
-  void note_sent(std::uint32_t member, std::uint32_t window) { sent_[{member, window}] = clock_.now(); }
+  void note_sent(Source source) { sent_[source] = clock_.now(); }
 
   // Sends particles that have no node to their blocks, as far as the exchange has room.
   void place();
@@ -48,7 +51,7 @@ class Dispatcher {
   std::size_t undealt_bytes() const { return unborn_.bytes() + released_.bytes(); }
   std::uint64_t hops() const { return hops_; }
   // These include the scheduler's particles.
-  job::Occupancy occupancy() const;
+  job::Occupancy occupancy(const std::multiset<Source>& unsent) const;
   job::Workload workload() const;
 
  private:
@@ -74,7 +77,7 @@ class Dispatcher {
   Queues early_;      // sent here under a cut that this node has yet to hear of
   Bytes packing_room_;
   job::Frontier cluster_frontier_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, platform::Instant> sent_;  // by member and window
+  std::map<Source, platform::Instant> sent_;
   std::uint32_t survey_ = 0;
   platform::Instant delivered_until_{};  // as of that survey
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};

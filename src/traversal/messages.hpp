@@ -9,8 +9,9 @@ struct [[gnu::packed]] ParticlesHead {
   JobId job;
   std::uint32_t window, member;
   field::BrickIndex brick;
-  std::uint32_t cut;                 // the version that the sender had
-  float visit_ns, step_ns;           // what it found a particle to take there; 0 if it has stepped none
+  std::uint32_t cut;        // the version that the sender had
+  float visit_ns, step_ns;  // what it found a particle to take there; 0 if it has stepped none
+  std::uint8_t is_copy;
   std::uint32_t unpacked_bytes = 0;  // unless 0, the particles are as pack_deltas left them
 };
 

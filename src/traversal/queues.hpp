@@ -14,6 +14,7 @@ struct QueueKey {
   std::uint32_t member = 0;
   field::BrickIndex brick = 0;
   bool stays_home = false;  // the particles' flag: they go to no other node
+  bool is_copy = false;     // as in job::Occupancy
 
   auto operator<=>(const QueueKey&) const = default;
 };

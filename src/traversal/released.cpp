@@ -10,7 +10,7 @@ std::vector<Released> sort_released(const Kit& kit, ByteView particles) {
   const std::uint64_t count = kit.job->seeding.count;
   struct Kind {
     std::uint32_t member;
-    bool stays_home, unborn;
+    bool stays_home, is_copy, unborn;
     auto operator<=>(const Kind&) const = default;
   };
   std::map<Kind, Bins> sorted;
@@ -21,6 +21,7 @@ std::vector<Released> sort_released(const Kit& kit, ByteView particles) {
     const auto header = load<ParticleHeader>(particles.data());
     const Kind kind{static_cast<std::uint32_t>(header.trajectory / count),
                     (header.flags & ParticleHeader::stays_home) != 0,
+                    (header.flags & ParticleHeader::returns) != 0,
                     (header.flags & ParticleHeader::at_release) != 0};
     if (bins == sorted.end() || bins->first != kind) bins = sorted.try_emplace(kind).first;
     if (header.step < kit.windows.begin(window) || header.step >= kit.windows.end(window))
@@ -32,7 +33,8 @@ std::vector<Released> sort_released(const Kit& kit, ByteView particles) {
   for (auto& [kind, its_bins] : sorted) {
     for (Bins::Bin& bin : its_bins) {
       const auto to = Departure::of(bin.key);
-      released.push_back({{to.window, kind.member, to.brick, kind.stays_home}, kind.unborn, bin.release()});
+      released.push_back(
+          {{to.window, kind.member, to.brick, kind.stays_home, kind.is_copy}, kind.unborn, bin.release()});
     }
   }
   return released;

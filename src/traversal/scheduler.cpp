@@ -308,7 +308,7 @@ void Scheduler::survey(platform::Instant now) {
 
 std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit_ns_max) {
   const auto kind_of = [this](QueueKey key) {
-    return std::tuple(key.member, kit_.leg_of_window(key.window), key.stays_home);
+    return std::tuple(key.member, kit_.leg_of_window(key.window), key.stays_home, key.is_copy);
   };
 
   std::vector<Work::Visit> visits;

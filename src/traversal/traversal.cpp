@@ -55,7 +55,7 @@ void Traversal::send_sums(NodeId home, std::uint32_t member, std::uint32_t leg,
   if (home == self_) return sum_homes_.take(member, leg, message);
   if (home >= view_->members.size()) return;
   dispatcher_.send_results(home, {member, leg, 0, ledger::ResultKind::sums}, wire::encode(message));
-  dispatcher_.note_sent(member, kit_->windows.containing(kit_->job->leg_begin(leg)));
+  dispatcher_.note_sent({member, kit_->windows.containing(kit_->job->leg_begin(leg))});
 }
 
 // Spare copies can outlive their member's last home.
@@ -123,7 +123,7 @@ void Traversal::finish_ledger_work(Work& work) {
   if (work.gathering) {
     for (const auto& [home, head, bundles] : work.gathering->letters)
       dispatcher_.send_results(home, head, bundles);
-    for (const auto& [member, window] : work.gathering->sources) dispatcher_.note_sent(member, window);
+    for (const Dispatcher::Source source : work.gathering->sources) dispatcher_.note_sent(source);
     return outbox_.note_sent(*work.gathering);
   }
   if (work.sorting) return ledger_.take_sorted(std::move(*work.sorting));
@@ -278,10 +278,12 @@ void Traversal::finish(Work& work, platform::Duration took) {
       dispatcher_.send_results(home, head, bin.contents());
   }
   if (bench.results.begin() == bench.results.end()) return;
-  for (const Work::Visit& visit : work.visits) dispatcher_.note_sent(from.member, visit.queue.window);
+  for (const Work::Visit& visit : work.visits)
+    dispatcher_.note_sent({from.member, visit.queue.window, from.is_copy});
   if (work.addressed.empty()) return;
   outbox_.add(std::move(work.addressed), around_.platform.clock.now());
-  for (const Work::Visit& visit : work.visits) outbox_.note_source({from.member, visit.queue.window});
+  for (const Work::Visit& visit : work.visits)
+    outbox_.note_source({from.member, visit.queue.window, from.is_copy});
 }
 
 // A task gives each of its particles one step at least, and steps are counted only when it ends.
@@ -297,7 +299,7 @@ job::Activity Traversal::activity() const {
   const supply::JobSupply::Counts supplied = supply_->counts();
   job::Activity activity{.job = kit_->id,
                          .workload = dispatcher_.workload(),
-                         .occupancy = dispatcher_.occupancy(),
+                         .occupancy = dispatcher_.occupancy(outbox_.sources()),
                          .leg_limits = ledger_.leg_limits(),
                          .waits_for_homes = scheduler_.waits_for_homes(),
                          .shards = ledger_.shards(),
@@ -311,10 +313,6 @@ job::Activity Traversal::activity() const {
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
   activity.unfit = fitness_.report(around_.platform.clock.now());
-  for (const auto& [member, window] : outbox_.sources()) {
-    const Step first = kit_->windows.begin(window);
-    activity.occupancy.add(member, {first, std::max(kit_->windows.end(window), first + 1) - 1});
-  }
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
   recounter_.lower(pending);
