@@ -40,7 +40,8 @@ void BrickCache::set_oldest(JobId job, std::uint32_t member, std::optional<std::
   Opened& opened = jobs_.at(job);
   Progress& progress = opened.members.try_emplace(member, Progress{latest, earliest / 2}).first->second;
   progress.oldest = snapshot ? opened.order_of(*snapshot) : latest;
-  if (!snapshot) return;
+  if (!snapshot) return void(opened.ended.insert(member));
+  opened.ended.erase(member);
   progress.furthest = std::max(progress.furthest, progress.oldest);
   opened.kept_behind = std::max(opened.kept_behind, progress.furthest - progress.oldest);
 }
@@ -73,7 +74,7 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   if (const auto progress = opened.members.find(brick.member); progress != opened.members.end()) {
     const std::int64_t first_kept = progress->second.furthest - opened.kept_behind;
     opened.reads_behind |= key.order < first_kept && progress->second.oldest != latest;
-    const auto stale = opened.reads_behind ? entries_.end() : first_unused(job, brick.member, first_kept);
+    const auto stale = opened.reads_behind ? entries_.end() : first_stale(job, brick.member, first_kept);
     if (stale != entries_.end()) erase(stale);
   }
   make_room(opened.brick_bytes);
@@ -106,6 +107,13 @@ BrickCache::Entries::iterator BrickCache::first_unused(JobId job, std::uint32_t 
   for (auto entry = entries_.lower_bound({job, member, earliest, 0}); entry != end; ++entry)
     if (!in_use(entry->second.slot)) return entry;
   return entries_.end();
+}
+
+BrickCache::Entries::iterator BrickCache::first_stale(JobId job, std::uint32_t member,
+                                                      std::int64_t first_kept) {
+  for (std::set<std::uint32_t>& ended = jobs_.at(job).ended; !ended.empty(); ended.erase(ended.begin()))
+    if (const auto entry = first_unused(job, *ended.begin(), latest); entry != entries_.end()) return entry;
+  return first_unused(job, member, first_kept);
 }
 
 BrickCache::Entries::iterator BrickCache::victim() {

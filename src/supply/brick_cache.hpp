@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "base/ids.hpp"
 #include "field/brick.hpp"
@@ -68,8 +69,9 @@ class BrickCache {
     std::size_t brick_bytes = 0;
     bool backward = false;
     std::map<std::uint32_t, Progress> members;
-    std::int64_t kept_behind = 1;  // snapshots: as far as tracing has been seen to go back
-    bool reads_behind = false;     // its physics looks at earlier times, so only disuse tells what can go
+    std::set<std::uint32_t> ended;  // those that need no more bricks, and may still have some
+    std::int64_t kept_behind = 1;   // snapshots: as far as tracing has been seen to go back
+    bool reads_behind = false;      // its physics looks at earlier times, so only disuse tells what can go
 
     std::int64_t order_of(std::uint32_t snapshot) const {
       return backward ? -std::int64_t{snapshot} : snapshot;
@@ -80,6 +82,7 @@ class BrickCache {
   std::shared_ptr<Slot> use(const Key& key);
   void make_room(std::size_t bytes);
   Entries::iterator first_unused(JobId job, std::uint32_t member, std::int64_t end_order);
+  Entries::iterator first_stale(JobId job, std::uint32_t member, std::int64_t first_kept);
   Entries::iterator victim();
   Entries::iterator erase(Entries::iterator entry);
 

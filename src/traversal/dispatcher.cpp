@@ -49,6 +49,7 @@ Dispatcher::Dispatcher(const Kit& kit, platform::Platform platform, exchange::Ex
 void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   self_ = self;
   nodes_ = view->members.size();
+  scheduler_.set_nodes(nodes_);
   router_.set_view(std::move(view), self);
 }
 

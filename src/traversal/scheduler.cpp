@@ -17,7 +17,8 @@ constexpr std::size_t held_queues_max = 256, passed_queues_max = 16;
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
 constexpr std::size_t unfelt_wind_bytes = 64 * MiB, heavy_wind_bytes = 256 * MiB;
 constexpr std::uint32_t lead_windows_max = 6, heavy_lead_windows_max = 3;
-constexpr double stragglers_share_max = 0.1;
+constexpr std::uint32_t shared_lead_windows_max = 2;  // a node that waits leaves its core to the one behind
+constexpr double stragglers_share_max = 0.25;         // of a mean node's particles
 // Where very many nodes share cores, visits and letters are tiny, and one that waits leaves its core to
 // others.
 constexpr std::uint32_t crowded_lead_windows_max = 1;
@@ -83,18 +84,27 @@ void Scheduler::find_rear() {
   Queues::WindowBytes windows = queues_.window_bytes();
   for (const auto& [key, particles] : being_stepped_)
     windows[{key.member, key.window}] += particles * kit_.particle_bytes;
-  std::map<std::uint32_t, double> stragglers_bytes;
-  for (const auto& [at, bytes] : windows)
-    stragglers_bytes[at.first] += stragglers_share_max * static_cast<double>(bytes);
+  const double stragglers_max =
+      kit_.from_files() ? stragglers_share_max *
+                              static_cast<double>(kit_.job->trajectories_at_once() * kit_.particle_bytes) /
+                              static_cast<double>(nodes_)
+                        : 0;
+  std::map<std::uint32_t, double> stragglers;
   own_rear_.clear();
-  for (const auto& [at, bytes] : windows)
-    if ((stragglers_bytes[at.first] -= static_cast<double>(bytes)) <= 0) own_rear_.insert(at);
-  for (auto& [member, window] : own_rear_)
-    window =
-        windows.lower_bound({member, window - std::min<std::uint32_t>(window, lead_max() + 1)})->first.second;
-  rear_ = own_rear_;
-  for (auto& [member, window] : rear_)
-    window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
+  for (const auto& [at, bytes] : windows) {
+    const auto [member, window] = at;
+    stragglers[member] += static_cast<double>(bytes);
+    if (stragglers[member] >= stragglers_max || window + lead_windows_max >= furthest_rear_[member])
+      own_rear_.insert(at);
+  }
+  rear_ = surveyed_oldest_;
+  for (auto& [member, window] : rear_) {
+    const std::optional<std::uint32_t> nearby = exchange_.oldest_window_nearby(tag_of(member));
+    const auto own = own_rear_.find(member);
+    window = own == own_rear_.end() ? nearby.value_or(window)
+                                    : std::min(own->second, nearby.value_or(own->second));
+    furthest_rear_[member] = std::max(furthest_rear_[member], window);
+  }
 }
 
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
@@ -105,6 +115,8 @@ std::size_t Scheduler::live_wind_bytes() const {
 }
 
 std::uint32_t Scheduler::lead_max() const {
+  if (shares_core_ && kit_.from_files()) return shared_lead_windows_max;
+  if (live_wind_bytes() <= unfelt_wind_bytes) return kit_.windows.count();
   return live_wind_bytes() > heavy_wind_bytes ? heavy_lead_windows_max : lead_windows_max;
 }
 
@@ -139,7 +151,7 @@ bool Scheduler::owes_own_steps() const {
 
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
-  if (key.window > rear_.at(key.member) + lead_max() && live_wind_bytes() > unfelt_wind_bytes) return false;
+  if (key.window > rear_.at(key.member) + lead_max()) return false;
   if (key.window > frontier_.at(key.member) + crowded_lead_windows_max && generates_on_shared_core() &&
       exchange_.routes().uses_gateways())
     return false;

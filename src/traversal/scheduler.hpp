@@ -25,6 +25,7 @@ class Scheduler {
     leg_limits_ = std::move(limits);
     surveyed_changes_.reset();
   }
+  void set_nodes(std::size_t nodes) { nodes_ = nodes; }
   void set_spans(supply::Spans spans) { supply_.set_spans(std::move(spans)); }
   // Where the members were at the last cut.
   void set_starting_line(job::Frontier frontier) { starting_line_ = std::move(frontier); }
@@ -103,7 +104,8 @@ class Scheduler {
   BrickSet live_{kit_.job->timeline.dt < 0};  // asked for, and not behind the frontier
   std::deque<supply::Lease> fetching_;        // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
-  std::map<std::uint32_t, std::uint32_t> surveyed_oldest_, own_rear_;
+  std::map<std::uint32_t, std::uint32_t> surveyed_oldest_, own_rear_, furthest_rear_;
+  std::size_t nodes_ = 1;
   std::map<std::uint32_t, std::uint32_t> rear_;  // like `frontier_`, but without the stragglers that are here
   std::vector<QueueKey> candidates_;             // the next is last
   QueueKey last_held_;                           // no later queue has a lease

@@ -105,9 +105,10 @@ struct OneShard : testing::Test {
   std::vector<ParticleHeader> survey(std::optional<Step> frontier, int times = 1) {
     return frontier ? survey_of({{*frontier, 30}}, times) : survey_of({}, times);
   }
-  std::vector<ParticleHeader> survey_of(std::initializer_list<job::Occupancy::Range> occupied, int times) {
+  std::vector<ParticleHeader> survey_of(std::initializer_list<job::Occupancy::Range> occupied, int times,
+                                        bool are_copies = false) {
     job::Occupancy occupancy;
-    for (const job::Occupancy::Range range : occupied) occupancy.add(0, range);
+    for (const job::Occupancy::Range range : occupied) occupancy.add(0, range, are_copies);
     for (int i = 0; i < times; ++i) {
       world.run_for(1s);
       ledger->chase({occupancy, 200ms}, !to_step.empty());
@@ -253,6 +254,15 @@ TEST_F(OneShard, ALostParticleIsFoundInTheGapBetweenOthersThatAreAheadAndBehind)
   EXPECT_EQ(again[0].trajectory, 1U);
   EXPECT_TRUE(survey_of({{0, 1}, {8, 9}}, 10).empty());  // its copy may be among those behind
   EXPECT_EQ(survey_of({{8, 9}}, 2).size(), 1U);
+}
+
+TEST_F(OneShard, CopiesHideTheLossOfACopyButNotThatOfAnOriginal) {
+  begin();
+  trace_first_leg(0);
+  record(1, 0, {0, 4});
+  const std::vector<ParticleHeader> again = survey_of({{0, 30}}, 2, true);
+  EXPECT_EQ(std::ranges::count_if(again, [](const ParticleHeader& one) { return one.trajectory == 1; }), 1);
+  EXPECT_TRUE(survey_of({{0, 30}}, 10, true).empty());
 }
 
 TEST_F(OneShard, NoneIsReleasedAgainBeforeTheLastHaveLeft) {
