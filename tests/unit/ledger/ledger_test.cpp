@@ -260,7 +260,7 @@ TEST_F(OneShard, CopiesHideTheLossOfACopyButNotThatOfAnOriginal) {
   begin();
   trace_first_leg(0);
   record(1, 0, {0, 4});
-  const std::vector<ParticleHeader> again = survey_of({{0, 30}}, 2, true);
+  const std::vector<ParticleHeader> again = survey_of({{0, 30}}, 3, true);
   EXPECT_EQ(std::ranges::count_if(again, [](const ParticleHeader& one) { return one.trajectory == 1; }), 1);
   EXPECT_TRUE(survey_of({{0, 30}}, 10, true).empty());
 }

@@ -94,5 +94,28 @@ TEST_F(FourNodes, ANewCoordinatorsCutIsNewerThanAnyThatNodesHave) {
   EXPECT_EQ(balancer.cut().version, 42U);
 }
 
+TEST(ManyOwners, AFewStarvedNodesArePassedOverAndReturnAfterAWhile) {
+  constexpr NodeId nodes = 24;
+  membership::View view;
+  view.members.resize(nodes, {.standing = Standing::present});
+  Balancer balancer({.bricks = {{16, 16, 6}}, .grid = {.counts = {1, nodes, 1}, .tile = {16, 16, 6}}}, 1);
+  const auto passed_over_after = [&](int reviews, NodeId starved) {
+    while (reviews-- > 0) {
+      for (NodeId node = 0; node < nodes; ++node) {
+        job::Workload workload{.cut = balancer.cut().version, .settled = true};
+        workload.availability = node < starved ? 0.1F : 0.7F;
+        workload.members[0] = {.bricks = {{node, 10}}, .loading_s = 1, .step_ns = 1, .particles = 1e6};
+        balancer.report(node, workload);
+      }
+      balancer.review(view);
+    }
+    return balancer.cut().passed_over;
+  };
+  EXPECT_TRUE(passed_over_after(10, 0).empty());
+  EXPECT_EQ(passed_over_after(1, 5), (std::vector<NodeId>{0, 1}));
+  EXPECT_EQ(passed_over_after(20, 0).size(), 2);
+  EXPECT_TRUE(passed_over_after(100, 0).empty());
+}
+
 }  // namespace
 }  // namespace tidewright::placement
