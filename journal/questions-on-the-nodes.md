@@ -47,6 +47,11 @@ None of the alternatives was built, so these are reasons and not measurements.
 With six cores the wall time cannot fall at 32 nodes. The busiest node's work falls fivefold. Once the export exists and is in memory, dask is quicker, since it reads one variable.
 A simple scan costs the nodes 17 ns a record, most of it in reading and checking. The history costs 96, in moving 48 keywords and parsing the program for each small batch. The grid costs 94, mostly in the sums' tables, since one query has only five records for a cell.
 
+From a disk with nothing cached (`--cold --count 250000`), the whole export took 1.70 s, one time 0.21 s and 200 trajectories 0.07 s. So there one time misses the aim of a tenth.
+A slice is checked whole, so a time costs a whole leg, and a small job has few legs.
+
+Scans, selections and grids were asked for in a loop for 70 s, while one of five nodes at a time was killed or paused, 25 times. All 693 answers had the same bytes as without faults, and the slowest took 5 s.
+
 ## Leads
 
 - One client deals out at most 256 batches, and adds up all of a grid's partial sums itself, at a tenth of the nodes' cost. So a fine grid stops gaining at about ten workers. Merging on the nodes would need state there.

@@ -53,7 +53,8 @@ class _Column:
 def write(out: str) -> None:
     columns = [_Column(each) for each in json.loads(_message())]
     schema = pa.schema([column.field for column in columns])
-    with open(out, "wb") as file, pq.ParquetWriter(file, schema, compression="zstd") as writer:
+    options = {"compression": "zstd", "dictionary_pagesize_limit": 32 << 10}  # so it soon gives up on one for positions
+    with open(out, "wb") as file, pq.ParquetWriter(file, schema, **options) as writer:
         while first := _message():
             arrays = [columns[0].array_of(first), *(column.array_of(_message()) for column in columns[1:])]
             writer.write_batch(pa.RecordBatch.from_arrays(arrays, schema=schema))

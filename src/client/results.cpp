@@ -71,6 +71,10 @@ job::TrackSource Results::matching(job::Selection selection, store::query::Condi
 
 Result<> Results::ask(const Inquiry& inquiry, bool survivors,
                       const std::function<Result<>(const Answers&)>& take) const {
+  if (can_only_read() &&
+      inquiry.question.size() + store::Query::other_bytes_max > platform::readers_frame_bytes_max)
+    return bad_input(
+        "that is too long a question for a cluster file that can only read; use fewer times or layers");
   TW_TRY(fetch_ends());
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, inquiry,

@@ -136,6 +136,9 @@ struct Verified {
 // "Work out this question on the same slices of as many of these legs as you can, from the first on."
 struct Query {
   static constexpr std::uint32_t legs_max = 4096, trajectories_max = 32'768, carried_bytes_max = 48 * KiB;
+  // All but its question.
+  static constexpr std::size_t other_bytes_max =
+      legs_max + trajectories_max / 8 + carried_bytes_max + 4 * KiB;
 
   std::uint64_t id = 0;
   JobId job = 0;

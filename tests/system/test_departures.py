@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 import pytest
 import xarray as xr
-from harness import BINARY, Cluster, command_line, tidewright, until, write_job
+from harness import BINARY, Cluster, command_line, tidewright, tracks, until, write_job
 from ports import free_ports
 
 JOB = """
@@ -102,6 +102,10 @@ def test_a_loss_beyond_repair_is_counted_and_what_survives_is_exported(start_clu
     np.testing.assert_array_equal(rest.lon, whole.lon.where(rest.lon.notnull()))
     first = int(np.argmin(cut))
     assert export("some.nc", "--ids", f"{first}:{first + 100}")[0].tidewright_complete == 1
+    selected = export("lon.nc", "--variables", "lon")[0]
+    assert selected.tidewright_complete == 0 and selected.equals(rest[list(selected.variables)])
+    scanned = cluster("scan", job, "True", "--partial")
+    assert "only prefixes" in scanned.stderr and list(tracks(scanned.stdout)) == list(np.flatnonzero(~cut))
 
     (tmp_path / "away.nc").rename(tmp_path / "wind.nc")
     figures = until(lambda: (now := metrics(cluster))["cluster_healthy"] and now, "it is repaired")
