@@ -78,18 +78,19 @@ def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
         assert_same(found.sort_values(list(found.columns), ignore_index=True), expected)
 
 
-def test_memory_does_not_grow_with_the_records(tmp_path):
+def test_memory_does_not_grow_with_the_records(cluster, tmp_path):
     def peak_mib(count):
         file = write_job(tmp_path, time={"record_every": 0.01}, particles={"count": count}, physics={"name": "euler"})
         command = [
-            str(part) for part in (BINARY, "reference", file, "--fast", "--threads=2", "-o", tmp_path / "a.parquet")
+            str(part)
+            for part in (BINARY, "export", cluster.trace(file), "--cluster", cluster.file, "-o", tmp_path / "a.parquet")
         ]
         script = f"import os; print(os.wait4(os.posix_spawn({command}[0], {command}, os.environ), 0)[2].ru_maxrss)"
         kib = int(subprocess.check_output([sys.executable, "-c", script]))  # of it or its child, whichever is larger
         assert pq.read_metadata(tmp_path / "a.parquet").num_rows == 201 * count
         return kib / 1024
 
-    assert peak_mib(80_000) < peak_mib(20_000) + 100  # for 520 MiB more
+    assert peak_mib(40_000) < peak_mib(8_000) + 50  # for 275 MiB more
 
 
 def test_a_failed_export_says_why_and_leaves_the_old_file(cluster, job_id, tmp_path):
