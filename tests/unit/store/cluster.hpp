@@ -30,7 +30,7 @@ class Cluster {
   // Returns once it has checked its disk, and everyone has the new view.
   void start(NodeId node) {
     sim::Process& process = machine(node).start();
-    stores_[node] = &process.host<Store>(process.platform());
+    stores_[node] = &process.host<Store>(process.platform(), 0, particle_memory_bytes);
     EXPECT_TRUE(world.run_until([&] { return stores_[node]->health().checked; }, 60s));
     view.members[node].disk = *stores_[node]->disk();
     ++view.members[node].incarnation;
@@ -107,6 +107,7 @@ class Cluster {
   }
 
   job::Job job = sample::make_job();
+  std::size_t particle_memory_bytes = 0;  // of nodes that start from now on
   std::set<ChunkKey> kept;
   membership::View view;
   sim::World world;

@@ -293,5 +293,20 @@ TEST(Fetch, FailsWhenNobodyCan) {
   EXPECT_FALSE(fetch(cluster, 1, {3}, 6s).value());
 }
 
+TEST(Copy, ANodeWithTheMemoryHasSeveralLargeChunksUnderWay) {
+  Cluster cluster(3);
+  cluster.machine(0).kill();
+  cluster.particle_memory_bytes = 2 * GiB;
+  cluster.start(0);
+  cluster.job = sample::make_job(60'000, 60'000, 6);
+  for (std::uint32_t leg = 0; leg < 6; ++leg) ASSERT_TRUE(cluster.keep(0, {sample::id, 0, leg}, 1s));
+  const ChunkKey last = {sample::id, 0, 5};
+  ASSERT_GT(sample::chunk(cluster.job, last)->size(), 4 * MiB);
+  ASSERT_EQ(cluster.holders(last), (Nodes{0, 1}));
+  cluster.world.conditions.disk.sync_latency = 300ms;
+  cluster[0].copy({sample::id, 0, 0, 6, 2});
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.holders(last).size() == 3; }, 1200ms));
+}
+
 }  // namespace
 }  // namespace tidewright::store
