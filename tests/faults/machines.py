@@ -210,9 +210,9 @@ class Machines(Rig):
             rules = f"flush ruleset\ntable ip faults {{ chain in {{ type filter hook input priority 0; {rule} }}; }}\n"
             shell(*self._spaces[node].entrance, "nft", "-f", "-", input=rules)
 
-    def throttle(self, rate):
+    def throttle(self, rate, nodes=None):
         """What each node may send, in all."""
-        for node in self.nodes:
+        for node in nodes or self.nodes:
             self._spaces[node].script(f"tc qdisc replace dev wire root tbf rate {rate} burst 32k latency 100ms")
 
     def heal(self):

@@ -1,6 +1,7 @@
 """Racks are lost, and machines are drained, forgotten and replaced, while jobs run and are read."""
 
 import census
+import jobs
 from product import until
 from rig import empty_folder, kill
 from trial import STALL_S
@@ -56,6 +57,22 @@ def test_three_copies_outlive_two_racks(separate):
         assert not lack(rig, job, rig.nodes, 1)
         trial.await_mended(job)
         assert not lack(rig, job, rig.nodes, 3)
+        trial.finish(running)
+
+
+def test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns(separate):
+    with separate(12, zones=4) as trial:
+        rig, running = trial.rig, trial.start(leg_s=2)
+        job = jobs.listed(trial.folder, "listed", 75_000)
+        job.file.write_text(job.file.read_text().replace("0.0025", "0.5").replace("every = 0.5", "every = 10.0"))
+        job.settings = ("copies=3", "tuning.brick=[64, 64, 64]")
+        rig.throttle("8mbit", set(rig.nodes) - set(rig.in_role("coordinator")))
+        trial.submit(job)
+        destroy(trial, [node for node in rig.nodes if node not in rig.etcd_nodes])
+        for node in rig.etcd_nodes:
+            assert sum(file.stat().st_size for file in rig.data(node).glob("*.seeds")) > 75_000 * 28
+        rig.throttle("1gbit")
+        trial.finish(job)
         trial.finish(running)
 
 

@@ -158,7 +158,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   std::optional<Answer> answer =
       drained != nullptr ? judge_departure(ticket, *drained) : look_up(question, waited);
   const bool advancing =
-      std::holds_alternative<ask::Submit>(question) && seeds_.is_growing(*id, nodes_.census());
+      std::holds_alternative<ask::Submit>(question) && seeds_.is_advancing(*id, nodes_.census());
   if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
   return answer.has_value();
 }

@@ -10,7 +10,9 @@ constexpr std::size_t copies_min = 4, copies_max = 16, pieces_each_node = 32;
 constexpr std::size_t pieces_each_round = 16384, orders_each_round = 2048, orders_each_node = 64;
 constexpr Duration round_time = 1s;
 constexpr std::uint32_t rounds_each_target = 3;  // the link to it may be cut
-constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s, copies_awaited_for = 3s;
+constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s;
+// Since the last copy was made. Those on etcd's nodes, and the first `copies_min`, matter most.
+constexpr Duration copies_awaited_for = 3s, first_copies_awaited_for = 30s;
 constexpr std::uint64_t small_share = 16;  // a file is small for a disk that has room for so many
 constexpr std::size_t pieces_on_etcd_nodes_max = 4 * GiB / seed_piece_bytes;
 
@@ -182,21 +184,28 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
   return {planned.begin() + held, planned.end()};
 }
 
-bool SeedFiles::is_growing(JobId id, const Census& census) const {
-  return files_.contains(id) && census.now - files_.at(id).grown_at <= copies_awaited_for + census.pace.slack;
+bool SeedFiles::is_advancing(JobId id, const Census& census) const {
+  if (!files_.contains(id)) return false;
+  const File& file = files_.at(id);
+  return file.is_awaited || census.now - file.grown_at <= copies_awaited_for + census.pace.slack;
 }
 
 bool SeedFiles::awaits_copies(JobId id, const job::Job& outline, const Census& census) {
   if (!files_.contains(id)) return false;
   File& file = files_.at(id);
   if (!file.awaited_since) file.awaited_since = census.now;
-  if (census.now - *file.awaited_since > copies_awaited_for && !is_growing(id, census)) return false;
+  const Duration still_for = census.now - std::max(*file.awaited_since, file.grown_at) - census.pace.slack;
   const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
-  for (auto each = file.pieces.lower_bound(file.awaited); each != file.pieces.end(); ++each) {
+  file.is_awaited = false;
+  for (auto each = file.pieces.lower_bound(file.awaited);
+       each != file.pieces.end() && !file.is_awaited && still_for <= first_copies_awaited_for; ++each) {
     file.awaited = each->first;
-    if (!targets(file, each->second, outline.copies, members, census).empty()) return true;
+    const std::vector<NodeId> lacking = targets(file, each->second, outline.copies, members, census);
+    file.is_awaited = !lacking.empty() && (still_for <= copies_awaited_for ||
+                                           counted(each->second, census.view).size() < copies_min ||
+                                           std::ranges::find_first_of(lacking, members) != lacking.end());
   }
-  return false;
+  return file.is_awaited;
 }
 
 void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const Census& census,

@@ -17,7 +17,7 @@ class SeedFiles {
   // to take one may be paused or cut off.
   bool confirm_copies(JobId id, const job::Job& outline, const Census& census);
   bool awaits_copies(JobId id, const job::Job& outline, const Census& census);
-  bool is_growing(JobId id, const Census& census) const;
+  bool is_advancing(JobId id, const Census& census) const;
   // The fewest copies that a piece had when they were last counted, if the job asks for more.
   std::optional<std::uint32_t> shortfall(JobId id, const job::Job& outline, Duration now) const;
   // For a job that is about to be taken. False unless a living node has each piece, and will go on having it.
@@ -54,11 +54,11 @@ class SeedFiles {
     std::uint64_t holder_changes = 0;
     Duration grown_at{};
     std::optional<Duration> awaited_since;
-    bool is_abandoned = false;
+    bool is_awaited = false, is_abandoned = false;
     Duration due{};             // for the next orders
     std::uint32_t rounds = 0;   // of orders, since a copy was last made
     std::uint32_t next = 0;     // the piece with which the next round begins
-    std::uint32_t awaited = 0;  // the pieces before this have had all their copies
+    std::uint32_t awaited = 0;  // the pieces before this are no longer waited for
     // The fewest copies of a piece in the last pass over them all, and so far in this one.
     std::uint32_t fewest = store::copies_max, fewest_so_far = store::copies_max;
   };

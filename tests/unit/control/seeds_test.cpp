@@ -84,6 +84,17 @@ TEST(Seeds, AreAwaitedForAsLongAsCopiesAreBeingMade) {
   EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 3);
 }
 
+TEST(Seeds, AreAwaitedLongerFromASlowMemberOfEtcdButNotForEver) {
+  for (const double bytes_per_second : {5e4, 1e4}) {
+    Cluster cluster(12);
+    for (std::size_t node = 0; node < 3; ++node) cluster.nodes[node].etcd_room = {GiB, 3};
+    const job::Job job = upload_large(cluster, 1, 2);
+    cluster.world.conditions.disk.bytes_per_second = bytes_per_second;
+    ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+    EXPECT_EQ(copies(cluster, 1), bytes_per_second > 1e4 ? 12 : 2);
+  }
+}
+
 TEST(Seeds, OfARunningJobAreMendedByANewCoordinatorWhileANodeChecksItsDisk) {
   constexpr std::uint32_t pieces = 64;
   Cluster cluster(8);
