@@ -24,14 +24,17 @@ Editor::Editor(Epoch epoch, NodeId coordinator) {
 
 void Editor::post(NodeId node, membership::Member member) {
   TW_CHECK(node <= view_.members.size());
-  if (node == view_.members.size()) view_.members.emplace_back();
+  const bool is_new = node == view_.members.size();
+  if (is_new) view_.members.emplace_back();
   const membership::Member& before = view_.members[node];
   member.absences = std::max(member.absences, before.absences) +
                     (view_.alive(node) && member.standing == membership::Standing::absent ? 1 : 0);
   all_.view_version = view_.version = ++all_.version;
   all_.nodes = static_cast<NodeId>(view_.members.size());
   all_.members[node] = {all_.version, member};
+  const bool seats_change = member.is_unseated != before.is_unseated || (is_new && !view_.seated.empty());
   view_.members[node] = std::move(member);
+  if (seats_change) view_.count_seats();
 }
 
 void Editor::post(const JobStatus& status) {
@@ -88,6 +91,7 @@ void Bulletin::apply(const News& news) {
       if (node >= news.nodes) return;
       view->members[node] = entry.value;
     }
+    view->count_seats();
     view_ = std::move(view);
   }
   if (epoch_of(news.version) != epoch_of(version_)) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "membership/seats.hpp"
 
 namespace tidewright::membership {
 
@@ -41,13 +42,14 @@ struct Member {
   std::uint32_t absences = 0;  // so that a node can tell that it was given up on, however briefly
   std::string zone;  // hosts that may fail together, such as a rack. Without one, its host is its zone
   Service service = Service::serving;
+  bool is_unseated = false;  // it is absent, and seems to have gone for good
 
   // Its absence would be a fault.
   bool is_expected() const { return standing != Standing::absent || service == Service::serving; }
   bool operator==(const Member&) const = default;
   void serialize(auto& archive) {
     archive(address, host, disk, incarnation, threads, field_memory_bytes, standing, particle_memory_bytes,
-            absences, zone, service);
+            absences, zone, service, is_unseated);
   }
 };
 
@@ -55,7 +57,15 @@ struct View {
   std::uint64_t version = 0;  // set by compare-and-swap, so one version is one view
   NodeId coordinator = no_node;
   std::vector<Member> members;  // by NodeId
+  std::vector<NodeId> seated;   // it follows from those by count_seats(), and is empty if all are
 
+  Seats seats() const { return seated.empty() ? Seats(members.size()) : Seats(seated); }
+  void count_seats() {
+    seated.clear();
+    for (NodeId node = 0; node < members.size(); ++node)
+      if (!members[node].is_unseated) seated.push_back(node);
+    if (seated.size() == members.size()) seated = {};
+  }
   bool alive(NodeId node) const {
     return node < members.size() && members[node].standing != Standing::absent;
   }

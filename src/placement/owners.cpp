@@ -29,7 +29,8 @@ std::int64_t jump_hash(std::uint64_t key, std::int64_t buckets) {
 }
 
 // A node at either end counts by its part in the span.
-NodeId draw_within(std::uint64_t hash, job::NodeSpan span, const NodeFilter& can_serve) {
+NodeId draw_within(std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
+                   const NodeFilter& can_serve) {
   const double first = std::floor(span.from);
   const auto count = static_cast<std::int64_t>(std::ceil(span.to) - first);
   for (int turn = 0; turn < draws_max; ++turn) {
@@ -37,7 +38,7 @@ NodeId draw_within(std::uint64_t hash, job::NodeSpan span, const NodeFilter& can
     const double node = first + static_cast<double>(jump_hash(hash, count));
     const double part =
         (std::min(span.to, node + 1) - std::max(span.from, node)) / std::min(span.size(), 1.0);
-    const auto id = static_cast<NodeId>(node);
+    const NodeId id = seats.node(static_cast<std::size_t>(node));
     if (can_serve(id) && static_cast<double>(mix(hash, 0) >> 11) * 0x1p-53 < part) return id;
   }
   return no_node;
@@ -47,26 +48,29 @@ bool lies_within(job::NodeSpan span, std::size_t nodes) {
   return span.from >= 0 && span.from < span.to && span.to <= static_cast<double>(nodes);
 }
 
-NodeId draw_node(std::uint64_t hash, job::NodeSpan span, std::size_t nodes, const NodeFilter& can_serve) {
-  if (nodes == 0) return no_node;
-  const NodeId near = lies_within(span, nodes) ? draw_within(hash, span, can_serve) : no_node;
-  return near != no_node ? near : draw_within(mix(hash, 1), {0, static_cast<double>(nodes)}, can_serve);
+NodeId draw_node(std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
+                 const NodeFilter& can_serve) {
+  if (seats.size() == 0) return no_node;
+  const NodeId near = lies_within(span, seats.size()) ? draw_within(hash, span, seats, can_serve) : no_node;
+  return near != no_node
+             ? near
+             : draw_within(mix(hash, 1), {0, static_cast<double>(seats.size())}, seats, can_serve);
 }
 
 }  // namespace
 
-NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, std::size_t nodes,
+NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
                     const NodeFilter& can_serve) {
-  if (lies_within(span, nodes)) {
-    const auto node =
-        static_cast<NodeId>(span.from + std::fmod(static_cast<double>(turn) + 0.5, span.size()));
+  if (lies_within(span, seats.size())) {
+    const NodeId node = seats.node(
+        static_cast<std::size_t>(span.from + std::fmod(static_cast<double>(turn) + 0.5, span.size())));
     if (can_serve(node)) return node;
   }
-  return draw_node(hash, span, nodes, can_serve);
+  return draw_node(hash, span, seats, can_serve);
 }
 
 NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell,
-                const job::Ownership& owners, std::size_t nodes, const NodeFilter& can_serve) {
+                const job::Ownership& owners, membership::Seats seats, const NodeFilter& can_serve) {
   const auto& [span, dealt] = owners;
   const job::TileKey key = tile_of(grid, cell);
   const auto run = std::ranges::lower_bound(dealt, key, {}, &job::Ownership::Run::last);
@@ -74,9 +78,9 @@ NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index c
 
   const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
   const double turns = tile[2] * layer_turn + tile[0] * column_turn + member * member_turn;
-  const double start = lies_within(span, nodes) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
+  const double start = lies_within(span, seats.size()) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
   return node_in_turn(static_cast<std::uint64_t>(start) + tile[1], XXH3_64bits(tile.data(), sizeof tile),
-                      span, nodes, can_serve);
+                      span, seats, can_serve);
 }
 
 // Tiles of a field that is too large for this share keys, and so are dealt together.

@@ -2,7 +2,7 @@
 // particles in it unless a cut sheds them. Ownership follows from the field and the view, so it needs no
 // agreement: a node that takes another for the owner only spends more time.
 //
-// Each member has a span of the nodes. Its tiles go round that span, row by row, and each layer and member
+// Each member has a span of the seats. Its tiles go round that span, row by row, and each layer and member
 // begins elsewhere, so that a plume has many owners. The tiles of a node that cannot serve are scattered over
 // the others, and no other tile moves. A cut may deal some tiles to other nodes than these fixed owners.
 #pragma once
@@ -11,6 +11,7 @@
 
 #include "job/cut.hpp"
 #include "job/job.hpp"
+#include "membership/seats.hpp"
 
 namespace tidewright::placement {
 
@@ -18,12 +19,12 @@ using NodeFilter = std::function<bool(NodeId)>;
 
 // Turns go round the span. If that node cannot serve, the hash chooses another: from the span if possible.
 // no_node if none is found.
-NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, std::size_t nodes,
+NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
                     const NodeFilter& can_serve);
 
 // The owner of the tile that has this cell. no_node if none is found.
 NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell,
-                const job::Ownership& owners, std::size_t nodes, const NodeFilter& can_serve);
+                const job::Ownership& owners, membership::Seats seats, const NodeFilter& can_serve);
 
 job::TileKey tile_of(const job::BrickGrid& grid, field::Index cell);
 

@@ -60,7 +60,7 @@ std::span<const Share> Router::owners_of(const Batch& batch) {
     return view_->present(node) && !std::ranges::binary_search(cut_.passed_over, node);
   };
   const NodeId owner = owner_of(grid, batch.member, middle_of(job_.plan, batch.brick), tree->second.owners,
-                                view_->members.size(), can_step);
+                                view_->seats(), can_step);
   owners_.assign(owner == no_node ? 0 : 1, {owner, 1});
   return owners_;
 }

@@ -48,7 +48,7 @@ void TileCutter::price(Member& member) {
 
 std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before,
                                                                  bool may_move) const {
-  const std::size_t nodes = view_.members.size();
+  const std::size_t nodes = view_.seats().size();
   std::map<std::uint32_t, job::NodeSpan> spans;
   std::map<std::uint32_t, double> costs;
   for (const auto& [member, its] : work_) {
@@ -61,6 +61,10 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
       cost += its.holdings[i].stepping + (is_new ? reading_share * its.loading : 0);
     }
   }
+  // Nodes have lost their seats since.
+  if (std::ranges::any_of(spans,
+                          [&](const auto& each) { return each.second.to > static_cast<double>(nodes); }))
+    spans.clear();
   const job::Pools pools(plan_.teams > 0 ? std::min(plan_.teams, members_) : members_, nodes);
   for (const auto& [member, its] : work_)
     if (!spans.contains(member) || pools.is_one()) spans[member] = first_span(pools, member, spans);
@@ -79,7 +83,7 @@ void TileCutter::list_bricks(std::uint32_t member, const job::Ownership& owners,
   for (const auto [brick, node, stepping] : its.holdings) {
     if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
       const field::Index middle = middle_of(plan_, brick);
-      const NodeId owner = owner_of(plan_.grid, member, middle, owners, view_.members.size(), can_step);
+      const NodeId owner = owner_of(plan_.grid, member, middle, owners, view_.seats(), can_step);
       bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading,
                         tile_of(plan_.grid, middle)});
       costs_now[owner] += bricks.back().reading;
@@ -100,15 +104,16 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
     if (!before.trees.contains(member)) beginners[member] = tree.owners.span;
   if (beginners.empty()) relieve_owners(bricks, shares_, unlisted);
   for (const auto& [member, span] : beginners)
-    deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span);
+    deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span,
+                 view_.seats());
 
   // Readers know only the view. So the tiles of a node that is passed over are listed too.
   const auto can_read = [this](NodeId node) { return view_.present(node); };
   for (auto& [member, tree] : cut.trees) {
     std::map<job::TileKey, NodeId> moved;
     for (const OwnedBrick& brick : std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member)) {
-      const NodeId reader = owner_of(plan_.grid, member, middle_of(plan_, brick.brick), tree.owners,
-                                     view_.members.size(), can_read);
+      const NodeId reader =
+          owner_of(plan_.grid, member, middle_of(plan_, brick.brick), tree.owners, view_.seats(), can_read);
       if (brick.owner != no_node && brick.owner != reader) moved[brick.tile] = brick.owner;
     }
     reassign(tree.owners, std::move(moved));
@@ -127,7 +132,8 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
   for (auto& [member, demand] : demands) {
     const job::NodeSpan span = cut.trees.at(member).owners.span;
     for (const Share& taker : shedding.takers)
-      if (taker.node + 1 > span.from && taker.node < span.to)
+      if (const auto seat = static_cast<double>(view_.seats().seat_of(taker.node));
+          seat + 1 > span.from && seat < span.to)
         demand.held.push_back({taker.node, demand.work});
   }
   for (const auto& [member, nodes] : share_nodes(demands, shedding.takers)) {

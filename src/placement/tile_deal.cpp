@@ -31,11 +31,13 @@ void take_owners(const Tiles& tiles, std::span<OwnedBrick> bricks) {
   for (OwnedBrick& brick : bricks) brick.owner = tiles.at({brick.member, brick.tile}).owner;
 }
 
-std::vector<Share> shares_within(std::span<const Share> nodes, job::NodeSpan span) {
+std::vector<Share> shares_within(std::span<const Share> nodes, job::NodeSpan span, membership::Seats seats) {
   std::vector<Share> within;
-  for (const auto [node, size] : nodes)
-    if (const double part = std::min<double>(span.to, node + 1) - std::max<double>(span.from, node); part > 0)
+  for (const auto [node, size] : nodes) {
+    const auto seat = static_cast<double>(seats.seat_of(node));
+    if (const double part = std::min(span.to, seat + 1) - std::max(span.from, seat); part > 0)
       within.push_back({node, part * size});
+  }
   return within;
 }
 
@@ -77,8 +79,9 @@ bool move_a_tile(Owner& from, std::span<Owner> owners) {
 
 }  // namespace
 
-void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span) {
-  const std::vector<Share> owners = shares_within(nodes, span);
+void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span,
+                  membership::Seats seats) {
+  const std::vector<Share> owners = shares_within(nodes, span, seats);
   Tiles tiles = weigh_tiles(bricks, true);
   double cost = 0, heaviest = 0;
   for (const auto& [key, tile] : tiles) {

@@ -4,13 +4,15 @@
 // Both functions change the owners of `bricks`. `nodes` are in order of id, with their threads as sizes.
 #pragma once
 
+#include "membership/seats.hpp"
 #include "placement/shedding.hpp"
 
 namespace tidewright::placement {
 
 // If one member's tiles are many and about equally filled, gives each node of the span one run of them.
 // Neighbours on one node exchange no halo and no particles.
-void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span);
+void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span,
+                  membership::Seats seats);
 
 // Moves tiles from nodes that would have too much even without their crowds, to those with the least.
 // `unlisted` is the stepping that each node has besides.

@@ -82,20 +82,20 @@ bool Readers::share_tile(field::SlabKey a, field::SlabKey b) const {
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,
                    NodeId avoided) const {
   const field::Slabs slabs(field_, slab);
-  const std::size_t nodes = view.members.size();
+  const membership::Seats seats = view.seats();
   const std::uint32_t together = slabs.layout().slab_members, first = slabs.leader().member;
   const auto moved = together == 1 ? spans.find(first) : spans.end();
   job::Ownership fixed;
   if (moved == spans.end())
-    fixed.span = job::Pools(teams_, nodes).span_of(first, std::min(together, field_.members - first));
+    fixed.span = job::Pools(teams_, seats.size()).span_of(first, std::min(together, field_.members - first));
   const job::Ownership& owners = moved == spans.end() ? fixed : moved->second;
   const job::NodeSpan span = owners.span;
   const auto can_read = [&](NodeId node) { return node != avoided && view.present(node); };
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
-    return placement::owner_of(grid_, first, *cell, owners, nodes, can_read);
+    return placement::owner_of(grid_, first, *cell, owners, seats, can_read);
   const std::uint64_t turn = turn_of(slabs, span.size());
   const double time = field_.times[slabs.leader().snapshot];
-  return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), span, nodes, can_read);
+  return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), span, seats, can_read);
 }
 
 }  // namespace tidewright::supply

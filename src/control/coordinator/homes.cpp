@@ -64,7 +64,7 @@ class Homes::Chooser {
     const std::uint32_t each = job.shards_per_member();
     const double place =
         job.plan.grid.has_owners()
-            ? job::Pools(job.teams(), shards_.size()).home_of(shard / each, shard % each, each)
+            ? job::Pools(job.teams(), view_.seats().size()).home_of(shard / each, shard % each, each)
             : (shard + 0.5) / shards;
     const NodeId node = row_[static_cast<std::size_t>(place * static_cast<double>(row_.size()))];
     if (weights_[node] < 1 || is_full(node, shard) || is_stocked(node, shard))
@@ -97,8 +97,9 @@ class Homes::Chooser {
 
   // Ties go round from a node that depends on the job, so that small jobs do not all share one home.
   Queue::value_type place_of(NodeId node) const {
-    return {(shards_[node] + 1.0) / capacity_of(node), (node + homes_.id_ % shards_.size()) % shards_.size(),
-            node};
+    const membership::Seats seats = view_.seats();
+    return {(shards_[node] + 1.0) / capacity_of(node),
+            (seats.seat_of(node) + homes_.id_ % seats.size()) % seats.size(), node};
   }
 
   bool is_of_sums(std::uint32_t shard) const { return shard >= homes_.outline_.particle_shards(); }

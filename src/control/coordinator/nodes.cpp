@@ -9,6 +9,8 @@
 namespace tidewright::control {
 namespace {
 
+constexpr Duration unseated_after =
+    10min;  // a machine that only restarts keeps its tiles, and its cached wind
 using membership::Service;
 using membership::Standing;
 
@@ -47,9 +49,17 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
 
 void Nodes::post(NodeId node, membership::Member member) {
   if (member.service == Service::draining) member.standing = std::min(member.standing, Standing::slow);
+  member.is_unseated &= member.standing == Standing::absent;
   editor_.post(node, std::move(member));
   lines_.resize(view().members.size());
   facts_.resize(view().members.size());
+}
+
+void Nodes::unseat(NodeId node) {
+  if (view().alive(node) || view().members[node].is_unseated) return;
+  membership::Member member = view().members[node];
+  member.is_unseated = true;
+  post(node, std::move(member));
 }
 
 void Nodes::recount() {
@@ -68,6 +78,10 @@ void Nodes::follow(Roster& roster) {
       service = Service::serving;
       if (roster.coming_service(node) == Service::forgotten) roster.set_service(node, service);
     }
+    std::optional<Duration>& since = lines_[node].absent_since;
+    if (view().alive(node)) since.reset();
+    if (!view().alive(node) && !since) since = watch_.now();
+    if (since && (service != Service::serving || watch_.now() - *since > unseated_after)) unseat(node);
     if (view().members[node].service == service) continue;
     membership::Member member = view().members[node];
     if (std::exchange(member.service, service) == Service::draining && view().alive(node)) {
@@ -82,6 +96,8 @@ void Nodes::follow(Roster& roster) {
 }
 
 void Nodes::extend(const std::vector<std::string>& addresses) {
+  // Newcomers move the tiles anyway, and have probably come to replace those that are absent.
+  for (NodeId node = 0; node < lines_.size() && addresses.size() > lines_.size(); ++node) unseat(node);
   for (auto node = static_cast<NodeId>(lines_.size()); node < addresses.size(); ++node) {
     detector_.admit(node, Standing::absent, {});
     post(node, {.address = addresses[node]});

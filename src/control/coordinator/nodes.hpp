@@ -72,6 +72,7 @@ class Nodes {
   struct Line {
     NodeId relay = no_node;  // by which its last report came
     Duration checking_since{}, reported_at{};
+    std::optional<Duration> absent_since;
     std::uint64_t serial = 0, inventory = 0;
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round
@@ -80,6 +81,7 @@ class Nodes {
     job::TimeSpent sampled;
   };
   void post(NodeId node, membership::Member member);
+  void unseat(NodeId node);
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
   std::uint64_t base_of(NodeId node) const;

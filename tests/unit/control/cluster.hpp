@@ -114,6 +114,11 @@ class Cluster final : private platform::Network::Receiver {
     EXPECT_TRUE(await([&] { return is_whole(); }, 10s));
   }
 
+  void add_node() {
+    nodes.push_back({&world.add_machine("host:" + std::to_string(nodes.size() + 1))});
+    start(nodes.size() - 1);
+  }
+
   void start(std::size_t index, Reign lapsed = {}) {
     Node& node = nodes[index];
     sim::Process& process = node.machine->start();
@@ -129,7 +134,7 @@ class Cluster final : private platform::Network::Receiver {
     };
     process.host<Control>(process.platform(), membership::Member{node.machine->address, host}, *node.store,
                           *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
-                          Renewal{start_anew, lapsed}, [&node] { return node.etcd_room; });
+                          Renewal{start_anew, lapsed}, [this, index] { return nodes[index].etcd_room; });
   }
 
   bool await(const std::function<bool()>& condition, Duration limit) {

@@ -1,0 +1,104 @@
+// A cluster whose machines have been replaced many times is as even as a new one.
+#include "job/pools.hpp"
+#include "placement/owners.hpp"
+#include "store/seeds.hpp"
+#include "unit/control/cluster.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr std::size_t size = 8, replacements = 40;
+
+std::vector<NodeId> living(const Cluster& cluster) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (cluster.nodes[node].machine->running() != nullptr) nodes.push_back(node);
+  return nodes;
+}
+
+// Nobody forgets the dead ones.
+void replace_many(Cluster& cluster) {
+  for (std::size_t turn = 0; turn < replacements; ++turn) {
+    cluster.nodes[living(cluster)[2 + turn * turn % 6]].machine->kill();
+    cluster.world.run_for(5s);
+    cluster.add_node();
+    ASSERT_TRUE(cluster.await([&] { return cluster.view().present(cluster.nodes.size() - 1); }, 30s));
+  }
+  cluster.world.run_for(5s);
+}
+
+std::pair<int, int> least_and_most(const Cluster& cluster, const std::function<int(NodeId)>& count) {
+  std::vector<int> counts;
+  for (const NodeId node : living(cluster)) counts.push_back(count(node));
+  return {std::ranges::min(counts), std::ranges::max(counts)};
+}
+
+TEST(Replacements, LeaveHomesCopiesAndSeedsEven) {
+  Cluster cluster(size);
+  replace_many(cluster);
+  job::Job job = Cluster::make_job(64, 2);
+  job.seeding.listed = true;
+  for (std::uint32_t piece = 0; piece < 80; ++piece)
+    cluster.ask(ask::UploadSeeds{1, piece, job::pack_seeds(std::vector<job::Seed>(256)), 80});
+  cluster.ask(ask::Submit{1, job});
+  ASSERT_TRUE(cluster.await(1, JobState::done, 30s));
+
+  const auto held = [&](JobId id) {
+    return least_and_most(cluster, [&](NodeId node) {
+      return std::ranges::count(cluster.nodes[node].store->holdings(), id, &store::Holding::job);
+    });
+  };
+  EXPECT_EQ(least_and_most(cluster, [&](NodeId node) { return cluster.nodes[node].tracer->orders.size(); }),
+            std::pair(8, 8));
+  EXPECT_EQ(held(1), std::pair(16, 16));
+  EXPECT_EQ(held(store::seeds_id(1)), std::pair(40, 40));
+}
+
+TEST(Replacements, LeaveSmallJobsHomesEven) {
+  Cluster cluster(size);
+  replace_many(cluster);
+  for (JobId id = 1; id <= size + replacements; ++id) {
+    cluster.submit(id, 1, 1);
+    ASSERT_TRUE(cluster.await(id, JobState::done, 30s));
+  }
+  EXPECT_EQ(least_and_most(cluster, [&](NodeId node) { return cluster.nodes[node].tracer->orders.size(); }),
+            std::pair(6, 6));
+}
+
+TEST(Replacements, LeaveTilesEvenInEveryNodesView) {
+  Cluster cluster(size);
+  replace_many(cluster);
+  for (const NodeId viewer : living(cluster)) {
+    const membership::View& view = *cluster.nodes[viewer].tracer->view;
+    for (const std::uint32_t members : {1, 8, 32}) {
+      std::map<NodeId, int> tiles;
+      for (std::uint32_t member = 0; member < members; ++member) {
+        const job::NodeSpan span = job::Pools(members, view.seats().size()).span_of(member);
+        for (int row = 0; row < 32; ++row)
+          ++tiles[placement::owner_of({.tile = {1, 1, 1}}, member, {0, row, 0}, {span}, view.seats(),
+                                      [&](NodeId node) { return view.present(node); })];
+      }
+      const int share = static_cast<int>(members * 32 / size);
+      ASSERT_EQ(least_and_most(cluster, [&](NodeId node) { return tiles[node]; }), std::pair(share, share))
+          << members;
+    }
+  }
+}
+
+TEST(Replacements, ANodeKeepsItsSeatUntilItIsForgottenOrLongGoneAndGetsItBack) {
+  Cluster cluster(size);
+  const NodeId one = cluster.other(0), other = cluster.other(1);
+  const auto seats_after = [&](Duration time) {
+    return cluster.world.run_for(time), cluster.view().seats().size();
+  };
+  for (const NodeId node : {one, other}) cluster.nodes[node].machine->kill();
+  EXPECT_EQ(seats_after(5min), size);
+  cluster.ask(ask::SetService{{cluster.nodes[one].machine->address}, membership::Service::forgotten});
+  EXPECT_EQ(seats_after(2s), size - 1);
+  EXPECT_EQ(seats_after(6min), size - 2);
+  for (const NodeId node : {one, other}) cluster.start(node);
+  EXPECT_EQ(seats_after(5s), size);
+}
+
+}  // namespace
+}  // namespace tidewright::control
