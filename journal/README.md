@@ -10,6 +10,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [When wind is the work](when-wind-is-the-work.md)
 - [Tiles have owners, and crowds are shed](owners-and-shedding.md)
 - [What a hundred machines wait for](a-hundred-machines.md)
+- [Who holds the others back?](who-holds-the-others-back.md)
 - [Members share pools of nodes](members-share-pools.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)

@@ -79,6 +79,8 @@ Five healthy machines were called slow in the first job, none in the next seven,
 
 ## Leads
 
+[The next entry](who-holds-the-others-back.md) follows the first three.
+
 - **Faults.** After a pause, stepping stayed at about half its rate for the last ten seconds, with threads held by the lead. Probably each wave of particles that is released again holds the crowd back. A few stragglers should not.
   Losing a zone took `member` from 17.9 to 31.4 s, with only 2% of its steps repeated.
 - **Threads still idle for a third of the time,** mostly at the lead. The slowest machines keep their homes and their reading, which fill their loops even when they step little.

@@ -1,8 +1,77 @@
 # Who holds the others back?
 
-**The question for 102 machines.** Threads idle for a third of `member` at the bound on their lead. Do they idle less if every crowd goes where the cut counted it,
-if evenly filled tiles are dealt in runs, and if a few stragglers hold nobody? One machine cannot tell, since it lends idle nodes' cores to busy ones.
+**The problem.** On 102 machines, threads idled for a third of `member` at the bound on their lead, and the even day missed its aim. [The earlier entry](a-hundred-machines.md) blamed the slowest machines.
+One machine cannot tell, since it lends idle nodes' cores to busy ones. Its logs, sorted by who was never idle in each half second, showed three more causes:
 
-**The second question.** Do nodes that wait at the lead gain by taking crowds from the laggard, and does the job gain if starved machines step and read nothing?
+- The same ten *fast* machines stepped twice the mean. A cut counted a crowd at its owner, but the router let it stay where it was if that owner shed any brick.
+- An even day fills only part of the tiles. Fixed owners then had two to four large ones, and read 520 to 1,246 MB.
+- After a fault, homes found their lost particles in seven to ten waves, since one home's copies occupied the steps that the next was watching. Each wave held everybody.
 
-**The third question.** Is it better if a cut leaves most crowds where they are, if smaller groups stay with their crowd, and if starved machines get fewer homes?
+Three clusters followed, each for the question in its heading. Their builds logged why threads were idle, and checked no answers. **The hosts are shared, and the noise is large:** one setting took 16.4 and 29.2 s. The clusters had different processors, so compare only within a table.
+
+## 1. Do threads idle less if crowds go where the cut counted them, and even tiles are dealt in runs?
+
+| Seconds, without AVX-512 | The even day | `member --hours 72` |
+|---|---|---|
+| 0.10.0's placement | 15.4 | 20.0 |
+| One run of tiles for each node | 11.2 | |
+| And sparse bricks are hardly shed | 11.0 | |
+| Runs, and slow owners give up whole tiles | 9.2 | |
+| All crowds are recalled | | 19.2 |
+| And a node's oldest tenth holds nobody | 9.6 | 16.4, 29.2 |
+| And tiles of 32×12 | 8.7 | |
+| Crowds away from their owners are all shed | | 19.0 |
+
+Runs halved the hops, and took the wind sent from 458 to 287 MB a node. To shed a sparse brick gains nothing, since its owner still reads and sends it.
+Ignoring the oldest tenth was wrong. Particles that passed through a starved machine fell ever further behind, and ended the even day a second late. Now only those behind a place that the rear has left are ignored.
+
+Three or four machines got a quarter of their processors. As homes they sent 20 to 40 MB/s, and jobs ended with up to 8 s of one of them sending its chunks.
+
+## 2. Should those who wait take crowds from the laggard, and starved machines step nothing?
+
+| Seconds, with starved machines passed over | The even day | `member --hours 72` |
+|---|---|---|
+| As above | 9.9 | 14.1 |
+| Sparse bricks are hardly shed | 9.7 | |
+| And tiles move at 1.1 times a share, for 1.2 | 8.1 | |
+| Or tiles of 32×12; or a lead of 6 | 8.6; 8.8 | |
+| Or waiting for wind lowers a node's share | 8.1 | |
+| The laggard gives away 8% of its particles, twice a window | | 14.1 |
+| And tiles of 32×12; or waiting for wind lowers the share | | 12.7; 13.7 |
+| And cuts are a third as frequent; and four gifts a window | | 13.5; 11.9 |
+
+A machine that is passed over soon seems sound, so it came and went, and each change took a cut: 32 in `member`. It now stays out for sixty reviews. Gifts waited for each cut to settle, and so seldom happened; they no longer wait.
+`member` took 27.5 s, 26.0 with a pause, and 35.1 with the loss of a zone. We did not keep the share by waiting, whose gain was within the noise.
+
+## 3. Should a cut leave most crowds in place, and smaller groups stay with their crowd?
+
+This build gave starved machines fewer homes, and second copies avoided a partner that was far behind. Neither was timed alone. The long ends were gone.
+
+| `member --hours 72` | Seconds | Millions of hops | Wind sent by a node, MB |
+|---|---|---|---|
+| Every cut deals all crowds | 9.2, 8.9 | 520 | 230 |
+| Only overloaded or scattered nodes give theirs up (7645338c) | 10.0, 10.2 | 540 | 250 |
+| Groups worth one fetch stay, for three; rarer cuts | 9.3, 8.7 | 320 | 290 |
+| Groups worth 0.4 of a fetch stay | 8.8, 9.3 | 380 | 350 |
+| That, and most crowds stay at a cut | 11.1, 10.8 | 380 | 370 |
+
+Leaving crowds in place lost, against our guess. Their bricks are then not shed, so all that leaks from them lands on a few owners.
+The third row took 42.5 s for 300 hours, and the first 41.2. We kept settings between the two, for the fewer hops. The even day took 8.7 s as the cluster's first job, then 6.9 and 5.7; with a lead of 5, 5.4 and 9.3.
+`member` took 19.7 s, in which a machine fell silent by itself, and 27.3 with the loss of a zone. Both include a second that `submit` then wasted.
+
+## Waves of lost particles
+
+Surveys now tell originals from copies, and a home judges an original only by other originals. On 30 local nodes, of which three were killed, homes had found their losses over 14 s, in about ten waves. They now take 5 s, one leg after another.
+That job took 36 s either way, since its processors were full. Two lost readers also made every node stop asking for 3 s, in case a file was crashing them. Two of one zone no longer do.
+
+## Choices
+
+- **Tiles are dealt only while no node has a disk cache or a second job,** since those need the fixed readers. An even job with a disk cache is therefore slower than it could be.
+- **A starved machine is not called slow.** That would move its homes at once, and their particles would fetch all the wind again, which costs a short job more than it saves. It gets fewer homes in later jobs, and gives some up in a long job if it is two legs behind.
+- **On a hundred nodes a stall must last 200 ms,** for 70, before a node is slow. The earlier verdicts were on stalls of 33 to 252 ms, mostly while a fresh machine touched its memory.
+
+## Leads
+
+- A cluster's first job knows nothing of its starved machines.
+- A cut still costs a plume about half a second, while takers wait for wind. The owners of its middle send 250 to 400 MB/s.
+- A machine that is starved from a job's first moment delays the readers of its tiles by seconds. Requests already sent to it are not withdrawn.
