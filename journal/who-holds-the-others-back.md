@@ -68,10 +68,10 @@ That job took 36 s either way, since its processors were full. Two lost readers 
 
 - **Tiles are dealt only while no node has a disk cache or a second job,** since those need the fixed readers. An even job with a disk cache is therefore slower than it could be.
 - **A starved machine is not called slow.** That would move its homes at once, and their particles would fetch all the wind again, which costs a short job more than it saves. It gets fewer homes in later jobs, and gives some up in a long job if it is two legs behind.
+- **Requests to a machine are withdrawn when it is passed over.** One that was starved from the first moment had kept its askers waiting for 3 s, in the even day of 9.3.
 - **On a hundred nodes a stall must last 200 ms,** for 70, before a node is slow. The earlier verdicts were on stalls of 33 to 252 ms, mostly while a fresh machine touched its memory.
 
 ## Leads
 
 - A cluster's first job knows nothing of its starved machines.
 - A cut still costs a plume about half a second, while takers wait for wind. The owners of its middle send 250 to 400 MB/s.
-- A machine that is starved from a job's first moment delays the readers of its tiles by seconds. Requests already sent to it are not withdrawn.

@@ -77,6 +77,20 @@ void Fetcher::close(JobId job) {
   std::erase_if(resting_, [&](const Need& need) { return job_of(*need.fetch) == nullptr; });
 }
 
+// A node that is passed over may take seconds to answer what it has been asked already.
+void Fetcher::set_spans(JobId id, Spans spans, std::span<const NodeId> passed_over) {
+  Job& job = jobs_.at(id);
+  job.spans = std::move(spans);
+  const auto has_moved = [&](const Request& request) {
+    return request.job == id && std::ranges::binary_search(passed_over, request.reader) &&
+           std::ranges::any_of(request.needs, [&](const Need& need) {
+             return need.fetch && reader_of(job, need) != request.reader;
+           });
+  };
+  for (const Ticket request : requests_where(has_moved))
+    for (Need& need : withdraw(request)) queue(std::move(need));
+}
+
 void Fetcher::set_oldest(JobId id, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
   Job& job = jobs_.at(id);
   const auto known = job.oldest.extract(member);

@@ -18,7 +18,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
-  void set_spans(JobId job, Spans spans) { jobs_.at(job).spans = std::move(spans); }
+  void set_spans(JobId job, Spans spans, std::span<const NodeId> passed_over);
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
   // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then. `urgency` is as in

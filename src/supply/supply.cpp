@@ -152,9 +152,9 @@ class Supply::Parts::Handle final : public JobSupply {
   }
 
   // A later job must find a slab in the disk cache of the node that it asks.
-  void set_spans(Spans spans) override {
+  void set_spans(Spans spans, std::span<const NodeId> passed_over) override {
     if (shelf_->dataset && !parts_.settings.has_disk_cache)
-      parts_.fetcher.set_spans(shelf_->id, std::move(spans));
+      parts_.fetcher.set_spans(shelf_->id, std::move(spans), passed_over);
   }
 
   Provider provider() const override { return Provider(shelf_); }

@@ -92,8 +92,8 @@ class JobSupply {
   // Nothing, if it needs none.
   virtual void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) = 0;
 
-  // A hint for choosing readers.
-  virtual void set_spans(Spans spans) = 0;
+  // A hint for choosing readers, from a cut.
+  virtual void set_spans(Spans spans, std::span<const NodeId> passed_over) = 0;
 
   virtual Provider provider() const = 0;
   // As in job::Activity. Bricks that are held go on being tried while the source is `unavailable`.

@@ -69,7 +69,7 @@ void Dispatcher::hear(const job::Pulse& pulse) {
     router_.set_cut(*pulse.cut);
     supply::Spans spans;
     for (const auto& [member, tree] : pulse.cut->trees) spans[member] = tree.owners;
-    scheduler_.set_spans(std::move(spans));
+    scheduler_.set_spans(std::move(spans), pulse.cut->passed_over);
     if (kit_.job->field.members > 1) scheduler_.set_starting_line(cluster_frontier_);
     stepped_s_at_cut_ = costs_.stepped_s();
     queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },

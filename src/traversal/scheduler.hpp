@@ -26,7 +26,9 @@ class Scheduler {
     surveyed_changes_.reset();
   }
   void set_nodes(std::size_t nodes) { nodes_ = nodes; }
-  void set_spans(supply::Spans spans) { supply_.set_spans(std::move(spans)); }
+  void set_spans(supply::Spans spans, std::span<const NodeId> passed_over) {
+    supply_.set_spans(std::move(spans), passed_over);
+  }
   // Where the members were at the last cut.
   void set_starting_line(job::Frontier frontier) { starting_line_ = std::move(frontier); }
 

@@ -282,6 +282,32 @@ TEST_F(SupplyTest, AfterTwoReadersHaveDiedNoThirdIsAskedForAWhile) {
   EXPECT_TRUE(run_for(2s));
 }
 
+TEST_F(SupplyTest, TheLossOfAnotherZoneHoldsNoRequestBack) {
+  const WindFiles files(1, {});
+  start(files, 12, 4);
+  for (NodeId node = 0; node < 12; ++node) view_.members[node].zone = node < 2 ? "a" : "b";
+  publish_view();
+  is_lost_ = [](NodeId, NodeId to, std::size_t) { return to >= 2; };
+  for (std::uint32_t snapshot = 0; snapshot < 3; ++snapshot) fetch(0, {0, snapshot, 0});
+  ASSERT_FALSE(run_for(20ms));
+  for (NodeId node = 2; node < 12; ++node) view_.members[node].standing = membership::Standing::absent;
+  publish_view();
+  EXPECT_TRUE(run_for(200ms));
+}
+
+TEST_F(SupplyTest, WhatWasAskedOfANodeThatIsPassedOverIsAskedOfItsSuccessor) {
+  const WindFiles files(1, {});
+  start(files, 4, 4);
+  nodes_[3]->process.loop.pause();
+  wind(0).set_spans({{0, {.span = {3, 4}}}}, {});
+  fetch(0, {});
+  ASSERT_FALSE(run_for(50ms));
+  wind(0).set_spans({{0, {.span = {0, 3}}}}, {});
+  ASSERT_FALSE(run_for(50ms));
+  wind(0).set_spans({{0, {.span = {0, 3}}}}, std::array<NodeId, 1>{3});
+  EXPECT_TRUE(run_for(50ms));
+}
+
 TEST_F(SupplyTest, ASilentReaderIsLeftEvenIfTheViewKeepsIt) {
   const WindFiles files(1, {});
   start(files, 4, 4);
