@@ -140,6 +140,23 @@ def test_replaced_machines_leave_no_skew(start_cluster, add_nodes, tmp_path):
     assert len(cluster.status()["nodes"]) == 10
 
 
+def test_tiles_of_files_follow_replaced_and_forgotten_machines(start_cluster, add_nodes, tmp_path):
+    write_wind(tmp_path / "wind.nc")
+    (job := tmp_path / "job.toml").write_text(
+        JOB.replace('"10min"', '"2s"').replace("= 18", "= 900, brick = [4, 4, 1]")
+    )
+    cluster = start_cluster(2)
+    digest = cluster.status(cluster.trace(job))["digest"]
+    destroy(cluster, add_nodes(cluster, 6))
+    leaving, _ = add_nodes(cluster, 2), add_nodes(cluster, 2)
+    assert cluster.status(cluster.trace(job))["digest"] == digest
+
+    running = cluster.submit(job)
+    destroy(cluster, leaving)
+    cluster("forget", "--absent")
+    assert cluster.wait(running)["digest"] == digest
+
+
 def test_a_zone_is_drained_and_mistakes_are_refused(start_cluster, add_nodes, tmp_path):
     def draining():
         return {node["address"] for node in cluster.status()["nodes"] if node["draining"]}
