@@ -68,8 +68,7 @@ using Numbers = std::span<std::uint64_t>;
   return last <= most / 2 ? number : most - number;
 }
 
-[[gnu::target_clones("arch=x86-64-v3", "default")]] bool decode(Bits bits, CcsdsOptions options,
-                                                                std::span<std::uint32_t> to) {
+[[gnu::always_inline]] inline bool decode(Bits bits, CcsdsOptions options, std::span<std::uint32_t> to) {
   const auto [sample_bits, block_samples, interval_blocks, has_predictor] = options;
   const std::uint64_t id_bits = sample_bits > 16 ? 5 : sample_bits > 8 ? 4 : 3;
   const std::uint64_t uncompressed = (1U << id_bits) - 1, most = (std::uint64_t{1} << sample_bits) - 1;
@@ -114,13 +113,21 @@ using Numbers = std::span<std::uint64_t>;
   return all_bits <= most && !bits.has_overrun();
 }
 
+// Every processor with the first has the second. With target_clones, clang 19 leaves out constructors.
+[[gnu::target("bmi2,lzcnt")]] bool decode_with_bmi2(Bits bits, CcsdsOptions options,
+                                                    std::span<std::uint32_t> to) {
+  return decode(bits, options, to);
+}
+
 }  // namespace
 
 bool decode_ccsds(ByteView data, const CcsdsOptions& options, std::span<std::uint32_t> to) {
   return options.sample_bits >= 1 && options.sample_bits <= 32 &&
          std::has_single_bit(options.block_samples) && options.block_samples >= 8 &&
          options.block_samples <= block_samples_max && options.interval_blocks >= 1 &&
-         options.interval_blocks <= interval_blocks_max && decode(Bits(data), options, to);
+         options.interval_blocks <= interval_blocks_max &&
+         (__builtin_cpu_supports("bmi2") ? decode_with_bmi2(Bits(data), options, to)
+                                         : decode(Bits(data), options, to));
 }
 
 }  // namespace tidewright::dataset::grib
