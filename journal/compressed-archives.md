@@ -49,6 +49,26 @@ These include other gains in stepping and in results. The aim was twice as fast 
 | `netcdf-levels` | 9.1 | 6.9 | 27 | 20 |
 | `zarr-snapshots` | 9.4 | 5.8 | 29 | 16 |
 
+## A second look
+
+- **CCSDS is now decoded by our own code,** a word at a time: 3.2 ns a value, where libaec took 6.2 to 8.9 beside it. ERA5's own messages gave 3.0 to 3.6, for 7.2 to 9.6. The test against ecCodes draws all of the standard's codes.
+- **ISA-L is slower than libdeflate:** 5.3 ns a value for 4.9 on these files, and 8.0 for 6.9 on real ones.
+- **`submit` took 3.8 s on snapshots of the full size,** which the scaled runs had hidden. The probe of the physics inflated each variable's chunk on one thread with zlib, some of them twice. It takes 0.8 s now.
+
+Three runs in turn, at an eighth of the size, on four cores that builds also used. These are medians, with two members traced at a time.
+
+| | Seconds: 0.8.0 | Now | Processor seconds: 0.8.0 | Now |
+|---|---|---|---|---|
+| `netcdf-levels` | 10.3 | 6.4 | 31 | 20 |
+| `zarr-snapshots` | 10.8 | 7.3 | 26 | 19 |
+| `grib-simple` | 11.8 | 6.2 | 32 | 16 |
+| `grib-ccsds` | 30.4 | 7.5 | 70 | 19 |
+
+Of 18 processor seconds on `netcdf-levels`, the physics takes 6.4, inflating 3.0, and HDF5's helpers 1.2. The loops take 6.9, of which wind is about a third. So on four cores, reading alone cannot make it twice as fast.
+
+By default members run one at a time here, with a lull between them. Two at a time filled some of that, but decoded 8% of the Zarr chunks twice. With one on each node, nodes of one thread were a quarter faster and those of two no faster, and a tenth was decoded twice.
+So the plan is unchanged.
+
 ## Leads
 
 - With one member on each node (`tuning.teams = 4`), the job took a fifth less processor time and sent under half, but read 1.04 to 1.6 times. Such a node has no room to read ahead, which one thread hides and eight may not.

@@ -32,3 +32,7 @@ in which each miss throws out what is wanted next.
 | The first job | 1.02 | 24.2 |
 | A second | 0 | 1.4 |
 | After one node is lost | 0.056 (0.092 in another run) | 1.9 |
+
+**Fresh seeds reach new places.** Three repeats of `slice` with 200,000 parcels read 0.6, 0.7 and 3.6% from the source, and took 5 to 7 s for 9 to 13. In the archive's log of a fourth, with 1.9%, the nodes had read next to nothing twice.
+A lone parcel at the plume's edge takes a whole row of bricks, and `submit` reads 15 MB. A job that fills its box read nothing but what `submit` did.
+The first job could read a margin of one brick, but that is over a third more, to spare a few per cent. We did not build it.
