@@ -17,6 +17,7 @@ The method is that entry's: rivals ran at once on one core of a busy Zen 5, so c
 | Outcomes that are not written in place are numbered as they come; and the stages stay one loop | `rk4` | 12.1, 15.6 | 11.1, 14.5 |
 
 Together, beside 0.10.0: the built-in schemes take 11 to 15% less. `co2.cpp` takes 4 to 6% less with AVX-512 and 6 to 9% with AVX2, and Python 3 and 13%. Steps near a pole are as they were.
+In turn with 0.8.0 on the crowded machine, `co2.cpp` is 3.1 to 3.3 times as fast with AVX-512 and 2.0 to 2.2 with AVX2, so it still misses its aims. Runs there moved by half.
 
 ## Mixing and grids
 
