@@ -83,11 +83,12 @@ struct MemberWork {
   float loading_s = 0;  // to get one brick from another node, at every snapshot that is left
   float step_ns = 0;    // the usual cost here, by which `left_s` was reckoned
   float particles = 0;
-  float steps = 0, hops = 0;  // lately
-  bool unplaced = false;      // the node's cut has no blocks for this member
+  std::uint32_t windows_left = 0;  // for the oldest of them
+  float steps = 0, hops = 0;       // lately
+  bool unplaced = false;           // the node's cut has no blocks for this member
 
   void serialize(auto& archive) {
-    archive(bricks, rest, loading_s, step_ns, particles, steps, hops, unplaced);
+    archive(bricks, rest, loading_s, step_ns, particles, windows_left, steps, hops, unplaced);
   }
 };
 

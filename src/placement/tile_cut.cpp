@@ -13,6 +13,7 @@ namespace {
 // Of the cost of getting a brick from another node: what the owner spends on reading it, and what each of
 // the two spends on sending it.
 constexpr double reading_share = 0.25, sending_share = 0.5;
+constexpr std::uint32_t windows_worth_a_move = 10;  // a tile's new owner reads about four snapshots again
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -29,6 +30,7 @@ void TileCutter::add(NodeId node, const job::Workload& workload) {
   for (const auto& [member, work] : workload.members) {
     if (!(work.particles > 0) || member >= members_) continue;
     Member& its = work_[member];
+    windows_left_ = std::max(windows_left_, work.windows_left);
     const double step_ns = its.steps_ns.emplace_back(std::max(sane(work.step_ns), 1e-3));
     for (const job::MemberWork::Brick& brick : work.bricks)
       its.holdings.push_back({brick.brick, node, sane(brick.left_s) / step_ns});
@@ -102,7 +104,7 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
   std::map<std::uint32_t, job::NodeSpan> beginners;
   for (const auto& [member, tree] : cut.trees)
     if (!before.trees.contains(member)) beginners[member] = tree.owners.span;
-  if (beginners.empty()) relieve_owners(bricks, shares_, unlisted);
+  if (beginners.empty() && windows_left_ >= windows_worth_a_move) relieve_owners(bricks, shares_, unlisted);
   for (const auto& [member, span] : beginners)
     deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span,
                  view_.seats());

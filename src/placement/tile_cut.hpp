@@ -57,6 +57,7 @@ class TileCutter {
   std::span<const Share> shares_;
   std::map<std::uint32_t, Member> work_;
   bool shares_wind_ = false;
+  std::uint32_t windows_left_ = 0;
 };
 
 }  // namespace tidewright::placement

@@ -1,15 +1,18 @@
 #include "placement/tile_deal.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 namespace tidewright::placement {
 namespace {
 
 constexpr std::size_t tiles_per_node_min = 2;
 constexpr double heaviest_over_mean_max = 2;
-constexpr int bisections = 24;
+constexpr double part_min = 0.01;  // of a node at the end of a span
+constexpr int bisections = 32;
 // Of a node's share. A move reads a few snapshots of the tile again, and the shares are only roughly known.
-constexpr double overload_min = 1.1, gain_min = 1.05;
+constexpr double overload_min = 1.2, gain_min = 1.05;
 
 struct Tile {
   NodeId owner = no_node;
@@ -35,20 +38,29 @@ std::vector<Share> shares_within(std::span<const Share> nodes, job::NodeSpan spa
   std::vector<Share> within;
   for (const auto [node, size] : nodes) {
     const auto seat = static_cast<double>(seats.seat_of(node));
-    if (const double part = std::min(span.to, seat + 1) - std::max(span.from, seat); part > 0)
+    if (const double part = std::min(span.to, seat + 1) - std::max(span.from, seat); part > part_min)
       within.push_back({node, part * size});
   }
   return within;
 }
 
-// Fills the nodes in turn up to a level. Returns whether all the tiles found room.
-bool fill(std::span<const Share> nodes, double level, Tiles& tiles) {
+// Gives the nodes in turn their parts of `cost`, but none more than a level. Returns whether all tiles found
+// room. Each member rounds differently, or the same nodes would get the odd tile of all.
+bool fill(std::span<const Share> nodes, double cost, double level, Tiles& tiles) {
+  const double rounding = std::fmod(tiles.begin()->first.first * std::numbers::phi + 0.01, 0.99);
+  double sizes = 0, owed = 0;
+  for (const Share& node : nodes) sizes += node.size;
   auto tile = tiles.begin();
-  for (const auto [node, size] : nodes)
-    for (double room = level * size; tile != tiles.end() && tile->second.cost <= room; ++tile) {
-      room -= tile->second.cost;
+  for (const auto [node, size] : nodes) {
+    owed += cost * size / sizes;
+    for (double room = level * size; tile != tiles.end(); ++tile) {
+      const double its = tile->second.cost;
+      if (its > room || rounding * its > owed) break;
+      room -= its;
+      owed -= its;
       tile->second.owner = node;
     }
+  }
   return tile == tiles.end();
 }
 
@@ -91,12 +103,12 @@ void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, jo
   if (owners.size() < 2 || tiles.size() < tiles_per_node_min * owners.size() ||
       heaviest * static_cast<double>(tiles.size()) > heaviest_over_mean_max * cost)
     return;
-  double low = 0, high = 2 * cost / std::ranges::max(owners, {}, &Share::size).size;
+  double low = 0, high = 2 * cost / std::ranges::min(owners, {}, &Share::size).size;
   for (int turn = 0; turn < bisections; ++turn) {
     const double middle = (low + high) / 2;
-    (fill(owners, middle, tiles) ? high : low) = middle;
+    (fill(owners, cost, middle, tiles) ? high : low) = middle;
   }
-  fill(owners, high, tiles);
+  fill(owners, cost, high, tiles);
   take_owners(tiles, bricks);
 }
 

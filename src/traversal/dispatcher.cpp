@@ -336,6 +336,7 @@ job::Workload Dispatcher::workload() const {
     const auto steps = static_cast<float>(kit_.job->timeline.steps - kit_.windows.begin(key.window));
     job::MemberWork& work = workload.members[key.member];
     work.particles += count;
+    work.windows_left = std::max(work.windows_left, kit_.windows.count() - key.window);
     work.loading_s = std::max(work.loading_s, loading_s(key.window));
     work.unplaced = !router_.has_blocks(key.member);
     work.step_ns = costs_.usual_step_ns(key.member);

@@ -17,6 +17,7 @@ struct FourOwners : testing::Test {
     job::MemberWork& work = reports[node].members[member];
     work.bricks.push_back({brick, left_s});
     work.particles = work.loading_s = work.step_ns = 1;
+    work.windows_left = 100;
   }
   void hold_all_at_owners(float left_s) {
     for (field::BrickIndex brick = 0; brick < 32; ++brick) hold(brick / 8, brick, left_s);
@@ -145,6 +146,18 @@ TEST_F(SixteenTiles, ThoseThatAreEvenlyFilledAreDealtInRunsAndEmptyOnesKeepTheir
   EXPECT_EQ(cut.trees.at(0).owners.dealt.size(), 4);
   EXPECT_TRUE(cut.trees.at(0).shed.empty());
   EXPECT_EQ(owners_by(propose(1, cut).cut), owners_by(cut));
+}
+
+TEST_F(SixteenTiles, TheOddTilesOfMembersGoToDifferentNodes) {
+  std::array<int, 4> counts{};
+  for (std::uint32_t member = 0; member < 8; ++member) {
+    std::vector<OwnedBrick> bricks;
+    for (job::TileKey tile = 0; tile < 9; ++tile)
+      bricks.push_back({.member = member, .stepping = 1, .tile = tile});
+    deal_in_runs(bricks, shares, {0, 4}, view.seats());
+    for (const OwnedBrick& brick : bricks) ++counts.at(brick.owner);
+  }
+  for (const int count : counts) EXPECT_NEAR(count, 18, 1);
 }
 
 TEST_F(SixteenTiles, APlumeKeepsTheFixedOwners) {
