@@ -58,10 +58,15 @@ void Exchange::set_batch_delay_min(Duration delay) {
   batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay);
 }
 
+void Exchange::set_thrifty(bool thrifty) {
+  thrifty_ = thrifty;
+  platform_.network.reachability().set_echo_delay(thrifty ? (leisure + 2) * batch_delay_ : 0ms);
+}
+
 // Letters wait only to save frames, and a quiet node has frames to spare. So the last stragglers of a job or
 // of a failure, for which everyone waits, travel fast.
 Duration Exchange::delay_of(Topic topic, NodeId next) const {
-  if (frames_paid_at_ - now_ < quiet_memory / 4 * batch_delay_) return batch_delay_ / 2;
+  if (!thrifty_ && frames_paid_at_ - now_ < quiet_memory / 4 * batch_delay_) return batch_delay_ / 2;
   if (topic == Topic::results) return leisure * batch_delay_;
   return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
 }
@@ -181,7 +186,8 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   });
 
   if (header.reply != FrameHeader::Reply::none)
-    link.wake_by(now_ + (header.reply == FrameHeader::Reply::soon ? prompt_echo : leisure) * batch_delay_);
+    link.wake_by(now_ + (header.reply == FrameHeader::Reply::soon && !thrifty_ ? prompt_echo : leisure) *
+                            batch_delay_);
   if (link.waiting_bytes() > 0 && link.due() == Instant::max()) link.wake_by(now_);  // it waited for credit
   if (link.owes_much_credit() || (link.has_full_batch() && !link.broken())) flush(link);
   wake_by(link.due());
@@ -226,7 +232,7 @@ void Exchange::patrol() {
   const auto periods = std::clamp<std::int64_t>(news_gap * batch_delay_ / patrol_period, 1, 4);
   next_patrol_ = now_ + periods * patrol_period;
   answer_time_ -= answer_time_ / 16 * periods;
-  routes_.review(periods);
+  routes_.review(periods, thrifty_);
   double backlogs_us = usual_backlog_us_, nodes = 1;
   for (const NodeId node : linked_) {
     const auto its = view_->present(node) ? backlog(node) : std::nullopt;
@@ -253,7 +259,7 @@ void Exchange::set_load(const Load& load) {
     usual_backlog_us_ = kept * usual_backlog_us_ + (1 - kept) * load_.backlog_us;
   load_ = load;
   load_.usual_backlog_us = static_cast<std::uint32_t>(usual_backlog_us_);
-  if (now_ < next_news_) return;
+  if (thrifty_ || now_ < next_news_) return;
   next_news_ = now_ + batch_delay_;
   const std::uint64_t slack_us = 2 * batch_delay_ / 1us;
   for (const NodeId node : linked_) {

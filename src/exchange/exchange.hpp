@@ -42,6 +42,10 @@ class Exchange final : private platform::Network::Receiver {
   platform::Duration batch_delay() const { return batch_delay_; }
   void set_batch_delay_min(platform::Duration delay);
 
+  // Particles hop seldom, and frames are dear. So none is sent for the sake of a load or a prompt echo, and
+  // only bulk gets a connection of its own.
+  void set_thrifty(bool thrifty);
+
   // Every letter that was sent before this has reached its next stop, or is lost.
   platform::Instant delivered_until() const;
   // How long a letter may take from there.
@@ -97,6 +101,7 @@ class Exchange final : private platform::Network::Receiver {
   std::vector<HeardMark> marks_;
   std::array<Reader*, topic_count> readers_{};
   Load load_;
+  bool thrifty_ = false;
   double usual_backlog_us_ = 0;
   platform::Instant load_set_{};
   double mean_backlog_us_ = 0;

@@ -30,7 +30,7 @@ std::array<NodeId, 2> Routes::gateways(NodeId to) const {
           groups_.node(groups_.group_of(to), groups_.rank_of(self_))};
 }
 
-void Routes::review(std::uint64_t tenths) {
+void Routes::review(std::uint64_t tenths, bool only_bulk) {
   std::uint64_t total = 0;
   std::vector<std::pair<std::uint64_t, NodeId>> streams, bulk;
   for (NodeId node = 0; node < ways_.size(); ++node) {
@@ -51,7 +51,7 @@ void Routes::review(std::uint64_t tenths) {
     std::ranges::sort(list, std::greater());
     list.resize(std::min(list.size(), count));
   };
-  keep_largest(streams, streams_max);
+  keep_largest(streams, only_bulk ? 0 : streams_max);
   keep_largest(bulk, all_direct_nodes_max);
   for (const auto& [bytes, node] : streams) ways_[node].direct = bytes * direct_share >= total;
   for (const auto& [bytes, node] : bulk) ways_[node].direct = true;

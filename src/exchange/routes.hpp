@@ -11,7 +11,6 @@
 namespace tidewright::exchange {
 
 // Up to here a node can afford a link to every other, and gateways only add copies.
-// It is the one size of cluster at which behaviour changes.
 constexpr std::size_t all_direct_nodes_max = 128;
 
 class Routes {
@@ -21,6 +20,7 @@ class Routes {
 
   bool is_direct(NodeId to) const { return ways_[to].direct; }
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
+  std::size_t nodes() const { return ways_.size(); }
   bool uses_gateways() const { return ways_.size() > all_direct_nodes_max; }
 
   // The usual gateway to a node that is not sent to directly, and the one in that node's own group.
@@ -33,7 +33,7 @@ class Routes {
     ways_[to].bytes += bytes;
     if (of_particles) ways_[to].particle_bytes += bytes;
   }
-  void review(std::uint64_t tenths);
+  void review(std::uint64_t tenths, bool only_bulk);
 
  private:
   struct Way {

@@ -129,13 +129,15 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t bricks_wanted = std::max<std::uint64_t>(
       bricks_per_node * divide_up(cluster.nodes, job.teams()), job.teams() > 1 ? bricks_to_share : 0);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
+  const bool spares_hops = job.field.flow != field::Flow::files && has_dear_hops(cluster.nodes);
+  const std::uint64_t cells_min = (spares_hops ? 2 : 1) * brick_cells_min;
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
     if (volume <= 4 * 4 * 4 || (whole_columns && cells[0] * cells[1] <= 4 * 4)) break;
     if (volume <= brick_cells_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
-      if (fits && (bricks.count() >= bricks_wanted || volume <= brick_cells_min)) break;
+      if (fits && (bricks.count() >= bricks_wanted || volume <= cells_min)) break;
     }
     // Of equal sides the last, so that rows along x stay long.
     std::int32_t& across = whole_columns || cells[1] > cells[2] ? cells[1] : cells[2];

@@ -5,6 +5,9 @@
 
 namespace tidewright::job {
 
+// Among so many nodes most hops pass a gateway, and have two frames nearly to themselves.
+inline bool has_dear_hops(std::uint64_t nodes) { return nodes > 256; }
+
 // Whether the particles begin all over a region that spans much of every row.
 bool fills_a_wide_box(const Job& job);
 

@@ -216,6 +216,10 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
     if (run.traversal) order.push_back(&run);
   std::ranges::stable_sort(order, {}, &Run::served);
 
+  const bool sweeps =
+      std::ranges::all_of(order, [](Run* run) { return run->traversal->scheduler().sweeps(); });
+  exchange_.set_thrifty(sweeps);
+
   std::unique_ptr<traversal::Work> work;
   bool holding_back = false;
   for (Run* run : order) {
@@ -236,7 +240,10 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   }
   for (Run* run : order)
     if (tasks_out_ == 0 && run->traversal->has_news()) tell_();
-  if (tasks_out_ == 0) exchange_.hurry(platform_.clock.now() - worked_at_ > exchange_.batch_delay());
+  const bool awaits_results =
+      !sweeps || std::ranges::any_of(order, [](Run* run) { return run->traversal->awaits_results(); });
+  if (tasks_out_ == 0)
+    exchange_.hurry(awaits_results && platform_.clock.now() - worked_at_ > exchange_.batch_delay());
   // Once more after its last task, to send the results of that.
   holding_back |= platform_.clock.now() - worked_at_ <= exchange_.batch_delay();
   if (holding_back && !look_again_->is_set()) look_again_->set(look_again_after());

@@ -105,7 +105,7 @@ bool Overlay::send_pieces(Peer to, Channel channel, Bytes head, std::vector<Shar
     envelope.connection = client.connection;
     return post(client.way.first, channel, envelope, whole());
   }
-  table_.on_sent(to, head.size() + size_of(pieces));
+  table_.on_sent(to, channel, head.size() + size_of(pieces));
   if (const Reachability::Way* way = table_.detour_to(to))
     return post(way->first, channel, envelope_for(table_.address_of(to), way->relays), whole());
   if (direct_.send_pieces(to, channel, std::move(head), std::move(pieces))) return true;
@@ -115,7 +115,7 @@ bool Overlay::send_pieces(Peer to, Channel channel, Bytes head, std::vector<Shar
 
 void Overlay::check(Peer peer) {
   const Reachability::Way* way = table_.detour_to(peer);
-  table_.on_sent(peer, 0);
+  table_.on_sent(peer, Channel::control, 0);
   if (!probe(table_.address_of(peer), way == nullptr ? Path() : way->relays, Probe::ping))
     table_.on_refused(peer);
 }

@@ -104,18 +104,20 @@ bool Reachability::may_dial(const std::string& address) {
   return dialled_.contains(address);
 }
 
-void Reachability::on_sent(Peer to, std::size_t bytes) {
+void Reachability::on_sent(Peer to, Channel channel, std::size_t bytes) {
   Entry* entry = find(to);
   if (entry == nullptr) return;
   entry->sent_at = clock_.now();
-  wait_for(to, *entry);
+  wait_for(to, *entry, channel == Channel::exchange ? echo_delay_ : 0s);
   entry->allowed_ticks = std::max<std::size_t>(entry->allowed_ticks, bytes / slow_link_bytes_each_tick);
   if (entry->way.relays.empty() || entry->sent_at - entry->tried_direct_at < try_direct_every) return;
   entry->tried_direct_at = entry->sent_at;
   owner_.probe(entry->address, {}, Probe::ping);
 }
 
-void Reachability::wait_for(Peer peer, Entry& entry) {
+void Reachability::wait_for(Peer peer, Entry& entry, Duration grace) {
+  const auto grace_ticks = static_cast<std::uint32_t>(patience_ticks * grace / patience_);
+  entry.grace_ticks = entry.waiting ? std::min(entry.grace_ticks, grace_ticks) : grace_ticks;
   if (std::exchange(entry.waiting, true)) return;
   entry.silent_ticks = 0;
   const bool dials = !entry.heard_at && entry.way.relays.empty();
@@ -216,6 +218,7 @@ void Reachability::tick() {
 void Reachability::look_at(Peer peer, Entry& entry) {
   if (!entry.waiting) return;
   if (!entry.lost) {
+    if (entry.grace_ticks > 0 && --entry.grace_ticks > 0) return;
     const Peer first = entry.way.relays.empty() ? peer : entry.way.first;
     if (entry.silent_ticks + 1 >= ticks_to_ping && owner_.is_arriving(first)) return;
     // After the first few pings it waits, since more would only join the same queue.

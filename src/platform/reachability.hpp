@@ -48,6 +48,8 @@ class Reachability {
   void set_nodes(Path addresses) { nodes_ = std::move(addresses); }
   const Path& nodes() const { return nodes_; }
   void set_patience(Duration patience) { patience_ = patience; }
+  // Frames of Channel::exchange may go unanswered for this long before patience begins to run out.
+  void set_echo_delay(Duration delay) { echo_delay_ = delay; }
   // `tell` is called when `unreached` has grown.
   void on_news(std::function<void()> tell) { tell_ = std::move(tell); }
 
@@ -69,7 +71,7 @@ class Reachability {
   // lost.
   bool may_dial(const std::string& address);
 
-  void on_sent(Peer to, std::size_t bytes);
+  void on_sent(Peer to, Channel channel, std::size_t bytes);
   void on_heard(Peer from, bool directly);
   // The peer does not hear us, so its frames prove nothing until it has answered a ping.
   void on_sought(Peer by);
@@ -87,14 +89,14 @@ class Reachability {
     Way way;
     Instant sent_at{}, tried_direct_at{};
     std::optional<Instant> heard_at, broke_at;  // directly; and with nothing heard since
-    std::uint32_t silent_ticks = 0, allowed_ticks = 0;
+    std::uint32_t grace_ticks = 0, silent_ticks = 0, allowed_ticks = 0;
     std::uint32_t searches = 0, ticks_to_search = 0;
     bool watched = false, waiting = false, doubted = false, lost = false, refuses = false;
   };
 
   Entry* find(Peer peer);
   const Entry* find(Peer peer) const;
-  void wait_for(Peer peer, Entry& entry);
+  void wait_for(Peer peer, Entry& entry, Duration grace = {});
   void lose(Peer peer, Entry& entry);
   static void settle(Entry& entry);
   void tick();
@@ -105,7 +107,7 @@ class Reachability {
   Clock& clock_;
   Owner& owner_;
   Path nodes_;
-  Duration patience_ = std::chrono::milliseconds(400);
+  Duration patience_ = std::chrono::milliseconds(400), echo_delay_{};
   std::function<void()> tell_;
   std::unordered_map<Peer, Entry> entries_;
   std::vector<Peer> named_, watched_;  // in a fixed order

@@ -145,10 +145,11 @@ void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
     in_pieces(bin.contents(), kit_.particle_bytes,
               static_cast<std::size_t>(std::max(batch_ns_max / visit_ns, 4.0)), [&](ByteView piece) {
                 const placement::Router::Batch batch = batch_of(key, piece.size());
-                const NodeId node = displaced || from.stays_home
-                                        ? self_
-                                        : router_.choose(batch, {scheduler_.backlog_ns() / 1000 / threads_,
-                                                                 scheduler_.may_load_more()});
+                const NodeId node =
+                    displaced || from.stays_home || scheduler_.are_in_one_stage(from.window, key.window)
+                        ? self_
+                        : router_.choose(
+                              batch, {scheduler_.backlog_ns() / 1000 / threads_, scheduler_.may_load_more()});
                 if (node != self_) {
                   hops_ += batch.particles;
                   costs_.note_hops(key.member, static_cast<double>(batch.particles));

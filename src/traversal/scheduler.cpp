@@ -152,6 +152,7 @@ bool Scheduler::owes_own_steps() const {
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
   if (key.window > rear_.at(key.member) + lead_max()) return false;
+  if (sweeps()) return key.window <= frontier_.at(key.member) + stage_windows_;
   if (key.window > frontier_.at(key.member) + crowded_lead_windows_max && generates_on_shared_core() &&
       exchange_.routes().uses_gateways())
     return false;
@@ -257,6 +258,10 @@ void Scheduler::survey(platform::Instant now) {
   tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max * threads_);
   advance_frontier();
   find_rear();
+  if (sweeps()) {
+    sweep_.survey(queues_);
+    tasks_until_survey_ = 0;
+  }
   while (!fetching_.empty() && fetching_.front().ready()) fetching_.pop_front();
   // Later queues give their leases up, so that the oldest can always have some.
   std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);
@@ -294,7 +299,7 @@ void Scheduler::survey(platform::Instant now) {
     backlog_ns_ += ns;
     left_ns_ += ns * (kit_.windows.count() - key.window);
     std::size_t& holds = key.member == passed_over && its_holds_left > 0 ? its_holds_left : holds_left;
-    if (holds == 0) {
+    if (holds == 0 || (sweeps() && sweep_.defers(key))) {
       queue.leases = {};
       queue.ready = false;
       continue;
@@ -349,6 +354,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
     const std::size_t particles = taken.bytes() / kit_.particle_bytes;
     task_ns += static_cast<double>(particles) * visit_ns;
     task_bytes += taken.bytes();
+    if (sweeps()) sweep_.note_taken(key.brick, taken.bytes());
     being_stepped_.emplace(key, particles);
     visits.push_back({key, std::move(taken), std::move(leases), !strayed_from_[key.brick]});
   }
@@ -390,6 +396,9 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   const double step_ns = 1e9 * stepping_s / std::max(steps, 1.0);
   if (work.bricks.bricks_read().size() > 2 * work.visits.size() && !work.visits.empty())
     read_ahead_for_strays(work);
+  if (sweeps() && steps > 0)
+    for (const Bins::Bin& bin : work.bench->departures)
+      sweep_.note_left(Departure::of(bin.key).brick, bin.used);
   for (Work::Visit& visit : work.visits) {
     const std::size_t particles = visit.particles.bytes() / kit_.particle_bytes;
     const auto [first, end] = being_stepped_.equal_range(visit.queue);

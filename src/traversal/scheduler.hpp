@@ -6,8 +6,10 @@
 #include <deque>
 
 #include "exchange/exchange.hpp"
+#include "job/bricks.hpp"
 #include "traversal/brick_set.hpp"
 #include "traversal/costs.hpp"
+#include "traversal/sweep.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::traversal {
@@ -50,6 +52,13 @@ class Scheduler {
   bool may_load_more() const { return may_load_twice() || has_room(); }
   // The bricks that this node makes take time from other nodes.
   bool generates_on_shared_core() const { return shares_core_ && !kit_.from_files(); }
+  // Particles hop only between stages: see sweep.hpp.
+  bool sweeps() const {
+    return shares_core_ && stage_windows_ > 0 && job::has_dear_hops(exchange_.routes().nodes());
+  }
+  bool are_in_one_stage(std::uint32_t window, std::uint32_t other) const {
+    return sweeps() && window / stage_windows_ == other / stage_windows_;
+  }
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
@@ -97,6 +106,8 @@ class Scheduler {
   Costs& costs_;
   const bool shares_core_;
   const unsigned threads_;
+  const std::uint32_t stage_windows_ = stage_windows(kit_);
+  Sweep sweep_{kit_.bricks};
   Queues queues_;
   std::multimap<QueueKey, std::size_t> being_stepped_;
   job::LegLimits leg_limits_;

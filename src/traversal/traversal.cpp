@@ -157,7 +157,8 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
     dispatcher_.take_released(sort_released(*kit_, std::exchange(copies, {})));
   dispatcher_.place();
   scheduler_.survey(around_.platform.clock.now());
-  if (!supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now())) dispatcher_.steal();
+  if (!scheduler_.sweeps() && !supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now()))
+    dispatcher_.steal();
 }
 
 bool Traversal::has_news() {
@@ -259,6 +260,10 @@ void Traversal::finish(Work& work, platform::Duration took) {
   if (work.seeding) return finish_seeding(work, bench);
 
   const QueueKey from = work.visits.front().queue;
+  const std::uint32_t leg = kit_->leg_of_window(from.window);
+  is_homeward_ =
+      (ledger::all_return_after(leg) || leg + 1 == kit_->job->legs()) &&
+      scheduler_.are_in_one_stage(from.window, kit_->windows.containing(kit_->job->leg_end(leg) - 1));
   std::uint64_t steps = 0;
   for (Work::Visit& visit : work.visits) {
     steps += visit.outcome.steps;

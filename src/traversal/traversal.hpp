@@ -49,6 +49,8 @@ class Traversal {
   void prepare(std::size_t particle_memory_bytes);
   std::unique_ptr<Work> next_work();
   // There may be something to do in a moment, even if nothing happens.
+  // Stepping will soon stand still until results have reached their homes.
+  bool awaits_results() const { return is_homeward_ || scheduler_.waits_for_homes(); }
   bool is_holding_back() const { return scheduler_.is_holding_back() || !dispatcher_.is_empty(); }
   bool owns(const Work& work) const { return work.kit == kit_; }
   void finish(Work& work, platform::Duration took);
@@ -90,6 +92,7 @@ class Traversal {
   std::uint64_t seeds_at_once_ = 16;  // of a user's physics
   std::uint32_t survey_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
+  bool is_homeward_ = false;  // the last visit was in a stage after which all particles return
   bool homes_changed_ = false;
   std::tuple<bool, job::LegLimits, job::LegLimits> news_;
   platform::Instant resting_until_{}, visits_began_at_{};

@@ -58,6 +58,29 @@ TEST(Exchange, AllToAllNeedsOnlyAGroupAndARankOfConnections) {
   }
 }
 
+TEST(Exchange, AThriftyNodeAwaitsASlowEchoWithoutPingsAndStillNoticesSilence) {
+  Cluster cluster(2);
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(2s);  // each has learnt the other's totals
+  const auto frames_sent = [&] {
+    return cluster.processes[0]->network.frames_sent() + cluster.processes[1]->network.frames_sent();
+  };
+  const std::uint64_t before = frames_sent();
+  for (Station* station : cluster.stations) {
+    station->exchange.set_batch_delay_min(100ms);
+    station->exchange.set_thrifty(true);
+  }
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(2500ms);
+  EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
+  EXPECT_EQ(frames_sent() - before, 2U);
+
+  cluster.processes[1]->loop.pause();
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(3200ms);
+  EXPECT_FALSE(cluster.stations[0]->exchange.answers(1));
+}
+
 TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
   Cluster cluster(32);
   const platform::Duration batch_delay = cluster.stations[0]->exchange.batch_delay();
