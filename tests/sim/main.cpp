@@ -15,12 +15,15 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   const auto positive = [&](const char* name, auto& value, const char* help) {
     command.add_option(name, value, help)->check(CLI::PositiveNumber.description(""));
   };
-  command.add_option("job", options.job_file, "A job file with a synthetic field, at full size")->required();
+  command.add_option("job", options.job_file, "A job file, at full size")->required();
   command.add_option("--set", options.settings, "section.key=TOML_VALUE")->allow_extra_args(false);
   positive("--particle-weight", options.shrinkage.particles, "Particles that one simulated stands for");
   positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
   positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
   command.add_flag("--only-along-x", options.shrinkage.only_along_x, "Keep every row and level of the field");
+  command
+      .add_option("--coarse", options.shrinkage.coarse, "Like --set, to name the same winds on fewer points")
+      ->allow_extra_args(false);
   command.add_option("--legs", options.shrinkage.legs, "Trace only this many, planned as part of the whole");
   positive("--jobs", options.jobs, "Run it this many times in turn, each with other particles");
   command.add_option("--rest-us", options.rest_us, "An idle node looks for tasks no more often than this");
@@ -50,9 +53,14 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
                      "For each byte that enters or leaves a node");
   command.add_option("--stored-byte-ns", options.stored_byte_ns,
                      "For sorting, sealing and writing each byte of results");
+  positive("--packed-share", options.packed_share, "Of the bytes of results, once packed for a link");
   command.add_option("--latency-us", options.latency_us, "One way");
   positive("--network-gbit-s", options.network_gbit_s, "Of each machine");
   positive("--disk-mb-s", options.disk_mb_s, "Of each machine");
+  command
+      .add_option("--network-spread", options.network_spread, "Links differ from that by up to this share")
+      ->check(CLI::Range(0.0, 0.99));
+  command.add_option("--disk-spread", options.disk_spread, "Disks, likewise")->check(CLI::Range(0.0, 0.99));
   command.add_option("--sync-ms", options.sync_ms, "For one fsync");
 
   command.add_option("--losses", options.losses, "Machines that lose power for good, at random");

@@ -2,6 +2,6 @@ tidewright_library(simscale tw_simcluster)
 
 # archive.cpp and miniature.cpp stand in for these shipped functions, so change their names here with them.
 set(read_slabs _ZNK10tidewright7dataset7Dataset4readERNS_8platform7ObjectsESt4spanIKNS_5field7SlabKeyELm18446744073709551615EERNS0_5PagesE)
-set(make_router _ZN10tidewright9placement6RouterC1ERKNS_3job3JobERKNS_8exchange8ExchangeERSt23mersenne_twister_engineImLm64ELm312ELm156ELm31ELm13043109905998158313ELm29ELm6148914691236517205ELm17ELm8202884508482404352ELm37ELm18444473444759240704ELm43ELm6364136223846793005EEd)
-target_compile_definitions(tw_simscale PRIVATE READ_SLABS="${read_slabs}" MAKE_ROUTER="${make_router}")
-target_link_options(tw_simscale INTERFACE LINKER:--wrap=${read_slabs} LINKER:--wrap=${make_router})
+set(make_traversal _ZN10tidewright9traversal9TraversalC1ENS0_12SurroundingsESt10shared_ptrIKNS0_3KitEEt)
+target_compile_definitions(tw_simscale PRIVATE READ_SLABS="${read_slabs}" MAKE_TRAVERSAL="${make_traversal}")
+target_link_options(tw_simscale INTERFACE LINKER:--wrap=${read_slabs} LINKER:--wrap=${make_traversal})

@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.hpp"
 #include "dataset/formula/flows.hpp"
+#include "platform/real/objects/objects.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -24,6 +25,13 @@ field::BrickShape one_brick(const field::Description& field) {
 std::int32_t points(const field::Description& field, int axis) { return field.axes[axis].points.size(); }
 
 }  // namespace
+
+using SlabsRead = Result<std::vector<field::SharedSlab>>;
+using Keys = std::span<const field::SlabKey>;
+using dataset::Dataset, dataset::Pages, platform::Objects;
+
+SlabsRead shipped_read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__real_" READ_SLABS);
+SlabsRead read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_SLABS);
 
 // Each slab is an object, known by its stamp, and a read of no bytes takes the time of reading it all.
 // As in platform::DiskCache, a scan that does not fit keeps its beginning.
@@ -78,6 +86,12 @@ class Archive::Mount final : public platform::Objects {
 Archive::Archive(World& world, const Miniature& job, ArchiveSpeed speed)
     : world_(world), job_(job), speed_(speed), whole_(job.small.job.field, one_brick(job.small.job.field)) {
   TW_CHECK(std::exchange(open_archive, this) == nullptr);
+  if (!job.coarse) return;
+  const auto real = std::make_shared<Dataset>(std::make_shared<field::Description>(*job.coarse));
+  coarse_.emplace(*job.coarse, [real, objects = std::shared_ptr(platform::make_objects()),
+                                pages = Pages()](field::SlabKey key) mutable {
+    return shipped_read_slabs(*real, *objects, {&key, 1}, pages).value().front();
+  });
 }
 
 Archive::~Archive() { open_archive = nullptr; }
@@ -88,6 +102,7 @@ void Archive::mount(Machine& machine, double cache_bytes) {
 
 field::Description Archive::describe() const {
   field::Description files = whole_.field();
+  if (coarse_) return files;
   files.flow = field::Flow::files;
   const std::int32_t strips = divide_up(points(job_.full.field, 2), points(files, 2));
   const std::int32_t rows = std::max<std::int32_t>(divide_up(points(files, 1), strips), rows_min);
@@ -112,7 +127,7 @@ std::shared_ptr<float> Archive::snapshot(std::uint32_t member, std::uint32_t ind
   return values;
 }
 
-field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey key) {
+field::Slab Archive::generate(const field::Description& files, field::SlabKey key) {
   const field::Box grid = whole_.box(0);
   const std::ptrdiff_t components = files.wind_components;
   field::Slab slab{
@@ -122,7 +137,11 @@ field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey 
       .strides = {components, components * grid.size[0], components * grid.size[0] * grid.size[1]}};
   for (int axis = 0; axis < 3; ++axis)
     slab.origin += (slab.box.first[axis] - grid.first[axis]) * slab.strides[axis];
+  return slab;
+}
 
+field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey key) {
+  field::Slab slab = coarse_ ? coarse_->slab(files, key) : generate(files, key);
   slab.bytes = full_bytes(files, slab.box) / job_.field_byte_weight;  // as the field memory is shrunk
   return std::make_shared<field::Slab>(std::move(slab));
 }
@@ -138,17 +157,11 @@ std::vector<field::SharedSlab> Archive::read(const field::Description& files, pl
     const auto bytes =
         static_cast<std::uint64_t>(full_bytes(files, slabs.emplace_back(slab(files, key))->box));
     const auto name = static_cast<std::int64_t>(XXH3_64bits(&key, sizeof key));
-    TW_CHECK(objects.read({"", bytes, name}, 0, {}).has_value());
+    // This only takes virtual time. It fails in the single-machine run, whose objects are real.
+    std::ignore = objects.read({"", bytes, name}, 0, {});
   }
   return slabs;
 }
-
-using SlabsRead = Result<std::vector<field::SharedSlab>>;
-using Keys = std::span<const field::SlabKey>;
-using dataset::Dataset, dataset::Pages, platform::Objects;
-
-SlabsRead shipped_read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__real_" READ_SLABS);
-SlabsRead read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_SLABS);
 
 SlabsRead read_slabs(const Dataset& dataset, Objects& objects, Keys keys, Pages& pages) {
   if (open_archive == nullptr) return shipped_read_slabs(dataset, objects, keys, pages);

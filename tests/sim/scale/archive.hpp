@@ -1,10 +1,12 @@
-// A shared filesystem of wind files that do not exist. Their values are a synthetic flow's, and reading
-// them takes virtual time. The linker sends Dataset::read here, so all else is as shipped.
+// A shared filesystem of wind files that do not exist. Their values are a synthetic flow's or those of
+// coarser files, and reading them takes virtual time. The linker sends Dataset::read here, so all else is as
+// shipped.
 #pragma once
 
 #include <map>
 
 #include "dataset/dataset.hpp"
+#include "sim/scale/coarse_wind.hpp"
 #include "sim/scale/miniature.hpp"
 #include "sim/world/world.hpp"
 
@@ -38,6 +40,7 @@ class Archive {
   class Mount;
 
   double full_bytes(const field::Description& files, const field::Box& box) const;
+  field::Slab generate(const field::Description& files, field::SlabKey key);
   field::SharedSlab slab(const field::Description& files, field::SlabKey key);
   std::shared_ptr<float> snapshot(std::uint32_t member, std::uint32_t index);
 
@@ -46,6 +49,7 @@ class Archive {
   const ArchiveSpeed speed_;
   const field::Bricks whole_;  // the grid as one brick
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::weak_ptr<float>> snapshots_;
+  std::optional<CoarseWind> coarse_;
   Duration free_at_{};
   double bytes_read_ = 0, bytes_from_caches_ = 0;
 };

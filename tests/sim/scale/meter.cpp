@@ -85,6 +85,11 @@ void Meter::print_nodes(double elapsed_s) const {
     const auto sum = [](const auto& bytes) { return std::accumulate(bytes.begin(), bytes.end(), 0.0); };
     return (sum(now.traffic.bytes_sent) - sum(then.traffic.bytes_sent)) / elapsed_s / 1e6;
   });
+  for (std::size_t lane = 1; lane < channel_names.size(); ++lane) {
+    row(fmt::format("{} MB sent", channel_names[lane]), [&](auto, const Reading& now, const Reading& then) {
+      return (now.traffic.bytes_sent[lane] - then.traffic.bytes_sent[lane]) / 1e6;
+    });
+  }
   const auto time_row = [&](std::string_view what, Duration Reading::*time) {
     row(what, [&](auto, const Reading& now, const Reading& then) { return seconds(now.*time - then.*time); });
   };

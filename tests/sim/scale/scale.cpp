@@ -12,6 +12,7 @@
 #include "sim/cluster/user.hpp"
 #include "sim/scale/archive.hpp"
 #include "sim/scale/meter.hpp"
+#include "sim/scale/weigher.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -79,7 +80,7 @@ class LargeRun {
     if (options.show_logs) world_.show_logs();
     job_.weigh_loads();
     world_.fabric.weigh = [this](platform::Channel channel, ByteView frame) {
-      return job_.weigh(channel, frame);
+      return weigher_.weigh(channel, frame);
     };
     if (options.file_mb_s > 0)
       archive_.emplace(world_, job_,
@@ -110,10 +111,17 @@ class LargeRun {
 
   void add_nodes(const std::vector<Cores::Slowness>& machines) {
     std::shared_ptr<Cores> cores;
+    Dice dice(options_.seed);
+    const auto draw_slowness = [&](double spread) {
+      return 1 / (1 + spread * (dice.below(2001) / 1000.0 - 1));
+    };
     for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-      if (node % options_.nodes_per_machine == 0)
-        cores = std::make_shared<Cores>(cores_per_machine(),
-                                        machines[node / options_.nodes_per_machine % machines.size()]);
+      if (node % options_.nodes_per_machine == 0) {
+        Cores::Slowness slowness = machines[node / options_.nodes_per_machine % machines.size()];
+        slowness.link = draw_slowness(options_.network_spread);
+        slowness.disk = draw_slowness(options_.disk_spread);
+        cores = std::make_shared<Cores>(cores_per_machine(), slowness);
+      }
       const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
       const auto share = [](double mib, double weight) {
         return static_cast<std::uint64_t>(mib * MiB / weight);
@@ -316,6 +324,7 @@ class LargeRun {
 
   const ScaleOptions& options_;
   Miniature job_;
+  Weigher weigher_{job_, options_.packed_share};
   World world_;
   Cluster cluster_;
   Onlooker onlooker_;

@@ -27,10 +27,12 @@ struct ScaleOptions {
   // On the standard machine, where the yardstick takes 50 ns a step.
   double step_ns = 33, particle_ns = 40, visit_us = 10, task_us = 5, field_byte_ns = 0.4;
   double frame_us = 54, byte_ns = 1, stored_byte_ns = 4, tunnel_us = 0, tunnel_byte_ns = 0;
+  double packed_share = 0.75;  // of the bytes of results, on a link
   double latency_us = 700, network_gbit_s = 10;
   double file_mb_s = 0;  // if not 0, the field is in files, which give all nodes together this much
   double inflate_byte_ns = 5;
   double disk_mb_s = 500, sync_ms = 2;
+  double network_spread = 0, disk_spread = 0;  // machines' speeds lie within this share of the mean
 
   std::uint32_t losses = 0, pauses = 0;  // of machines in each job, for good and for 30 s
   double faults_from_s = 1, faults_until_s = 2;

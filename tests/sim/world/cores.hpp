@@ -10,10 +10,12 @@ class Cores {
   // What multiplies the time of any work: on one core while the others rest, and with all of them busy.
   struct Slowness {
     double alone = 1, together = 1;
+    double link = 1, disk = 1;  // the same, for the bytes of their machine
   };
 
-  explicit Cores(unsigned count, Slowness slowness = {1, 1}) : count_(count), slowness_(slowness) {}
+  explicit Cores(unsigned count, Slowness slowness = {1, 1, 1, 1}) : count_(count), slowness_(slowness) {}
 
+  const Slowness& usual() const { return slowness_; }
   void take() { ++wanted_; }
   void give_back(unsigned threads) { wanted_ -= threads; }
   // What multiplies the time of one more thread's work. Where cores are too few, it grows in proportion.

@@ -6,7 +6,7 @@ Disk::Disk(Scheduler& scheduler, EventLoop& loop, Drive& drive, const DiskCondit
     : scheduler_(scheduler), loop_(loop), drive_(drive), conditions_(conditions), dice_(dice) {}
 
 Duration Disk::time_for(Duration latency, std::size_t bytes) {
-  const Duration transfer = scaled(1s, bytes / conditions_.bytes_per_second);
+  const Duration transfer = scaled(1s, bytes / conditions_.bytes_per_second * loop_.cores().usual().disk);
   return scaled(dice_.between(latency / 2, latency * 3 / 2) + transfer, slowdown_);
 }
 

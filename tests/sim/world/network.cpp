@@ -120,13 +120,15 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
   Duration arrival = now + loop_.ahead();
   if (other != this) {
     // A frame waits for those of its own and earlier channels, and holds up those of later ones.
-    const Duration on_wire = scaled(1s, frame.size / conditions.bytes_per_second);
+    const auto on_wire = [&](const Network& end) {
+      return scaled(1s, frame.size / conditions.bytes_per_second * end.loop_.cores().usual().link);
+    };
     for (std::size_t later = lane; later < platform::channel_count; ++later) {
-      wire_free_at_[later] = std::max(wire_free_at_[later], arrival) + on_wire;
+      wire_free_at_[later] = std::max(wire_free_at_[later], arrival) + on_wire(*this);
     }
     arrival = wire_free_at_[lane];
     if (other && frame.channel != Channel::control) {
-      other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire;
+      other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire(*other);
       arrival = std::max(arrival, other->inlet_free_at_);
     }
     arrival += time_on_the_way(other, scaled(1ns, frame.size * conditions.aside_byte_ns[lane]));
