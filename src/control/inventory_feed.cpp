@@ -20,6 +20,18 @@ store::Filed filed_in(const std::vector<store::Holding>& holdings) {
           {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low}};
 }
 
+void InventoryDelta::for_each_shard(
+    const std::function<void(Key, const std::vector<store::Holding>&)>& visit) const {
+  std::vector<store::Holding> own;
+  auto first = holdings.begin();
+  for (const auto& [key, count] : shards) {
+    if (count > holdings.end() - first) return;
+    own.assign(first, first + count);
+    first += count;
+    visit(key, own);
+  }
+}
+
 std::uint32_t inventory_turns(std::uint32_t shards) {
   constexpr std::uint32_t shards_per_turn = 32768, turns_max = 8;
   return std::clamp<std::uint32_t>(divide_up(shards, shards_per_turn), 1, turns_max);
@@ -43,6 +55,7 @@ void InventoryFeed::update(const std::vector<store::Holding>& inventory) {
 }
 
 void InventoryFeed::update(InventoryDelta::Key key, std::vector<store::Holding> holdings) {
+  untold_.erase(key);
   if (!holdings.empty() || shards_.contains(key)) set(key, shards_[key], std::move(holdings));
 }
 
@@ -52,8 +65,10 @@ void InventoryFeed::update_at_leisure(InventoryDelta::Key key, std::vector<store
                            told.end_leg < now.end_leg && told.synced && now.synced);
   };
   const auto known = shards_.find(key);
-  if (known == shards_.end() || !std::ranges::equal(known->second.holdings, holdings, still_holds))
-    return update(key, std::move(holdings));
+  const bool has_only_grown = known == shards_.end()
+                                  ? holdings.size() == 1 && holdings[0].first_leg == 0 && holdings[0].synced
+                                  : std::ranges::equal(known->second.holdings, holdings, still_holds);
+  if (!has_only_grown) return update(key, std::move(holdings));
   untold_[key] = std::move(holdings);
 }
 
@@ -81,14 +96,15 @@ void InventoryFeed::acknowledge(std::uint64_t change) {
 
 InventoryDelta InventoryFeed::delta() const {
   InventoryDelta delta{.base = acknowledged_, .next = changes_};
-  std::size_t holdings = 0;
   for (auto next = by_change_.upper_bound(acknowledged_); next != by_change_.end(); ++next) {
-    if (delta.shards.size() == shards_per_delta_max || holdings >= holdings_per_delta_max) {
+    if (delta.shards.size() == shards_per_delta_max || delta.holdings.size() >= holdings_per_delta_max) {
       delta.next = next->first - 1;
       delta.complete = false;
       break;
     }
-    holdings += (delta.shards[next->second] = shards_.at(next->second).holdings).size();
+    const std::vector<store::Holding>& holdings = shards_.at(next->second).holdings;
+    delta.shards.emplace_back(next->second, holdings.size());
+    delta.holdings.insert(delta.holdings.end(), holdings.begin(), holdings.end());
   }
   return delta;
 }

@@ -22,10 +22,13 @@ struct InventoryDelta {
   // It takes a reader who has every change up to `base` as far as `next`.
   std::uint64_t base = 0, next = 0;
   bool complete = true;  // or else there is more than one delta may carry
-  // All that the node now holds of each shard named, which may be nothing.
-  std::map<Key, std::vector<store::Holding>> shards;
+  // All that the node now holds of each shard named, which may be nothing. The lists are flat, since the
+  // coordinator reads tens of thousands of entries a second.
+  std::vector<std::pair<Key, std::uint32_t>> shards;  // and how many of the holdings are its own
+  std::vector<store::Holding> holdings;
 
-  void serialize(auto& archive) { archive(base, next, complete, shards); }
+  void for_each_shard(const std::function<void(Key, const std::vector<store::Holding>&)>& visit) const;
+  void serialize(auto& archive) { archive(base, next, complete, shards, holdings); }
 };
 
 // The coordinator could not read of every new leg of a very large job. So its shards take this many turns, of

@@ -21,11 +21,13 @@ Catalog::Catalog(std::uint32_t shards, std::uint32_t legs, std::uint32_t wanted)
 void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings) {
   if (shard >= shards_.size()) return;
   std::vector<Copy>& copies = shards_.edit(shard).copies;
-  std::erase_if(copies, [&](const Copy& copy) { return copy.node == node; });
+  const bool was_holder = std::erase_if(copies, [&](const Copy& copy) { return copy.node == node; }) > 0;
   const std::size_t others = copies.size();
+  if (!holdings.empty()) copies.reserve(std::max<std::size_t>(others + holdings.size(), wanted_));
   for (const store::Holding& holding : holdings) {
     if (holding.first_leg >= holding.end_leg || holding.end_leg > legs_) continue;
-    const Copy added{node, holding.first_leg, holding.end_leg, holding.tally, holding.synced, holding.before};
+    const Copy added{node, holding.first_leg, holding.end_leg, holding.synced,
+                     {},   holding.tally,     holding.before};
     for (const Copy& copy : copies) {
       if (contradicts(shard, copy, added)) conflict_ = {shard, std::min(copy.end_leg, added.end_leg) - 1};
     }
@@ -34,20 +36,23 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
   judge(shard);
   // What is left of a false run may have a true source only now.
   for (const Copy& copy : copies)
-    if (copy.is_true == false) std::erase(shards_.edit(shard).compared, copy.node);
-  if (copies.size() > others) {
+    if (copy.is_true == false) compared_.erase({shard, copy.node});
+  touch(shard);
+  if (was_holder == (copies.size() > others)) return;
+  if (!was_holder) {
     holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
   } else if (const auto held = shards_of_.find(node); held != shards_of_.end()) {
-    std::erase(shards_.edit(shard).compared, node);
+    compared_.erase({shard, node});
     held->second.erase(shard);
     if (held->second.empty()) shards_of_.erase(held);
   }
-  touch(shard);
 }
 
 void Catalog::forget(NodeId node) {
-  while (has_holdings(node)) replace(node, *shards_of_.at(node).begin(), {});
+  if (!has_holdings(node)) return;
+  const auto held = shards_of_.at(node);
+  for (const std::uint32_t shard : held) replace(node, shard, {});
 }
 
 void Catalog::on_standing_change(NodeId node) {
@@ -155,11 +160,13 @@ void Catalog::count(const Cover& cover, int sign) {
 
 bool Catalog::refresh(const membership::View& view, store::Spread spread) {
   const bool was_stale = !stale_.empty();
+  Stretch stretch;
   for (const std::uint32_t index : std::exchange(stale_, {})) {
     Shard& shard = shards_.edit(index);
     std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
     Cover cover{.first_thin = legs_};
-    for (const Stretch& stretch : stretches(index, view, spread)) {
+    for (stretch.end_leg = 0; stretch.end_leg < legs_;) {
+      advance(stretch, index, view, spread);
       first_with[stretch.copies] = std::min(first_with[stretch.copies], stretch.first_leg);
       if (is_thin(stretch)) cover.first_thin = std::min(cover.first_thin, stretch.first_leg);
       if (stretch.copies == 0) continue;
@@ -182,28 +189,31 @@ bool Catalog::refresh(const membership::View& view, store::Spread spread) {
   return was_stale;
 }
 
+void Catalog::advance(Stretch& stretch, std::uint32_t shard, const membership::View& view,
+                      store::Spread spread) const {
+  const std::uint32_t leg = stretch.first_leg = std::exchange(stretch.end_leg, legs_);
+  stretch.holders.clear();
+  stretch.keepers.clear();
+  for (const Copy& copy : shards_[shard].copies) {
+    if (copy.end_leg <= leg || !counts(shard, copy, view)) continue;
+    const bool holds = copy.first_leg <= leg;
+    if (holds) stretch.holders.push_back(copy.node);
+    if (holds && copy.synced) stretch.keepers.push_back(copy.node);
+    stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
+  }
+  std::ranges::sort(stretch.holders);
+  stretch.lasting = store::count_copies(view, stretch.keepers, spread);
+  stretch.copies = stretch.holders.empty() ? 0 : std::max(stretch.lasting, 1U);
+  if (std::erase_if(stretch.keepers, [&](NodeId node) { return !view.stays(node); }) > 0)
+    stretch.lasting = store::count_copies(view, stretch.keepers, spread);
+  std::ranges::sort(stretch.keepers);
+}
+
 std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const membership::View& view,
                                                  store::Spread spread) const {
   std::vector<Stretch> stretches;
-  for (std::uint32_t leg = 0; leg < legs_; leg = stretches.back().end_leg) {
-    Stretch stretch{.first_leg = leg, .end_leg = legs_};
-    std::vector<NodeId> synced;
-    for (const Copy& copy : shards_[shard].copies) {
-      if (copy.end_leg <= leg || !counts(shard, copy, view)) continue;
-      const bool holds = copy.first_leg <= leg;
-      if (holds) stretch.holders.push_back(copy.node);
-      if (holds && copy.synced) synced.push_back(copy.node);
-      stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
-    }
-    std::ranges::sort(stretch.holders);
-    stretch.lasting = store::count_copies(view, synced, spread);
-    stretch.copies = stretch.holders.empty() ? 0 : std::max(stretch.lasting, 1U);
-    if (std::erase_if(synced, [&](NodeId node) { return !view.stays(node); }) > 0)
-      stretch.lasting = store::count_copies(view, synced, spread);
-    std::ranges::sort(synced);
-    stretch.keepers = std::move(synced);
-    stretches.push_back(std::move(stretch));
-  }
+  for (Stretch stretch; stretch.end_leg < legs_; stretches.push_back(stretch))
+    advance(stretch, shard, view, spread);
   return stretches;
 }
 
@@ -226,11 +236,10 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
   std::vector<Leftover> found;
   while (!uneven_.empty() && found.size() < leftovers_at_once) {
     const std::uint32_t index = uneven_.extract(uneven_.begin()).value();
-    Shard& shard = shards_.edit(index);
-    const std::vector<NodeId> before = shard.compared;
+    const Shard& shard = shards_[index];
     for (const Copy& copy : shard.copies) {
       if (copy.is_true.value_or(copy.end_leg == legs_) || !view.alive(copy.node) ||
-          std::ranges::count(before, copy.node) > 0)
+          compared_.contains({index, copy.node}))
         continue;
       const Copy* longest = nullptr;
       for (const Copy& source : shard.copies) {
@@ -242,14 +251,16 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
       if (longest == nullptr) continue;
       found.push_back(
           {index, std::max(copy.first_leg, longest->first_leg), copy.end_leg, copy.node, longest->node});
-      shard.compared.push_back(copy.node);
     }
   }
+  for (const Leftover& leftover : found) compared_.emplace(leftover.shard, leftover.node);
   return found;
 }
 
 void Catalog::compare_again(std::uint32_t shard) {
-  if (!std::exchange(shards_.edit(shard).compared, {}).empty()) uneven_.insert(shard);
+  const auto first = compared_.lower_bound({shard, 0}), end = compared_.lower_bound({shard + 1, 0});
+  if (first != end) uneven_.insert(shard);
+  compared_.erase(first, end);
 }
 
 std::uint32_t Catalog::reach_of(NodeId node, std::uint32_t shard) const {

@@ -2,6 +2,7 @@
 // The work is in proportion to what changes, not to the size of the job.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 #include "control/coordinator/sparse.hpp"
@@ -105,17 +106,19 @@ class Catalog {
   struct Copy {
     NodeId node;
     std::uint32_t first_leg, end_leg;
-    store::Tally tally;
     bool synced;
-    std::uint64_t before;
     std::optional<bool> is_true;  // whether it leads to what was confirmed, if that can be told
+    store::Tally tally;
+    std::uint64_t before;
   };
   struct Shard {
     std::vector<Copy> copies;
     Cover cover;
     bool stale = false;
-    std::vector<NodeId> compared;  // whose leftovers have been given
   };
+  // Makes `stretch` the one that begins at its end. It allocates nothing once its lists have room.
+  void advance(Stretch& stretch, std::uint32_t shard, const membership::View& view,
+               store::Spread spread) const;
   bool counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const;
   static bool contradicts(std::uint32_t shard, const Copy& one, const Copy& other);
   void judge(std::uint32_t shard);
@@ -124,7 +127,8 @@ class Catalog {
 
   std::uint32_t legs_, wanted_;
   Sparse<Shard> shards_;
-  std::map<NodeId, std::set<std::uint32_t>> shards_of_;
+  std::map<NodeId, boost::unordered_flat_set<std::uint32_t>> shards_of_;
+  std::set<std::pair<std::uint32_t, NodeId>> compared_;  // shards, and nodes whose leftovers have been given
   std::vector<std::uint32_t> stale_;
   std::set<std::uint32_t> uneven_;  // shards that may have leftovers
   Shortfall shortfall_;

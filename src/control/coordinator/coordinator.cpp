@@ -103,7 +103,8 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
   for (const job::Crash& crash : report.crashes) on_crash(crash);
   if (!nodes_->on_report(report, relay)) return;
   if (nodes_->on_inventory(report)) {
-    for (const auto& [key, holdings] : report.inventory.shards) on_holdings(report.node, key, holdings);
+    report.inventory.for_each_shard(
+        [&](auto key, const auto& holdings) { on_holdings(report.node, key, holdings); });
   }
   // Most jobs ended long ago, and a report says nothing of those.
   for (const job::Activity& activity : report.activities) started_.insert(activity.job);

@@ -1,6 +1,7 @@
 #include "control/coordinator/homes.hpp"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 #include "base/arithmetic.hpp"
 #include "control/coordinator/starvation.hpp"
@@ -140,7 +141,7 @@ void Homes::report(NodeId node, const std::vector<std::uint32_t>& shards, const 
   std::ranges::sort(sorted);
   for (const std::uint32_t index : before) {
     if (index >= shards_.size() || std::ranges::binary_search(sorted, index)) continue;
-    std::erase(shards_.edit(index).homes, node);
+    boost::remove_erase(shards_.edit(index).homes, node);
     shards_.edit(index).left_at = census.now;
   }
   for (const std::uint32_t index : sorted) {
@@ -164,7 +165,7 @@ void Homes::forget(NodeId node) {
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index].homes.empty() && shards_[index].chosen != node) continue;
     Shard& shard = shards_.edit(index);
-    std::erase(shard.homes, node);
+    boost::remove_erase(shard.homes, node);
     if (shard.chosen == node)
       shard = {.homes = shard.homes, .lost_by = node, .shunned = shard.lost_by == node ? node : no_node};
   }
@@ -207,7 +208,7 @@ void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, con
   if (shards_[index].homes.size() < (stored ? 1U : 2U)) return;
 
   Shard& shard = shards_.edit(index);
-  std::vector<NodeId> living = shard.homes;
+  std::vector<NodeId> living(shard.homes.begin(), shard.homes.end());
   std::erase_if(living, [&](NodeId home) { return !census.view.alive(home); });
   if (!stored) {
     if (living.size() < 2) return;

@@ -1,6 +1,8 @@
 // Sees that each shard of one job that lacks a leg has one living home, and no other shard has any.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "control/coordinator/catalog.hpp"
 #include "control/coordinator/census.hpp"
 #include "control/messages.hpp"
@@ -41,8 +43,8 @@ class Homes {
 
  private:
   struct Shard {
-    std::vector<NodeId> homes;  // by their own account
-    NodeId chosen = no_node;    // the last to be ordered, or to be preferred to another
+    boost::container::small_vector<NodeId, 2> homes;  // by their own account
+    NodeId chosen = no_node;                          // the last to be ordered, or to be preferred to another
     // The last home that lost it by starting anew, and the same if that was twice running.
     NodeId lost_by = no_node, shunned = no_node;
     std::uint32_t chosen_leg = 0;

@@ -81,6 +81,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
   if (trouble) trouble->message = abridged(std::move(trouble->message));
+  trouble ? void(troubled_.insert(node)) : void(troubled_.erase(node));
   nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
                   activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
                   activity->is_stepping, std::move(trouble)};
@@ -94,6 +95,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
 
 void Supervisor::retire(NodeId node) {
   unfit_.report(node, std::nullopt);
+  troubled_.erase(node);
   balancer_.forget(node);
   homes_.set_stocked(node, false);
   recounts_.report(node, {});
@@ -112,13 +114,22 @@ void Supervisor::note_crash(job::Crash crash) {
   if (is_open() || crash.in_repair) crashes_.add(crash);
 }
 
+// This walks all nodes. Among very many, a hurried pulse is hardly sooner than the beat's, so it is seldom
+// asked.
+bool Supervisor::owes_pulse(const Census& census) {
+  const Duration gap = census.pace.gap();
+  if (3 * gap > census.pace.beat() && census.now - walked_at_ < gap / 4) return false;
+  walked_at_ = census.now;
+  return balancer_.owes_first_cut(census.view) || owes_limits(census.view) ||
+         (recounts_.awaits_short_wave(census) && is_surveyed(census));
+}
+
 bool Supervisor::take_stock(const Census& census) {
   if (catalog_.refresh(census.view, census.spread()))
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 && *recorded_.digest != digest();
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
-    return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view) ||
-                       (recounts_.awaits_short_wave(census) && is_surveyed(census)));
+    return traced_ && owes_pulse(census);
   }
   if (covered_at_) return false;
   covered_at_ = census.now;
@@ -134,7 +145,8 @@ job::Digest Supervisor::digest() const {
 
 std::optional<std::string> Supervisor::reason_to_fail() const {
   if (crashes_.verdict()) return crashes_.verdict();
-  for (const auto& [id, node] : nodes_) {
+  for (const NodeId id : troubled_) {
+    const Node& node = nodes_.at(id);
     if (node.trouble && node.trouble->kind != Error::Kind::unavailable) return node.trouble->message;
   }
   if (const auto conflict = catalog_.conflict()) {

@@ -101,6 +101,7 @@ class Supervisor {
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
   job::Occupancy occupancy(const membership::View& view) const;
   job::LegLimits leg_limits(const membership::View& view) const;
+  bool owes_pulse(const Census& census);
   bool owes_limits(const membership::View& view) const;
   bool is_surveyed(const Census& census) const;
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
@@ -134,8 +135,9 @@ class Supervisor {
   placement::Balancer balancer_;
   job::LegLimits limits_sent_;
   std::uint32_t survey_ = 0;
-  Duration survey_began_at_{};
+  Duration survey_began_at_{}, walked_at_{};
   std::map<NodeId, Node> nodes_;  // that have started the job
+  std::set<NodeId> troubled_;     // of those
   std::map<NodeId, std::string> printed_;
   job::Counts retired_;  // of incarnations that are gone
 
