@@ -166,6 +166,7 @@ struct Plan {
   // With grids: how many legs a member's particles may be spread over, and how many are recounted at once.
   std::uint32_t sum_legs = 0, recount_legs = 0;
   std::uint32_t recount_shards = 0;  // whose copies one node has room for at once, for all members together
+  std::uint32_t round_legs = 0;      // unless 0, shards take turns, and stop after so many legs for the sums
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -177,6 +178,7 @@ struct Plan {
     visit(7, sum_legs);
     visit(8, recount_legs);
     visit(9, recount_shards);
+    visit(100, round_legs);
   }
 };
 

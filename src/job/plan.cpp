@@ -112,10 +112,7 @@ std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   return std::min(std::max<std::uint64_t>(divide_up(per_node, shards), 64), fits);
 }
 
-// Enough for all the cells that a leg could reach, as far as the nodes have room. Most grids are far from
-// full, so one that would not fit if it were is tried all the same.
-std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
-  constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024, part_cells_min = 10'000;
+std::uint64_t cells_in_a_leg_max(const Job& job) {
   const std::uint64_t leg = job.plan.leg_steps;
   std::uint64_t cells = 0;
   for (const Grid& grid : job.grids) {
@@ -126,6 +123,14 @@ std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
     cells +=
         std::min(grid.cells() * bins, job.seeding.count * leg) * (grid.air_sum == Grid::AirSum::none ? 1 : 2);
   }
+  return cells;
+}
+
+// Enough for all the cells that a leg could reach, as far as the nodes have room. Most grids are far from
+// full, so one that would not fit if it were is tried all the same.
+std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
+  constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024, part_cells_min = 10'000;
+  const std::uint64_t cells = cells_in_a_leg_max(job);
   const std::uint64_t room = cluster.nodes * cluster.particle_memory_bytes / job.teams() / part_bytes;
   // Every node sends sums to every part, so a few homes would be swamped by a hundred nodes.
   const std::uint64_t one_each = std::min<std::uint64_t>(cluster.nodes / job.teams(), cells / part_cells_min);
@@ -139,6 +144,18 @@ std::uint32_t choose_sum_legs(const Job& job, const ClusterShape& cluster) {
   const double leg_s =
       step_s * static_cast<double>(job.trajectories_at_once()) * job.plan.leg_steps / cluster.threads;
   return open_legs_min + static_cast<std::uint32_t>(std::min(std::ceil(leg_s_min / leg_s), 100.0));
+}
+
+// No leg's sums close until every shard is through it. So shards that must take turns for lack of memory go
+// in rounds, of no more legs than a ledger::SumHome holds open, though parts are uneven.
+std::uint32_t choose_round_legs(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t per_node =
+      divide_up(std::uint64_t{job.shards_at_once()}, cluster.nodes) * job.plan.shard_size;
+  if (job.grids.empty() || job.shards_at_once() <= cluster.nodes ||
+      open_legs_within(job, cluster.particle_memory_bytes / per_node) >= open_legs_min)
+    return 0;
+  const std::uint64_t cells = cells_in_a_leg_max(job) / job.plan.sum_parts + 1;
+  return std::max<std::uint64_t>(cells_per_sum_part * 3 / 2 / cells, 2 * (open_legs_min + 1UL));
 }
 
 // Each leg of a recount has its own copy of every particle.
@@ -214,6 +231,7 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   plan.shard_size = std::min<std::uint64_t>({plan.shard_size, job.seeding.count, rows_that_fit(job)});
   if (plan.sum_parts == 0 || job.grids.empty()) plan.sum_parts = choose_sum_parts(job, cluster);
   plan.sum_legs = choose_sum_legs(job, cluster);
+  plan.round_legs = choose_round_legs(job, cluster);
   plan.recount_legs = choose_recount_legs(job, cluster);
   plan.recount_shards = choose_recount_shards(job, cluster);
 

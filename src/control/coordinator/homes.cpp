@@ -271,6 +271,18 @@ std::vector<bool> Homes::members_whose_sums_wait(const Catalog& catalog) const {
   return waits;
 }
 
+// By member, the leg before which its particles stop until their sums are stored.
+std::vector<std::uint32_t> Homes::ends_of_rounds(const Catalog& catalog) const {
+  std::vector<std::uint32_t> ends(outline_.field.members, outline_.legs());
+  const std::uint32_t round = outline_.plan.round_legs;
+  if (round == 0 || catalog.is_done()) return ends;
+  for (std::uint32_t index = outline_.particle_shards(); index < shards_.size(); ++index) {
+    std::uint32_t& end = ends[outline_.member_of_shard(index)];
+    end = std::min(end, (catalog.cover(index).reached / round + 1) * round);
+  }
+  return ends;
+}
+
 // Traces the shard's first run of missing legs, or a done job's to the end. Nothing if its seeds cannot be
 // had just now.
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
@@ -323,6 +335,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const std::uint32_t legs = outline_.legs();
   const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);
   const std::vector<double> weights = home_weights(census.view, census.nodes);
+  const std::vector<std::uint32_t> round_ends = ends_of_rounds(catalog);
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
   has_holes_ = lacks_room_ = false;
@@ -339,7 +352,10 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (seen.remade_since && catalog.cover(index).first_missing == legs)
       shards_.edit(index).remade_since.reset();
     const std::uint32_t first_leg = first_to_trace(index, catalog);
-    if (first_leg == legs || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
+    const std::uint32_t end_leg = index < outline_.particle_shards() && !seen.afresh
+                                      ? round_ends[outline_.member_of_shard(index)]
+                                      : legs;
+    if (first_leg >= end_leg || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
     const bool slow = std::ranges::any_of(
         seen.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
     if (slow != seen.slow_since.has_value())
@@ -369,6 +385,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
+    order->end_leg = std::min(order->end_leg, end_leg);
     Shard& shard = shards_.edit(index);
     if (homeless) bear_slowness_longer(shard, census);
     NodeId last = homeless ? shard.chosen : shard.homes.front();

@@ -70,6 +70,7 @@ class Homes {
                       const SeedSource& seeds, OrdersByNode& orders);
   std::vector<bool> members_that_wait(const Catalog& catalog) const;
   std::vector<bool> members_whose_sums_wait(const Catalog& catalog) const;
+  std::vector<std::uint32_t> ends_of_rounds(const Catalog& catalog) const;
   bool has_a_home_of_sums(std::uint32_t member) const;
   std::uint32_t first_to_trace(std::uint32_t index, const Catalog& catalog) const;
   std::optional<ledger::TraceOrder> order_for(std::uint32_t index, const Catalog& catalog,
