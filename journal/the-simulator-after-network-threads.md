@@ -31,4 +31,41 @@ Only the step's cost was changed, to the measured 38 and 31 ns, which are `--ste
 | The even day | 7.0 | 7.1 to 7.7 | −6% | 149 | 96 |
 | `member --hours 60` | 12.7 | 8.8 to 9.4 | **+40%** | 284 | 141 |
 
-**So the aim of a quarter is met in two cases of four.** The next step is to trace the benchmark's own wind, and to find the extra bytes by channel.
+That met the aim of a quarter in two cases of four.
+
+## The true job
+
+Reading the model showed five faults. They were mended together, so we do not know each one's part.
+
+| Fault | Now |
+|---|---|
+| The flow, the seeds and the physics were stand-ins, and steps ten times as long needed wider halos | It traces `bench/member/job.toml` itself, step for step, on winds interpolated from a coarser archive |
+| The head of each gathered bundle was multiplied by the particles' weight, and a miniature has one for nearly every record | Only items are weighed, and packing takes a quarter off, as [was measured for chunks](fewer-bytes-and-letters.md) |
+| A part of wind was weighed like an average brick | It weighs what its box would in the full job |
+| Cuts and the bound on the lead saw the miniature's tiny bricks | They see the full size |
+| Links had 10 Gbit/s and disks 500 MB/s | Each machine draws its own from the measured ranges: 134 to 440 MB/s, and 180 to 360 |
+
+The costs were chosen before the first run, and none was changed after it. A step is the measured 38 ns, or 31 on the even day, which include the visits. The tunnels' measured 4 ns a byte is 2.5 on the standard machine.
+We knew the real times throughout. The spread of the fast disks is assumed to be that of the slow.
+
+```
+archive 9400 &    # bench/member/archive.cpp
+tidewright-sim scale bench/member/job.toml --set "time.runtime='120h'" --coarse "field.files=['http://127.0.0.1:9400/240x121x20/m0/*.nc']" \
+  --nodes 102 --threads 8 --particle-memory-mib 4096 --field-memory-mib 1024 --machines tests/sim/scale/machines.txt \
+  --step-weight 1 --cell-weight 32 --particle-weight 1600 --rest-us 10000 --step-ns 24 --particle-ns 0 --visit-us 0 \
+  --file-mb-s 100000 --inflate-byte-ns 2.5 --tunnel-us 31 --tunnel-byte-ns 2.5 \
+  --network-gbit-s 2.3 --network-spread 0.53 --disk-mb-s 270 --disk-spread 0.33     # 4 minutes, 4 GB
+```
+
+| 0.10.0, one seed each | Other options | Simulated, s | Measured | Error |
+|---|---|---|---|---|
+| `member` | | 24.7 | 31.0, 23.2, 21.9 | +6% of the median |
+| The even day | 24 hours, `uneven=false`, `--step-ns 20` | 9.7 | 11.0, 8.7, 13.0 | −12% |
+| A machine pauses | `--pauses 1`, between 8 and 9 s | 26.6 | 27.1 | −2% |
+| A machine loses power | `--losses 1`, likewise | 26.7 | 27.3 | −2% |
+| Zones and fast disks | `--machines-per-zone 10 --disk-mb-s 1500` | 23.2 | 17.9 | **+30%** |
+| The same, and a zone is lost | `--losses 1`, between 6 and 7 s | 29.4 | 31.4 | −6% |
+
+The even day sent 90 GB for a measured 97, and read 72 for 75. **Five of six meet the aim.** Thirty days were not simulated.
+The model gains too little from fast disks. We guess that its slowest links bind: it draws them evenly, and with no regard to the processors, though tunnels use those.
+The agreement with faults is partly luck, since it puts their cost at 2 and 6 s, where it was 4 and 13.5. The real zone was killed, and the simulated one lost power.

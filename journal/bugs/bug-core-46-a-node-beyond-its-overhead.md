@@ -20,6 +20,8 @@
 **Fix.** A job's sum shards on one node now share those 12 MiB. Beyond its first 16 MiB, a mesh now comes out of the wind's cache, and `submit` refuses one whose reading would not fit `--field-memory`.
 That refuses some sound jobs, but the default now grows with the machine. The reading's second copy is not taken from the caches of other jobs that run meanwhile.
 
+The coordinator's entries for shards are now smaller, and it drops those for homes once a job has ended. With 150,000 shards on four nodes it still peaks at 159 MiB, where 133 are allowed.
+
 The rest is open. To refuse a job for its shards would not bound the coordinator, which keeps entries for every stored job. Keeping those, or packed cells, on disk is a new design.
 
 **Cost.** The ensemble with grids took 20 s for 14, in single runs on a busy machine. For the rest, allow what [cluster.md](../../docs/cluster.md#memory) lists on top of the overhead.

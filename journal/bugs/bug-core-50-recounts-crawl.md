@@ -15,4 +15,7 @@ That is also why [the promise check](../promise-checks-of-0.9.0.md) saw some 170
 **Fix.** A sum shard takes such sums until it holds half a million cells. A job of 200 legs went from 152 recounts to at most three, and the second seed ends after 41 s, where it had not after 193.
 The coordinator also surveys again at once during the first beat of a wave. By itself that took a leg of that seed from 1.2 s to 0.37.
 
-**Cost.** Larger grids whose shards take turns still have their later legs counted twice, and so do legs beyond some three thousand.
+**Larger grids** still had their later legs counted twice, 76 times in one review's job. A larger bound would only move that. Now a job that does not fit when it is submitted goes in rounds, of as many legs as a sum shard is sure to hold.
+Its shards stop at the round's end, and go on from their checkpoints once its sums are stored. The new case in `test_recounts.py` went from 18 recounts, and 60% of its steps repeated, to none; and from 32 s to 9, in single runs on a busy machine.
+
+**Cost.** Each round seeds its shards again, and waits a few heartbeats. Legs are still counted twice if it is other jobs or lost nodes that make the shards take turns.

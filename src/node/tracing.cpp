@@ -25,6 +25,8 @@ std::size_t memory_for_field(const Settings& settings) {
   return settings.field_memory_bytes - std::min(for_threads, settings.field_memory_bytes / 16);
 }
 
+bool sweeps(const Traversal* job) { return job != nullptr && job->scheduler().sweeps(); }
+
 }  // namespace
 
 Tracing::Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper)
@@ -102,6 +104,9 @@ void Tracing::set_pace() {
   const bool crowded = shares_core() && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
+  // Particles that arrive together are swept together.
+  if (std::ranges::all_of(runs_, [](const auto& run) { return sweeps(run.second.traversal.get()); }))
+    nap_ = std::min<Duration>(2 * nap_, 100ms);
   // The cores may be fewer than they seem, or busy with other work.
   const Duration strained = runs_.empty() ? 0s : std::min<Duration>(strain_ / 64, 250ms);
   nap_ = std::max(nap_, std::min<Duration>(strained / 2, 60ms));
@@ -216,9 +221,8 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
     if (run.traversal) order.push_back(&run);
   std::ranges::stable_sort(order, {}, &Run::served);
 
-  const bool sweeps =
-      std::ranges::all_of(order, [](Run* run) { return run->traversal->scheduler().sweeps(); });
-  exchange_.set_thrifty(sweeps);
+  const bool all_sweep = std::ranges::all_of(order, [](Run* run) { return sweeps(run->traversal.get()); });
+  exchange_.set_thrifty(all_sweep);
 
   std::unique_ptr<traversal::Work> work;
   bool holding_back = false;
@@ -241,7 +245,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   for (Run* run : order)
     if (tasks_out_ == 0 && run->traversal->has_news()) tell_();
   const bool awaits_results =
-      !sweeps || std::ranges::any_of(order, [](Run* run) { return run->traversal->awaits_results(); });
+      !all_sweep || std::ranges::any_of(order, [](Run* run) { return run->traversal->awaits_results(); });
   if (tasks_out_ == 0)
     exchange_.hurry(awaits_results && platform_.clock.now() - worked_at_ > exchange_.batch_delay());
   // Once more after its last task, to send the results of that.

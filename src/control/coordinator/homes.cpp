@@ -171,6 +171,11 @@ void Homes::forget(NodeId node) {
   }
 }
 
+void Homes::clear() {
+  shards_ = Sparse<Shard>(shards_.size());
+  reported_.clear();
+}
+
 bool Homes::is_tended(std::uint32_t index, const Census& census) const {
   const Shard& shard = shards_[index];
   return census.now - shard.left_at < census.pace.patience() ||

@@ -24,6 +24,8 @@ class Homes {
   // more.
   void set_stocked(NodeId node, bool is_stocked);
   void forget(NodeId node);
+  // No node traces the job any more, so what is known of its homes only takes memory.
+  void clear();
   // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
   void start_afresh(std::uint32_t shard) { shards_.edit(shard).afresh = true; }
 

@@ -82,10 +82,17 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     trouble = *store_trouble;
   if (trouble) trouble->message = abridged(std::move(trouble->message));
   trouble ? void(troubled_.insert(node)) : void(troubled_.erase(node));
-  nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
-                  activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
-                  activity->is_stepping, std::move(trouble)};
-  nodes_[node].has_given_up = activity->trouble && activity->trouble->kind != Error::Kind::unavailable;
+  // In place, so that its maps are used again.
+  Node& known = nodes_[node];
+  known.counts = activity->counts;
+  known.occupancy = activity->occupancy;
+  known.leg_limits = activity->leg_limits;
+  known.sum_limits = activity->sum_limits;
+  known.waits_for_homes = activity->waits_for_homes;
+  known.lacks_room = activity->lacks_room;
+  known.is_stepping = activity->is_stepping;
+  known.trouble = std::move(trouble);
+  known.has_given_up = activity->trouble && activity->trouble->kind != Error::Kind::unavailable;
   unfit_.report(node, activity->unfit);
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
@@ -99,7 +106,10 @@ void Supervisor::retire(NodeId node) {
   balancer_.forget(node);
   homes_.set_stocked(node, false);
   recounts_.report(node, {});
-  if (const auto gone = nodes_.extract(node)) retired_ += gone.mapped().counts;
+  const auto gone = nodes_.extract(node);
+  if (!gone) return;
+  retired_ += gone.mapped().counts;
+  if (nodes_.empty() && !wants_tracing()) homes_.clear();
 }
 
 void Supervisor::forget(NodeId node) {

@@ -89,8 +89,8 @@ Archive::Archive(World& world, const Miniature& job, ArchiveSpeed speed)
   if (!job.coarse) return;
   const auto real = std::make_shared<Dataset>(std::make_shared<field::Description>(*job.coarse));
   coarse_.emplace(*job.coarse, [real, objects = std::shared_ptr(platform::make_objects()),
-                                pages = Pages()](field::SlabKey key) mutable {
-    return shipped_read_slabs(*real, *objects, {&key, 1}, pages).value().front();
+                                pages = std::make_shared<Pages>()](field::SlabKey key) {
+    return shipped_read_slabs(*real, *objects, {&key, 1}, *pages).value().front();
   });
 }
 

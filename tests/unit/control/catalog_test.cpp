@@ -116,7 +116,7 @@ TEST(InventoryFeed, RepeatsUntilAcknowledgedInPagesAndTellsOfLosses) {
 
   inventory.resize(10);
   feed.update(inventory);
-  EXPECT_TRUE(feed.delta().shards.at({1, 10}).empty());
+  EXPECT_EQ(std::ranges::count(feed.delta().shards, std::pair(InventoryDelta::Key{1, 10}, 0U)), 1);
   feed.acknowledge(feed.delta().next);
   feed.acknowledge(feed.delta().next);
   EXPECT_TRUE(feed.delta().shards.empty());
