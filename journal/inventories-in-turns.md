@@ -1,6 +1,6 @@
 # Shards take turns at telling that they have grown
 
-**The aim.** On the target's 4,096 nodes the coordinator stays under half a core. **In the simulator that is missed at the pace of a repeat: 0.68.**
+**The aim.** On the target's 4,096 nodes the coordinator stays under half a core. **In the simulator it takes 0.27 at the pace of a repeat, and 0.35 in its worst second.** Turns alone gave 0.68 and 1.3.
 
 **Wrong guess.** We expected surveys and cuts to be the cost. Before any leg was stored they took 0.21 of a core, though simulated nodes had few bricks to report.
 The cost is inventories. The target has 189,520 shards, each with two holders, and a repeat would store a leg of each every second or two.
@@ -26,4 +26,22 @@ tidewright-sim scale tests/sim/scale/target.toml --nodes 4096 --threads 1 --part
   --file-mb-s 1000000 --disk-mb-s 5000 --rest-us 100000 --report-s 2
 ```
 
-**Leads.** After every bundle of reports, `take_stock` walks all nodes, in `owes_first_cut`, `owes_limits` and `reason_to_fail`. Members are still surveyed together, and each node lists only 16 bricks at this size.
+## Reading them cheaply
+
+A profile of the coordinator's callbacks alone, on 1,024 nodes, put nearly a quarter in the heap, nearly a quarter in walks over all nodes after each bundle of reports, and a twentieth in the sets of each node's shards.
+
+- A delta is two flat lists, and a shard's cover is worked out in place. A shard that has grown costs no allocation, where it cost about eight.
+- A node's set of shards is touched only when it gains or loses one.
+- From some 450 nodes on, those walks are made at most four times in the gap between hurried pulses. Troubled nodes have a list.
+- First legs take turns too.
+
+| The same command, with `--report-s 1` | Reports, MB/s | Cores |
+|---|---|---|
+| The first four seconds | 3.4 | 0.10 |
+| The fifth, with the first legs | 17 | 0.17 |
+| The sixth | 15 | 0.35 |
+| The seventh and eighth | 11 | 0.27 |
+
+That is one run of eight simulated seconds, and the changes were not timed apart. It is still without sockets and TLS, which would add about 0.02 by arithmetic. The longest callback took 120 ms.
+
+**Leads.** The job's end was not reached, and last legs are all told at once. Members are still surveyed together, and each node lists only 16 bricks at this size.
