@@ -27,6 +27,7 @@ AWS_CONFIGS = {
         "{url}/other\nservices = lab\n[services lab]\ns3 =\n  endpoint_url = {url}",
         KEYS,
     ),
+    "endpoint under s3": ("{url}/other\ns3 =\n  endpoint_url = {url}", KEYS),
     "colon": ("{url}\nregion: us-east-1", KEYS),
     "capitals": ("{url}" + "".join(f"\n{name} = {value}" for name, value in KEYS.items()), {}),
 }
@@ -44,7 +45,7 @@ def test_a_config_file_that_the_aws_tools_read(job, server, tmp_path, case):
     text, keys = AWS_CONFIGS[case]
     (config := tmp_path / "config").write_text(f"[default]\nendpoint_url = {text.format(url=server.url)}\n")
     env = keys | {"AWS_CONFIG_FILE": str(config)}
-    if case != "endpoint under services":  # which the variable would override
+    if not case.startswith("endpoint under"):  # which the variable would override
         env["AWS_ENDPOINT_URL"] = server.url
     assert trace(job("s3://wind/w.nc"), env) == expected
 
@@ -325,6 +326,32 @@ def test_googles_other_sources(job, google, issuer, tmp_path):
     assert {each.headers["Metadata-Flavor"] for each in issuer.asked} == {"Google"}
     script(tmp_path / "gcloud", "echo bearer-of-gcloud")
     trace(job("gs://wind/w.nc"), google(type="external_account") | {"PATH": str(tmp_path)})
+
+
+def test_no_proxy_sees_what_a_metadata_service_is_told_or_tells(job, configure, google, issuer, tmp_path):
+    (tmp_path / "token").write_text("pass")
+    answer = json.dumps(keys("any") | {"access_token": "bearer-1"}).encode()
+    issuer.intercept = lambda request: issuer.asked.append(request) or request.reply(200, answer)
+    with stores.unreliable(tmp_path) as proxy:
+        seen = []
+        proxy.intercept = lambda request: seen.append(request.path) or request.reply(403)
+        for url, env in (
+            ("s3://wind/w.nc", configure("", **CONTAINER)),
+            ("s3://wind/w.nc", configure("", **INSTANCE)),
+            ("gs://wind/w.nc", google() | {"GCE_METADATA_HOST": issuer.url.removeprefix("http://")}),
+        ):
+            issuer.asked.clear()
+            complaint(job(url), env | {"http_proxy": proxy.url, "no_proxy": "", "NO_PROXY": ""})
+            assert issuer.asked
+    assert seen and all("/wind/" in path for path in seen)
+
+
+def test_googles_token_travels_in_the_clear_only_if_the_endpoint_says_so(job, server, google):
+    first_bytes = set()
+    server.verify_request = lambda connection, _: first_bytes.add(connection.recv(1))  # and hangs up
+    bare = {"CLOUDSDK_API_ENDPOINT_OVERRIDES_STORAGE": server.url.removeprefix("http://")}
+    complaint(job("gs://wind/w.nc"), google(**USER) | bare)
+    assert first_bytes == {b"\x16"}  # of TLS
 
 
 def test_a_project_is_named_only_to_a_bucket_that_asks_for_one(job, server, google):

@@ -111,6 +111,7 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* co
   set(CURLOPT_WRITEFUNCTION, on_body);
   set(CURLOPT_WRITEDATA, &transfer);
   if (!request.range.empty()) set(CURLOPT_RANGE, request.range.c_str());
+  if (request.avoids_proxies) set(CURLOPT_PROXY, "");
   if (!request.url.starts_with("http:")) {
     set(CURLOPT_CAINFO, ca_file_for(request));
     if (const char* folder = variable("SSL_CERT_DIR")) set(CURLOPT_CAPATH, folder);

@@ -101,7 +101,9 @@ std::string AwsProfile::endpoint(const std::string& service) const {
   const std::string own_variable = "AWS_ENDPOINT_URL_" + boost::to_upper_copy(service);
   for (const std::string& url :
        {variable({own_variable.c_str(), "AWS_ENDPOINT_URL"}),
-        value_in(config.services, setting("services"), service + ".endpoint_url"), setting("endpoint_url")})
+        value_in(config.services, setting("services"), service + ".endpoint_url"),
+        setting(service + ".endpoint_url"),  // within the profile, as awscli-plugin-endpoint has it
+        setting("endpoint_url")})
     if (!url.empty()) return url.substr(0, url.find_last_not_of('/') + 1);
   return "";
 }

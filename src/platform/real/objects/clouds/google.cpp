@@ -25,10 +25,13 @@ bool asks_for_a_project(const HttpResponse& response) {
   return response.error_code() == "UserProjectMissing";
 }
 
+// An emulator is sent no token.
+bool is_emulated() { return !first_variable({"STORAGE_EMULATOR_HOST"}).empty(); }
+
 std::string endpoint() {
   std::string url = first_variable({"STORAGE_EMULATOR_HOST", "CLOUDSDK_API_ENDPOINT_OVERRIDES_STORAGE"});
   if (url.empty()) return "https://storage.googleapis.com";
-  if (url.find("://") == url.npos) url = "http://" + url;
+  if (url.find("://") == url.npos) url = (is_emulated() ? "http://" : "https://") + url;
   return url.substr(0, url.find('/', url.find("://") + 3));
 }
 
@@ -145,8 +148,7 @@ Result<HttpRequest> Google::request(const std::string& bucket, const std::string
   TW_TRY(check_bucket_name(bucket));
   HttpRequest request{.url = fmt::format("{}/{}/{}", endpoint(), bucket, percent_encoded(key, "/")),
                       .browses = false};
-  if (!first_variable({"STORAGE_EMULATOR_HOST"}).empty() || is_true(first_variable({"GS_NO_SIGN_REQUEST"})))
-    return request;
+  if (is_emulated() || is_true(first_variable({"GS_NO_SIGN_REQUEST"}))) return request;
   const std::lock_guard lock(mutex_);
   const Result<std::string> bearer = token();
   if (!bearer)
