@@ -50,7 +50,9 @@ class Selection:
 
 def _as_array(given: Any) -> Array:
     given = bare(given)
-    return np.atleast_1d(list(given) if isinstance(given, Iterable) and not hasattr(given, "dtype") else given)
+    if np.ma.is_masked(given):  # as a gap in a file's variable, which selects nothing
+        return np.asarray(given.filled(False) if given.dtype == bool else given.compressed())
+    return np.atleast_1d(list(given) if isinstance(given, Iterable) and not hasattr(given, "shape") else given)
 
 
 def _are_whole(numbers: Array) -> bool:
@@ -138,6 +140,7 @@ def options_for(
             options.append(f"--ids={numbers.start}:{numbers.stop}")
         elif numbers is not None:
             file = stack.enter_context(tempfile.NamedTemporaryFile("w", prefix="tidewright-ids-"))
+            file.write("trajectory\n")
             file.writelines(f"{number}\n" for number in numbers)
             file.flush()
             options.append(f"--ids-from={file.name}")

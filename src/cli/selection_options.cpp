@@ -4,10 +4,10 @@
 
 #include <charconv>
 #include <cmath>
-#include <fstream>
 #include <set>
 
 #include "export/layout.hpp"
+#include "job/table.hpp"
 #include "job/times.hpp"
 #include "physics/calls/complaint.hpp"
 
@@ -43,37 +43,33 @@ Result<Ranges> ranges_in(const std::vector<std::string>& texts, std::string_view
 }
 
 // A number on each line; or CSV, whose column `trajectory` has them.
-Result<Ranges> ids_in_file(const std::string& path, std::uint64_t count) {
-  const auto refuse = [&](const std::string& why) {
-    return bad_input(fmt::format("--ids-from {}: {}", path, why));
+Result<Ranges> ids_in_file(const std::string& path, std::uint64_t count) try {
+  bool is_first = true;
+  const auto is_header = [&](const job::Table::Names& names) {
+    const bool begins_a_list =
+        std::exchange(is_first, false) && names.size() == 1 && job::number_in(names[0]);
+    return begins_a_list || std::ranges::count(names, "trajectory") > 0;
   };
-  std::ifstream file(path == "-" ? "/dev/stdin" : path);
-  if (!file) return refuse(std::generic_category().message(errno));
+  job::Table table(path == "-" ? "/dev/stdin" : path, is_header,
+                   "has neither one number on each line nor a column called trajectory");
   Ranges ranges;
-  std::optional<std::size_t> column;
-  std::vector<char> room(MiB);
-  for (std::uint64_t number = 1; file.getline(room.data(), std::ssize(room)); ++number) {
-    std::string line(room.data(), file.gcount() - (file.eof() ? 0 : 1));
-    if (number == 1 && line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);
-    if (CLI::detail::trim(line).empty() || line[0] == '#') continue;
-    std::vector<std::string> cells = CLI::detail::split(line, ',');
-    for (std::string& cell : cells) CLI::detail::trim(cell, " \t\"");
-    if (const auto named = std::ranges::find(cells, "trajectory"); named != cells.end() && ranges.empty()) {
-      column = named - cells.begin();
-      continue;
-    }
-    const bool has_it = column ? *column < cells.size() : cells.size() == 1;
-    const auto id = has_it ? number_in<double>(cells[column.value_or(0)]) : std::nullopt;
-    if (!id || !(*id >= 0 && *id < static_cast<double>(count)) || *id != std::floor(*id)) {
-      return refuse(
-          fmt::format("line {} is `{}`; give a trajectory from 0 to {} on each line, or CSV with a column "
-                      "called trajectory",
-                      number, physics::quotable(line, 80), count - 1));
+  const auto add = [&](std::string_view cell) {
+    const std::optional<double> id = job::number_in(cell);
+    // 2.000 may be two thousand.
+    if (!id || !(*id >= 0 && *id < static_cast<double>(count)) || *id != std::floor(*id) ||
+        cell.ends_with(".000")) {
+      throw job::Table::Malformed{
+          fmt::format("{}: the trajectory on line {} is `{}`; give one from 0 to {}, in digits alone", path,
+                      table.line(), physics::quotable(cell, 80), count - 1)};
     }
     job::extend(ranges, static_cast<Trajectory>(*id));
-  }
-  if (!file.eof()) return refuse("it cannot be read as lines of text");
+  };
+  const std::optional<std::size_t> column = table.use("trajectory", job::Table::Content::text);
+  if (!column) add(table.names()[0]);
+  while (table.next_row()) add(table.cell(column.value_or(0)));
   return ranges;
+} catch (const job::Table::Malformed& malformed) {
+  return bad_input("the file of --ids-from cannot be read: " + malformed.message);
 }
 
 Result<job::Trajectories> trajectories_in(const SelectionOptions& options, const job::Job& job) {
@@ -98,13 +94,21 @@ Result<job::Periods> periods_in(const std::vector<std::string>& texts, const job
     if (!time) time = number_in<double>(text);
     return time && std::isfinite(*time) ? time : std::nullopt;
   };
+  // ISO 8601 may shorten a period's end, as in 2020-01-02/05. That is not 5 seconds after 1970 began.
+  const auto is_part_of_a_date = [&](std::string_view text) {
+    const std::optional<std::uint64_t> seconds = number_in<std::uint64_t>(text);
+    return seconds && !job::moment_of(text, job.field) &&
+           !job::period_between(job, static_cast<double>(*seconds), static_cast<double>(*seconds));
+  };
   job::Periods periods;
   for (const std::string_view text : texts) {
     const std::size_t slash = text.find('/');
     const std::optional<double> from = time_in(text.substr(0, slash), -INFINITY);
     const std::optional<double> to = slash == text.npos ? from : time_in(text.substr(slash + 1), INFINITY);
-    if (!from || !to) {
-      return bad_input(fmt::format("--time {}: give a time such as {}, or FROM/TO", text,
+    if (!from || !to ||
+        (slash != text.npos &&
+         (is_part_of_a_date(text.substr(0, slash)) || is_part_of_a_date(text.substr(slash + 1))))) {
+      return bad_input(fmt::format("--time {}: give a time such as {}, or FROM/TO with both in full", text,
                                    job::moment_text(timeline.start, job.field)));
     }
     const Result<std::optional<job::Period>> period = job::period_between(job, *from, *to);

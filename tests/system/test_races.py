@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, Reference, until, write_job
@@ -60,3 +61,21 @@ def test_a_node_is_killed_and_comes_back(start_cluster, tmp_path, make_job):
     reference = Reference(*job)
     cluster.up()
     assert cluster.wait(job_id)["digest"] == reference.digest
+
+
+def test_questions_at_once_beside_a_job(start_cluster, tmp_path):
+    cluster = start_cluster(2, 8)
+    job_id = cluster.trace(*on_a_formula(tmp_path))
+    (grids := tmp_path / "grids.toml").write_text('[[grid]]\nname = "a"\nx = [0, 1, 8]\ny = [0, 1, 8]\n')
+
+    def ask(nth):
+        return (
+            cluster.read(job_id, "--time", "0.2/0.4", "--variables", "y"),
+            cluster("scan", job_id, "p.y < min(p.history('y', 3))").stdout,
+            cluster("export", job_id, "--grid", "a", "--from-records", grids, "-o", tmp_path / f"{nth}.nc").stderr,
+        )
+
+    twin = cluster.submit(*on_a_formula(tmp_path), "--set=name=twin")
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(ask, range(4))) == {ask(4)}
+    cluster.wait(twin)

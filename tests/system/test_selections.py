@@ -2,11 +2,13 @@
 
 import golden
 import numpy as np
+import pandas as pd
 import pytest
 import stored_jobs
 import tidewright as tw
 import xarray as xr
 from harness import Cluster, GatedJob, tracks
+from python_fields import globe
 from stored_jobs import assert_csv_is, assert_same, exported, records
 
 ALWAYS = ["trajectory", "ensemble_member", "status", "time"]
@@ -106,12 +108,48 @@ def test_a_list_of_ids_is_read_as_people_save_it(cluster, jobs, tmp_path):
         "\ufefftrajectory\r\n4\r\n\r\n17\r\n",
         '"","trajectory","x"\n0,17,1.5\n1,4,2\n',
         "# a\n 4\n17",
+        'name,trajectory\n"Cabauw, 200",17\nb,4',
+        "trajectory,x\r4,2\r17,3\r",
+        "Matches\nx;trajectory\n1,5;4\n2;17",
     ):
         (tmp_path / "ids").write_bytes(text.encode())
         assert cluster.read(jobs["timed"], "--ids-from", tmp_path / "ids") == expected
-    for text in ("4,17", "3000", "-1", "1.5", "id\n4", "4\x007"):
+    for text in ("4,17", "3000", "-1", "1.5", "id\n4", "2.000", "4 17\n5"):
         (tmp_path / "ids").write_text(text)
         assert "line 1 is" in cluster("read", jobs["timed"], "--ids-from", tmp_path / "ids", expect=2).stderr
+    for text, message in (
+        ("4\x007", "zero bytes"),
+        ("", "is empty"),
+        ('trajectory\n"1,234"', "line 2 is `1,234`"),
+        ("trajectory\n1,234", "too many columns"),
+        ('"trajectory","x"\n"1",17,3', "too many columns"),
+        ("name,trajectory\n#1,4\nb,17", "begins with #"),
+    ):
+        (tmp_path / "ids").write_text(text)
+        assert message in cluster("read", jobs["timed"], "--ids-from", tmp_path / "ids", expect=2).stderr
+
+
+def test_neither_a_tables_headings_nor_masked_numbers_are_ids(cluster, jobs, tmp_path):
+    job = tw.Cluster(cluster.file).job(jobs["timed"])
+    with pytest.raises(tw.BadInput, match="give whole numbers"):
+        job.dataset(trajectory=pd.DataFrame([7, 3]))
+    assert job.dataset(trajectory=np.ma.masked_equal([1, 2, 3], 2)).trajectory.values.tolist() == [1, 3]
+    with pytest.raises(tw.BadInput, match="has none"):
+        job.export(tmp_path / "a.nc", ids=[])
+
+
+def test_a_shortened_date_is_not_taken_for_seconds(cluster, tmp_path):
+    globe().to_netcdf(tmp_path / "a.nc")
+    spec = {
+        "field": {"source": "netcdf", "files": [tmp_path / "a.nc"], "wind": ["u", "v"]},
+        "time": {"runtime": "2d", "step": "1h", "record_every": "6h"},
+        "physics": {"name": "rk4"},
+    }
+    job_id = tw.Cluster(cluster.file).submit(spec, seeds=[[0, 0, 500]]).wait(progress=False).id
+    for period in ("2020-01-02/03", "2020-01-02T00/06", "2020-01-02/2020010206", "2020/2020-01-02"):
+        assert "both in full" in cluster("read", job_id, "--time", period, expect=2).stderr
+    for period in ("2020-01-02/2020-01-02T06", "20200102/1577944800"):
+        assert len(tracks(cluster.read(job_id, "--time", period))[0]) == 2
 
 
 @pytest.mark.parametrize(
