@@ -68,6 +68,7 @@ That job took 36 s either way, since its processors were full. Two lost readers 
 
 - **Tiles are dealt only while no node has a disk cache or a second job,** since those need the fixed readers. An even job with a disk cache is therefore slower than it could be.
 - **Tiles move at 1.2 times a share, and not in the last ten windows.** Sixteen hours of the local unequal ensemble read 12.4 GB with no moves, and 14.1 with moves at 1.1, since all members gave their odd tiles to the same nodes. With that mended they read 12.9, and 12.3 at 1.3.
+- **Moves have a budget:** 8% of the wind, and 0.2% more with each window. Without it a sparse plume on eight nodes read 94 and 101 GB, for 72.
 - **Nodes that share cores keep a lead of two.** On 26 of them that took visits from 1,500 to 900 a node, with no change in time beyond the noise.
 - **A starved machine is not called slow.** That would move its homes at once, and their particles would fetch all the wind again, which costs a short job more than it saves. It gets fewer homes in later jobs, and gives some up in a long job if it is two legs behind.
 - **Requests to a machine are withdrawn when it is passed over.** One that was starved from the first moment had kept its askers waiting for 3 s, in the even day of 9.3.

@@ -62,8 +62,11 @@ struct Cut {
   std::uint32_t version = 0;            // it only rises; 0 before the first
   std::map<std::uint32_t, Tree> trees;  // by member
   std::vector<NodeId> passed_over;      // owners that are to step nothing, in order
+  // The share of the wind whose tiles the next cut may move, and the windows that were left at this one.
+  double movable = 1;
+  std::uint32_t windows_left = 0;
 
-  void serialize(auto& archive) { archive(version, trees, passed_over); }
+  void serialize(auto& archive) { archive(version, trees, passed_over, movable, windows_left); }
 };
 
 // One node's work for one member. Seconds are of one of its threads. "Lately" is a few beats.

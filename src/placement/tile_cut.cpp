@@ -13,7 +13,9 @@ namespace {
 // Of the cost of getting a brick from another node: what the owner spends on reading it, and what each of
 // the two spends on sending it.
 constexpr double reading_share = 0.25, sending_share = 0.5;
-constexpr std::uint32_t windows_worth_a_move = 10;  // a tile's new owner reads about four snapshots again
+// A tile's new owner reads several snapshots again. So only this much of the wind may move.
+constexpr double movable_max = 0.08, movable_each_window = 0.002;
+constexpr std::uint32_t windows_worth_a_move = 10;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -104,7 +106,11 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
   std::map<std::uint32_t, job::NodeSpan> beginners;
   for (const auto& [member, tree] : cut.trees)
     if (!before.trees.contains(member)) beginners[member] = tree.owners.span;
-  if (beginners.empty() && windows_left_ >= windows_worth_a_move) relieve_owners(bricks, shares_, unlisted);
+  const std::uint32_t windows_done = before.windows_left - std::min(before.windows_left, windows_left_);
+  cut.windows_left = windows_left_;
+  cut.movable = std::min(before.movable + movable_each_window * windows_done, movable_max);
+  if (beginners.empty() && windows_left_ >= windows_worth_a_move)
+    cut.movable = relieve_owners(bricks, shares_, unlisted, cut.movable);
   for (const auto& [member, span] : beginners)
     deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span,
                  view_.seats());

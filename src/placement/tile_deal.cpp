@@ -16,7 +16,7 @@ constexpr double overload_min = 1.2, gain_min = 1.05;
 
 struct Tile {
   NodeId owner = no_node;
-  double cost = 0;
+  double cost = 0, reading = 0;
 };
 using Tiles = std::map<std::pair<std::uint32_t, job::TileKey>, Tile>;  // by member and key
 
@@ -25,6 +25,7 @@ Tiles weigh_tiles(std::span<const OwnedBrick> bricks, bool with_crowds) {
   for (const OwnedBrick& brick : bricks) {
     Tile& tile = tiles[{brick.member, brick.tile}];
     tile.owner = brick.owner;
+    tile.reading += brick.reading;
     tile.cost += brick.reading + (with_crowds || !brick.is_dense() ? brick.stepping : brick.sending);
   }
   return tiles;
@@ -73,8 +74,8 @@ struct Owner {
 };
 
 // Returns whether any tile was worth moving.
-bool move_a_tile(Owner& from, std::span<Owner> owners) {
-  if (from.tiles.empty()) return false;
+bool move_a_tile(Owner& from, std::span<Owner> owners, double& movable_reading) {
+  if (from.tiles.empty() || movable_reading <= 0) return false;
   const double usual = from.cost / static_cast<double>(from.tiles.size());
   Owner& to = *std::ranges::min_element(owners, {}, [&](const Owner& its) { return its.level_with(usual); });
   const auto level_after = [&](const Tile* tile) {
@@ -83,6 +84,7 @@ bool move_a_tile(Owner& from, std::span<Owner> owners) {
   const auto best = std::ranges::min_element(from.tiles, {}, level_after);
   if (level_after(*best) * gain_min > from.level_with(0)) return false;
   (*best)->owner = to.node;
+  movable_reading -= (*best)->reading;
   to.cost += (*best)->cost;
   from.cost -= (*best)->cost;
   from.tiles.erase(best);
@@ -112,14 +114,15 @@ void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, jo
   take_owners(tiles, bricks);
 }
 
-void relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
-                    const std::map<NodeId, double>& unlisted) {
+double relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
+                      const std::map<NodeId, double>& unlisted, double movable) {
   std::vector<Owner> owners;
-  double sizes = 0, all_cost = 0;
+  double sizes = 0, all_cost = 0, all_reading = 1e-30;
   for (const auto [node, size] : nodes) sizes += owners.emplace_back(Owner{node, size}).size;
   for (const OwnedBrick& brick : bricks) all_cost += brick.reading + brick.stepping;
   Tiles tiles = weigh_tiles(bricks, false);
   for (auto& [key, tile] : tiles) {
+    all_reading += tile.reading;
     const auto owner = std::ranges::lower_bound(owners, tile.owner, {}, &Owner::node);
     if (owner == owners.end() || owner->node != tile.owner) continue;
     owner->cost += tile.cost;
@@ -135,10 +138,12 @@ void relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
   }
 
   std::ranges::stable_sort(owners, std::greater(), [](const Owner& owner) { return owner.level_with(0); });
+  double movable_reading = movable * all_reading;
   for (Owner& owner : owners)
     while (owner.level_with(0) > overload_min * all_cost / sizes)
-      if (!move_a_tile(owner, owners)) break;
+      if (!move_a_tile(owner, owners, movable_reading)) break;
   take_owners(tiles, bricks);
+  return movable_reading / all_reading;
 }
 
 }  // namespace tidewright::placement

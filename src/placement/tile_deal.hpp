@@ -15,8 +15,9 @@ void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, jo
                   membership::Seats seats);
 
 // Moves tiles from nodes that would have too much even without their crowds, to those with the least.
-// `unlisted` is the stepping that each node has besides.
-void relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
-                    const std::map<NodeId, double>& unlisted);
+// `unlisted` is the stepping that each node has besides. It stops once the share `movable` of the wind has
+// moved, and returns what is left of that.
+double relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
+                      const std::map<NodeId, double>& unlisted, double movable);
 
 }  // namespace tidewright::placement

@@ -177,9 +177,11 @@ TEST_F(SixteenTiles, ASlowOwnerGivesUpWholeTilesAndNoOthersMove) {
   shares[1].size = 0.25;
   const job::Cut next = propose(1, cut).cut;
   const std::vector<NodeId> before = owners_by(cut), after = owners_by(next);
-  EXPECT_EQ(std::ranges::count(after, 1), 1);
+  EXPECT_EQ(std::ranges::count(after, 1), 2);
+  EXPECT_EQ(owners_by(propose(1, next).cut), after) << "no more may move until some windows have passed";
+  for (auto& [node, workload] : reports) workload.members[0].windows_left = 50;
+  EXPECT_EQ(std::ranges::count(owners_by(propose(1, next).cut), 1), 1);
   for (int row = 0; row < 16; ++row) EXPECT_TRUE(before[row] == 1 || before[row] == after[row]);
-  EXPECT_TRUE(next.trees.at(0).shed.empty());
 }
 
 TEST_F(SixteenTiles, ANodeThatIsPassedOverReadsNone) {
