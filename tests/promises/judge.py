@@ -12,6 +12,7 @@ from functools import cached_property
 
 import numpy as np
 import observe
+import questions
 
 NEVER = math.inf
 STATUS_KEYS = """id name submitted_at elapsed_s state reason trajectories finished share_done endings stored_until stored_bytes
@@ -20,7 +21,8 @@ ENDINGS = ["reached_end", "stopped", "left_domain", "missing_data"]
 # The promises that a kind of job or fault puts to the test. They are named beside the one that broke.
 KIND_TESTS = {"python": [74, 81], "unequal": [22, 74], "stream": [22], "members": [22], "crowd": [9, 23], "heavy": [81],
               "served": [97, 99], "served_zarr": [96, 97, 99], "served_sea": [99, 104], "sea": [104], "sea_zarr": [104], "arctic": [104],
-              "mapped": [100, 104], "flat": [100], "knots": [100], "level": [100], "still": [100]}
+              "mapped": [100, 104], "flat": [100], "knots": [100], "level": [100], "still": [100],
+              "even": [182], "plume": [182], "band": [182]}
 NEWS_SPREADS = 10  # seconds after which a submit, a cancel or a delete must outlive all of etcd's disks
 
 
@@ -49,6 +51,7 @@ class Answer:
 class Job:
     def __init__(self, event):
         self.kind, self.tuning, self.born = event["kind"], event["tuning"], event["began"]
+        self.copies, self.priority = event["copies"], event["priority"]
         self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
         self.stored, self.unfinished_at, self.size = None, self.born, None
         self.forgotten = False  # with all of etcd's disks, before it was done
@@ -149,6 +152,8 @@ class Judge:
             self.complain([49], f"submit printed {event['out']!r}", event)
         if event["rc"] == 2 and not event["reader"] and self.is_calm(event):
             self.complain([12], f"a sound job ({event['kind']} {event['tuning']}) was refused", event)
+        if "cannot fit" in event["err"] and self.is_calm(event):
+            self.complain([181], f"a job that fits ({event['kind']} {event['tuning']}) was refused", event)
         self.names[event["name"]] = event
         if event.get("job"):
             self.jobs[event["job"]] = Job(event)
@@ -213,6 +218,8 @@ class Judge:
         hearsay = "no coordinator" in reason or "quorum" in reason  # control.md allows these to be old news
         if state in ("paused", "repairing", "failed") and not reason:
             self.complain([47], "no reason is given", event)
+        if status["priority"] != job.priority and not hearsay:
+            self.complain([180], f"the priority is {status['priority']}, not {job.priority}", event)
         if state == "failed":
             self.note_failure(event, job, reason)
         if job.done < event["began"] and state not in ("done", "repairing") and not hearsay:
@@ -302,6 +309,50 @@ class Judge:
         if event["rc"] and not event["killed"] and "TidewrightError:" not in event["err"]:
             self.complain([70], "Python raised something else than TidewrightError", event)
 
+    def on_query(self, event, job):
+        question, answer, got = event["question"], self.answers[job.kind], event.get("got")
+        own = 179 if "condition" in question else 178
+
+        def complain(promises, what):
+            self.complain([own, *promises], f"{what}: {question} {event['flags']}", event)
+
+        if event.get("spoilt"):
+            complain([61], "a query that failed changed its output")
+        if event["rc"] == 2 and "there is no job" not in event["err"]:
+            complain([], "a sound query was refused")
+        if not got:
+            return
+        if "malformed" in got:
+            return complain([], got["malformed"])
+        numbers, rows = questions.expected(question, answer)
+        counts, owners = observe.unpack(got["counts"]), rows[:, 0].astype(int)
+        final = np.bincount(owners, minlength=answer.trajectories)
+        if question["to_file"]:
+            complete, listed = got["complete"], observe.unpack(got["listed"])
+            may_lack = not complete and "condition" in question
+            if not np.array_equal(listed, np.intersect1d(numbers, listed) if may_lack else numbers):
+                return complain([1], "a query lists the wrong trajectories")
+            endings = observe.unpack(got["endings"])
+            if ((endings != 0) & ((counts < final[listed]) | (endings != answer.endings[listed]))).any() or (complete and not endings.all()):
+                complain([59 if complete else 60], "a query has a wrong status for some trajectories")
+            counts = np.bincount(listed, counts, answer.trajectories).astype(int)
+        else:
+            complete = event["rc"] == 0 and "prefixes" not in event["err"]
+        if len(counts) != len(final) or (counts > final).any() or got["hash"] != observe.hash_of(rows[questions.ranks(rows) < counts[owners]]):
+            return complain([2, 4], "a query gave records that are no prefix of its answer")
+        self.counts["records checked"] += int(counts.sum())
+        if complete and (counts < final).any():
+            return complain([5], "a query passed off a part of its answer as the whole")
+        if event["rc"]:
+            return
+        self.counts[f"{'scan' if own == 179 else 'selection'}: {'whole' if complete else 'prefixes'}"] += 1
+        if not complete and job.done < event["began"]:
+            complain([29, 30], "a query of a done job gave prefixes")
+        if not complete and question["verb"] != "read" and not event["flags"]:
+            complain([59], "an unfinished job was queried without --partial")
+        if complete and (question["to_file"] or not event["flags"]):  # a scan may find all its matches before the end
+            self.note_done(event, job)
+
     def on_grid(self, event, job):
         if "got" in event:
             self.counts["grids checked"] += 1
@@ -318,7 +369,7 @@ class Judge:
     # The disks.
 
     def on_census(self, event, job):
-        """`after` is "power", with all machines off, or "verify", which has just succeeded."""
+        """`after` is "power", with all machines off, or "verify" or "drain", which has just succeeded."""
         answer, shards = self.answers[job.kind], event["shards"]
         if event["differing"]:
             self.complain([2, 36], f"copies of chunks differ: {event['differing'][:5]}", event)
@@ -328,6 +379,8 @@ class Judge:
             legs, promises = None, [37, 32]
         elif self.rot_at > job.born:
             return  # no protocol can know of damage that nobody has read
+        elif event["after"] == "drain":
+            legs, promises = None, [173]
         elif job.done < NEVER and (self.loss_at < job.born or self.loss_known_at < job.unfinished_at):
             legs, promises = None, [3]
         elif job.stored and "leg_steps" in job.tuning and (self.loss_at < job.born or self.loss_known_at < job.stored["began"]):
@@ -349,6 +402,9 @@ class Judge:
                   for leg, copies in enumerate((shard["legs"] + [None] * legs)[:legs])]
         if short := [(shard, leg, copies["on"]) for shard, leg, copies in chunks if len(copies["on"]) < 2]:
             return self.complain(promises, f"after {event['after']}, {len(short)} of {len(chunks)} chunks lack two copies: {short[:4]}", event)
+        if whole and (short := [(shard, leg, copies["on"]) for shard, leg, copies in chunks if len(copies["on"]) < job.copies]):
+            return self.complain([172, *promises], f"after {event['after']}, {len(short)} chunks lack a third copy: {short[:4]}", event)
+        self.counts["copies counted for P172"] += whole and job.copies == 3
         # With a fault in the job's life, there may have been a moment with one host alive.
         untroubled = self.troubles[-2:-1] < [job.born - 10] and event["after"] == "power"
         if untroubled and any(len({self.hosts[node] for node in copies["on"]}) < 2 for *_, copies in chunks):

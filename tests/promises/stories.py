@@ -8,8 +8,8 @@ import members
 import observe
 import store
 import workload
-from judge import NEWS_SPREADS
-from lab import shell
+from judge import NEVER, NEWS_SPREADS
+from lab import PORT, shell
 
 # For each round: its weight, the kinds of job that it needs, and whether etcd must have a member to spare.
 STORIES = {
@@ -22,6 +22,7 @@ STORIES = {
     "shared_file": (0.7, workload.SHARERS, False),
     "left_behind": (0.7, ["members"], True),
     "cancelled_and_kept": (0.5, ["members"], True),
+    "retired": (1.5, [], False),
 }
 
 
@@ -181,6 +182,37 @@ class Stories:
         self.faults.heal()
         self.settle()
         self.drain([15, 27, 39], "after disks were lost at submit")
+
+    # Machines that leave.
+
+    def retired(self):
+        """Nodes are drained through a fault, destroyed as soon as that is called safe, and forgotten. New ones take their addresses."""
+        self.recover(True)
+        lab, client, dice = self.lab, self.client, self.dice
+        spare = lab.nodes[max(3, len(lab.etcd)) :]
+        if not spare:
+            return
+        leaving, job = dice.sample(spare, dice.randint(1, len(spare))), self.traced("tiny")
+        order = lambda verb, *more: client.run(verb, [lab.binary, verb, *(f"{node.ip}:{PORT}" for node in leaving), *more])
+        done = [id for id, each in list(self.jobs.items()) if each.done < NEVER and each.delete_tried == NEVER]
+        self.faults.note("drain", leaving)
+        order("drain", "--timeout", "1")
+        if dice.random() < 0.6:
+            self.faults.note(how := dice.choice(["kill", "power", "pause", "split"]), nodes := self.faults.some())
+            getattr(self.faults, "strike_" + how)(nodes)
+            time.sleep(dice.choice([0, 1, 4]))
+            self.faults.heal()
+        if self.insist([173], "drain does not end", lambda: order("drain", "--timeout", "20")):
+            for node in leaving:
+                node.signal_node(signal.SIGKILL)
+            for id in done:
+                self.history.add("census", job=id, after="drain", **observe.census([node for node in lab.nodes if node not in leaving], id))
+        self.faults.note("wipe", leaving, harm="loss")
+        self.faults.strike_wipe(leaving)
+        self.insist([173], "absent nodes cannot be forgotten", lambda: order("forget"))
+        self.drain([173], "after nodes were forgotten", requests_too=False)
+        self.hand_over(job)
+        self.recover(True)
 
     # Results and winds.
 
