@@ -34,7 +34,7 @@ std::optional<JobId> parse_job_id(std::string_view text);
 struct Shortage {
   std::uint64_t missing = 0;           // of a job that has been done, with no copy
   std::uint64_t under_replicated = 0;  // with fewer than the job asks for
-  bool is_beyond_repair = false;       // some are missing, and cannot be traced again as things are
+  bool is_beyond_repair = false;       // some have long been missing, and cannot be traced again just now
   // The fewest living copies of any of its seeds, if it has yet to be traced and asks for more.
   std::optional<std::uint32_t> seed_copies;
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -110,6 +111,21 @@ def test_a_loss_beyond_repair_is_counted_and_what_survives_is_exported(start_clu
     (tmp_path / "away.nc").rename(tmp_path / "wind.nc")
     figures = until(lambda: (now := metrics(cluster))["cluster_healthy"] and now, "it is repaired")
     assert figures["cluster_chunks_missing"] == figures["cluster_chunks_under_replicated"] == 0
+
+
+def test_a_partial_export_waits_for_a_repair_that_is_hindered_for_a_moment(start_cluster, tmp_path):
+    write_wind(tmp_path / "wind.nc")
+    (tmp_path / "job.toml").write_text(JOB)
+    cluster = start_cluster(6)
+    job = cluster.trace(tmp_path / "job.toml")
+    (tmp_path / "wind.nc").rename(tmp_path / "away.nc")
+    for node in (0, 1, 3, 4):
+        os.kill(cluster.pid(node), signal.SIGKILL)
+    until(lambda: "cannot be read" in cluster.status(job)["reason"], "the repair fails")
+
+    threading.Timer(4, (tmp_path / "away.nc").rename, [tmp_path / "wind.nc"]).start()
+    assert cluster("export", job, "-o", tmp_path / "all.nc", "--partial").stderr == ""
+    assert xr.load_dataset(tmp_path / "all.nc").tidewright_complete == 1
 
 
 def test_single_copies_and_a_lacking_member_of_etcd_are_unhealthy(start_cluster, tmp_path):

@@ -15,7 +15,8 @@ constexpr const char* hard_to_top_up =
     "its results need more copies on nodes that are not draining, and none is being made: add nodes, free "
     "disk "
     "space, or look for cut links";
-constexpr Duration spares_after = 3s;  // of its end, when it is most likely to be read or deleted
+constexpr Duration spares_after = 3s;           // of its end, when it is most likely to be read or deleted
+constexpr Duration beyond_repair_after = 1min;  // what hinders a repair, or hides the copies, may pass
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
@@ -323,7 +324,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
     return;
   }
   reason_ = reason_to_pause(census, leave);
-  is_beyond_repair_ = missing > 0 && !reason_.empty();
+  is_beyond_repair_ = !reason_.empty() && holed_at_ && census.now - *holed_at_ > beyond_repair_after;
   if (reason_.empty() && missing == 0 && is_any_checking(census)) reason_ = checking_disks;
   if (reason_.empty()) {
     reason_ =
