@@ -28,7 +28,7 @@ def field_section(field: Any, options: Mapping[str, Any], read: Collection[str],
     scalars = list(dict.fromkeys([*([scalars] if isinstance(scalars, str) else scalars), *read]))
     if holds_datasets(members):
         named = _texts_in(list(options.values()))
-        wind, grounds = variables_to_read(members, list(wind), [*scalars, *named], section.get("units"))
+        wind, grounds = variables_to_read(members, list(wind), [*scalars, *named], section)
         paths = [folder / f"field-{number}.nc" for number in range(len(members))]
         for member, ground, path in zip(members, grounds, paths):
             write_field(member, wind, scalars, [ground, *named], options, path)

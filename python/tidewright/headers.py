@@ -40,10 +40,11 @@ def packing_of(stored: Mapping[Any, Any]) -> Packing | None:
 
 
 def variables_to_read(
-    members: Sequence[xr.Dataset], wind: Sequence[str], scalars: Collection[str], units: Any
+    members: Sequence[xr.Dataset], wind: Sequence[str], scalars: Collection[str], keys: Mapping[str, Any]
 ) -> tuple[list[str], list[str]]:
     """The wind, which is chosen if none is given; and each member's surface pressure, or an empty name."""
-    question = {
+    units = keys.get("units")
+    question: dict[str, Any] = {
         "members": [
             {"attributes": _attributes(member.attrs), "arrays": [_header(member, name) for name in member.variables]}
             for member in members
@@ -52,6 +53,8 @@ def variables_to_read(
         "scalars": list(map(str, scalars)),
         "units": {str(name): str(units[name]) for name in units} if isinstance(units, Mapping) else {},
     }
+    if keys.get("healpix_order") is not None:
+        question["healpix_order"] = str(keys["healpix_order"])
     answer = _ask("variables", json.dumps(question))
     return list(answer["wind"]), list(answer["surface_pressures"])
 

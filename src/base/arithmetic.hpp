@@ -10,6 +10,11 @@ constexpr std::uint64_t divide_up(std::uint64_t whole, std::uint64_t piece) {
   return (whole + piece - 1) / piece;
 }
 
+// Rounds toward minus infinity. `piece` is positive.
+constexpr std::int64_t divide_down(std::int64_t whole, std::int64_t piece) {
+  return whole / piece - (whole % piece < 0 ? 1 : 0);
+}
+
 // Divides many numbers by the same one, exactly, with a multiplication for each.
 class Divisor {
  public:

@@ -67,7 +67,8 @@ class Headers final : public dataset::Container {
 };
 
 Result<json> variables_to_read(const json& question) {
-  const dataset::Request request{.wind = question.at("wind"), .units = question.at("units")};
+  dataset::Request request{.wind = question.at("wind"), .units = question.at("units")};
+  if (question.contains("healpix_order")) request.is_healpix_nested = question["healpix_order"] == "nested";
   const auto objects = platform::make_objects();
   dataset::Pages pages;
   dataset::Listing listing;

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <set>
+
 #include "base/wire.hpp"
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
@@ -67,12 +69,15 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const Dimension* passed_over = levels_to_pass_over(**container, request);
   if (passed_over) contents.levels_passed_over = passed_over->name;
   Pages pages;
+  std::set<std::string> checked;  // dimensions of cells
   for (const std::string& name : names) {
     std::optional<Contents::Variable>& variable = contents.variables.emplace_back();
     const Array* array = (*container)->find(name);
     if (array == nullptr || (passed_over && cf::spans(*array, passed_over))) continue;
     Result<cf::Survey> found = cf::survey({{buffered, pages}, **container, *array, path, request});
     TW_TRY(found);
+    if (found->rings && checked.emplace(array->dimensions[found->dimensions[cf::x]].name).second)
+      TW_TRY(cf::check_cells({{buffered, pages}, **container, *array, path, request}, *found));
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
     if (request.format == field::Format::zarr)

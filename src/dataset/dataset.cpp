@@ -11,6 +11,7 @@
 #include "dataset/formats.hpp"
 #include "dataset/pieces/codecs.hpp"
 #include "dataset/recent.hpp"
+#include "field/rings/ring_parts.hpp"
 
 namespace tidewright::dataset {
 
@@ -115,15 +116,17 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
     }
   }
   TW_TRY(container.read(means, *array, selections));
-  for (std::size_t s = 0; s < slabs.size(); ++s)
+  for (std::size_t s = 0; s < slabs.size(); ++s) {
     packing->unpack(raws[s], slabs[s]->bytes / sizeof(float), slabs[s]->values.get());
+    if (field.rings) line_up(*field.rings, *slabs[s]);
+  }
   return slabs;
 }
 
 }  // namespace
 
 Identity identity_of(const field::Description& field) {
-  return hash_of(field.files, field.variables, field.axes, field.times);
+  return hash_of(field.files, field.variables, field.axes, field.times, field.rings);
 }
 
 Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_t session) {
@@ -138,12 +141,13 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   const XXH64_hash_t seed = XXH3_64bits_withSeed(
       name.data(), name.size(), levels.empty() ? 0 : XXH3_64bits(levels.data(), levels.size()));
   const XXH128_hash_t names = XXH3_128bits_withSeed(file.path.data(), file.path.size(), seed);
-  const std::array reversed{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed};
+  const std::array reordered{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed,
+                             field.rings && field.rings->is_nested};
   std::array<std::byte, 128> bytes{};
   auto end = bytes.begin();
   for (const ByteView part :
        {bytes_of(names), bytes_of(file.bytes), bytes_of(file.stamp), bytes_of(place), bytes_of(in_file.first),
-        bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units), bytes_of(reversed),
+        bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units), bytes_of(reordered),
         bytes_of(file.edition), bytes_of(session)})
     end = std::ranges::copy(part, end).out;
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());

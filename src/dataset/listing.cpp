@@ -1,6 +1,7 @@
 #include "dataset/listing.hpp"
 
-#include "dataset/cf/variable.hpp"
+#include "dataset/cf/rings.hpp"
+#include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/paths.hpp"
@@ -18,7 +19,7 @@ bool has_levels(const cf::Variable& variable) {
   return std::ranges::count_if(variable.array().dimensions, [&](const Dimension& along) {
            const cf::Role role = variable.role_of(along);
            return along.length > 1 && role != cf::time && role != cf::member;
-         }) >= 3;
+         }) >= (cf::find_cells(variable) ? 2 : 3);
 }
 
 Result<Listing> list_file(platform::Objects& objects, const Request& request, const std::string& path) {
@@ -44,8 +45,10 @@ Listing list_variables(Means means, const Container& container, const Request& r
   const std::string path;
   Listing listing{.is_whole = container.is_listed()};
   for (const Array& array : container.arrays()) {
-    if (array.dimensions.size() < 2 && array.refusal.empty()) continue;
     const cf::Variable variable(means, container, array, path, request);
+    const bool is_a_map = array.dimensions.size() == 1 &&
+                          cf::conversion_to_rate(variable.units_of(array), "m") && cf::find_cells(variable);
+    if (array.dimensions.size() < 2 && array.refusal.empty() && !is_a_map) continue;
     listing.variables[array.name] = {array, variable.units_of(array), has_levels(variable),
                                      cf::producers_of(container, array)};
   }

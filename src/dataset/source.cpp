@@ -41,7 +41,7 @@ Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values
   std::vector<Part> parts = parts_of(bricks_, key);
   std::erase_if(parts, [&](const Part& part) { return part.slab.variable != variable; });
   TW_TRY(paste(key, parts, values));
-  undo_logarithm(bricks_, key.brick, variable, values);
+  finish_scalar(bricks_, key.brick, variable, values);
   return {};
 }
 
@@ -57,7 +57,7 @@ Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, boo
   return try_in_parallel(parts.size(), threads_, [&](std::size_t i) {
     const SlabKey of = parts[i].slab;
     return slab_of(of, wanted).map([&](const SharedSlab& slab) {
-      slab->cut(parts[i].box, destination_of(bricks_, key.brick, parts[i], values));
+      fill_part(bricks_, key.brick, parts[i], *slab, values);
       if (!is_last || of.member != key.member || of.snapshot != key.snapshot) return;
       const std::scoped_lock lock(mutex_);
       if (--parts_left[of] == 0) forget(of);

@@ -26,7 +26,30 @@ double cell_width(const Axis& axis, std::size_t point) {
   return axis.points[cell + 1] - axis.points[cell];
 }
 
+double speed_max_on_rings(const Slab& slab, const Description& field, int axis) {
+  constexpr std::int32_t cells_apart = 7;  // neighbours are much alike
+  std::vector<float> column(slab.box.size[2]);
+  double fastest = 0;
+  for (std::int32_t cell = slab.box.first[0]; cell < slab.box.first[0] + slab.box.size[0];
+       cell += cells_apart) {
+    Index point{0, field.rings->point_of(cell).row, slab.box.first[2]};
+    double to_axis_units = std::abs(field.variables[axis].to_grid_units);
+    if (axis < 2) to_axis_units /= field.radius * maths::degree;
+    if (axis == 0)
+      to_axis_units /=
+          std::cos(std::min(std::abs(field.axes[1].points[point[1]]), latitude_max) * maths::degree);
+    slab.cut({{cell, 0, point[2]}, {1, 1, slab.box.size[2]}}, reinterpret_cast<std::byte*>(column.data()));
+    for (const float wind : column) {
+      fastest =
+          std::fmax(fastest, std::abs(wind) * to_axis_units / cell_width(field.axes[axis], point[axis]));
+      ++point[2];
+    }
+  }
+  return fastest;
+}
+
 double speed_max_in(const Slab& slab, const Description& field, int axis) {
+  if (field.rings) return speed_max_on_rings(slab, field, axis);
   const bool on_sphere = field.radius > 0 && axis < 2 && !field.mesh;
   std::vector<float> row(slab.box.size[0]);
   double fastest = 0;

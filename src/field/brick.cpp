@@ -15,7 +15,8 @@ Bricks::Bricks(const Description& field, BrickShape shape) : Bricks(field, shape
   const auto room = static_cast<double>(floats_max() - slack);
   const std::int32_t length =
       std::clamp(static_cast<std::int32_t>(std::sqrt(room)) - 1, 1, std::max(rulers_[0].cells, 1));
-  const auto rows = static_cast<std::int32_t>(std::clamp<double>(room / (length + 1) - 1, 1, cells_max));
+  const std::int32_t row = length + (field.rings ? 2 : 1);
+  const auto rows = static_cast<std::int32_t>(std::clamp<double>(room / row - 1, 1, cells_max));
   sheets_.reset(new Bricks(field, {.cells = {length, rows, rulers_[2].cells}}, true));
 }
 
@@ -85,6 +86,7 @@ std::size_t Bricks::floats_max() const {
     points[a] = (rulers_[a].periodic ? cells : std::min(cells, rulers_[a].cells)) + 1;
   }
   if (field_->mesh && field_->mesh->source.closed_fold) ++points[1];  // for Part::is_other_copy
+  if (field_->rings) ++points[0];                                     // for WaitingRows::last()
   const std::size_t altitudes = field_->vertical.has_altitudes() ? points[2] : 0;
   return points[0] * points[1] * (field_->values_in_column(points[2]) + altitudes) + slack;
 }

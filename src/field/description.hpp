@@ -10,6 +10,7 @@
 #include "field/decision.hpp"
 #include "field/files.hpp"
 #include "field/mesh.hpp"
+#include "field/rings/rings.hpp"
 
 namespace tidewright::field {
 
@@ -123,6 +124,7 @@ struct Description {
   Files files;
   // With this, the points of x and y only count its columns and rows. Their units are still a position's.
   std::optional<Mesh> mesh;
+  std::optional<Rings> rings;  // what the files have, if x and y are only what that is spread over
   Decisions decisions;
 
   // At 4 bytes a value.
@@ -149,6 +151,7 @@ struct Description {
     visit(11, speed_max);
     visit.compressed(12, files);  // a job may name 100,000 files, and they are much alike
     visit(13, mesh);
+    visit(20, rings);
   }
 };
 

@@ -7,11 +7,14 @@
 
 #include "field/altitudes.hpp"
 #include "field/maths.hpp"
+#include "field/rings/ring_parts.hpp"
+#include "field/rings/spread.hpp"
 
 namespace tidewright::field {
 namespace {
 
 std::int32_t length(const Description& field, std::uint32_t variable, int a) {
+  if (field.rings && a < 2) return a == 0 ? field.rings->cells() : 1;
   const std::optional<Offsets>& offsets = field.variables[variable].offsets;
   return offsets ? offsets->lengths[a] : static_cast<std::int32_t>(field.axes[a].points.size());
 }
@@ -270,6 +273,10 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t cou
   std::vector<Part> parts;
   for (std::uint32_t variable = 0; variable < field.variables.size(); ++variable) {
     if (!cut.holds(variable)) continue;
+    if (field.rings) {
+      add_ring_parts(field, {key.member, key.snapshot, variable}, box, parts);
+      continue;
+    }
     const Slabs slabs(field, {key.member, key.snapshot, variable});
     std::array<std::vector<Span>, 3> spans;
     std::int32_t room = part_bytes_max / sizeof(float);
@@ -324,7 +331,13 @@ void paste(const Box& part, const std::byte* from, std::size_t row_stride_bytes,
       std::memcpy(target.at(y, z), from, part.size[0] * sizeof(float));
 }
 
-void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values) {
+void fill_part(const Bricks& bricks, BrickIndex brick, const Part& part, const Slab& slab, float* values) {
+  if (bricks.field().rings) return fill_ring_part(bricks, brick, part, slab, {&values, 1});
+  slab.cut(part.box, destination_of(bricks, brick, part, values));
+}
+
+void finish_scalar(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values) {
+  if (bricks.field().rings) spread_scalar(bricks, brick, variable, values);
   if (!bricks.field().variables[variable].logarithmic) return;
   const Box box = bricks.box(brick);
   float *first = values + bricks.start_of(variable, box), *end = values + bricks.start_of(variable + 1, box);
@@ -333,15 +346,16 @@ void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable
 
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   if (brick >= bricks.count())
-    return undo_logarithm(*bricks.sheets(), brick - bricks.count(), *bricks.field().vertical.surface_pressure,
-                          values);
+    return finish_scalar(*bricks.sheets(), brick - bricks.count(), *bricks.field().vertical.surface_pressure,
+                         values);
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
   for (std::uint32_t v = 0; v < bricks.field().variables.size(); ++v) {
     fill_empty_copies(bricks, brick, v, values);
-    undo_logarithm(bricks, brick, v, values);
+    if (v >= bricks.field().wind_components) finish_scalar(bricks, brick, v, values);
   }
   add_altitudes(bricks, brick, values);
+  if (bricks.field().rings) return spread_wind(bricks, brick, values);
   const bool is_turned_round =  // across a fold, x and y point the other way
       row_across_fold(bricks.field(), box) >= 0 && bricks.field().mesh->winds == Mesh::Winds::along_the_grid;
   std::vector<float> apart(bricks.field().wind_components * points);

@@ -86,8 +86,9 @@ struct Part {
   Box box;                     // among the variable's own points, never wrapping
   Index place{};               // of box.first in the brick's own box
   bool is_other_copy = false;  // of a row at a fold. It is kept apart, for wherever the row itself is empty
+  std::uint32_t ring_values = 0;  // on a ring grid, where the box means something else: see ring_parts.hpp
 
-  std::size_t bytes() const { return box.points() * sizeof(float); }
+  std::size_t bytes() const { return (ring_values > 0 ? ring_values : box.points()) * sizeof(float); }
 };
 
 constexpr std::size_t part_bytes_max = 256 * KiB;
@@ -99,8 +100,10 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key, std::uint32_t cou
 Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values);
 // `from` is what Slab::cut wrote for that box, or lies within what it wrote for one of longer rows.
 void paste(const Box& part, const std::byte* from, std::size_t row_stride_bytes, Destination target);
-// For one scalar, if the files hold its logarithm.
-void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
+// Copies a part of a single brick from its slab.
+void fill_part(const Bricks& bricks, BrickIndex brick, const Part& part, const Slab& slab, float* values);
+// For one scalar whose parts are all in place: spreads its rings, and undoes its logarithm.
+void finish_scalar(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
 // Once all parts are in place, brings each point's wind together, as Bricks says, fills empty copies, undoes
 // logarithms, adds the altitudes, and stills the land.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);

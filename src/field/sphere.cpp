@@ -12,6 +12,7 @@ bool circles_the_globe(const Description& field) {
 
 std::array<double, 2> latitudes_covered(const Description& field) {
   const std::vector<double>& rows = field.axes[1].points;
+  if (field.rings) return {-90, 90};
   if (rows.size() < 2 || !circles_the_globe(field)) return {rows.front(), rows.back()};
   const auto reach = [](double row, double neighbour, double pole) {
     return (pole - row) / (row - neighbour) < 1.001 ? pole : row;

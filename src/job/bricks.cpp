@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
-#include "field/slab.hpp"
+#include "field/rings/ring_parts.hpp"
 #include "job/pools.hpp"
 
 namespace tidewright::job {
@@ -48,7 +48,7 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
 
 // The points that are decoded together.
 field::Index piece_of(const Job& job) {
-  const field::Layout& layout = field::Slabs(job.field, {}).layout();
+  const field::PieceSizes layout = field::sizes_on_grid(job.field, field::Slabs(job.field, {}).layout());
   field::Index piece{};
   for (int axis = 0; axis < 3; ++axis)
     piece[axis] = static_cast<std::int32_t>(std::min<std::int64_t>(

@@ -185,6 +185,11 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   const Section units = field.section("units");
   for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
   read_levels(field, request);
+  if (field.has("healpix_order")) {
+    const std::string order = field.text("healpix_order", "\"nested\"");
+    if (order != "nested" && order != "ring") field.refuse("healpix_order", R"(must be "nested" or "ring")");
+    request.is_healpix_nested = order == "nested";
+  }
 
   const auto objects = platform::make_objects();
   request.format = format ? *format : or_mistake(dataset::detect_format(*objects, request));
@@ -367,7 +372,8 @@ std::vector<std::string_view> field_keys() {
           "steady",           "mesh",         "coordinates",
           "staggering",       "wind_along",   "time_coordinate",
           "longest_interval", "pair_members", "w_positive",
-          "level_one",        "z_positive",   "shared_levels"};
+          "level_one",        "z_positive",   "shared_levels",
+          "healpix_order"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -5,6 +5,7 @@
 
 #include "base/arithmetic.hpp"
 #include "dataset/parallel.hpp"
+#include "field/rings/ring_parts.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -13,7 +14,9 @@ namespace {
 int axis_to_halve(const field::Index& cells, const field::Description& field) {
   const field::Files& files = field.files;
   const auto worth = [&](int a) {
-    return std::pair(files.layouts.empty() ? 0 : (cells[a] - 1) / files.layouts.front().slab[a], cells[a]);
+    return std::pair(
+        files.layouts.empty() ? 0 : (cells[a] - 1) / sizes_on_grid(field, files.layouts.front()).slab[a],
+        cells[a]);
   };
   return field.vertical.needs_whole_columns() ? std::ranges::max({0, 1}, {}, worth)
                                               : std::ranges::max({0, 1, 2}, {}, worth);
@@ -127,9 +130,9 @@ field::BrickShape local_shape(const field::Description& field, double dt, std::u
     // A few particles are spared the slabs that they are not near.
     const auto is_wasteful = [&] {
       const int axis = axis_to_halve(shape.cells, field);
-      return particles < 30 && !field.files.layouts.empty() && bytes() > MiB &&
-             shape.cells[axis] > 2 * std::int64_t{field.files.layouts.front().slab[axis]} *
-                                     field.files.layouts.front().piece_slabs[axis];
+      if (particles >= 30 || field.files.layouts.empty() || bytes() <= MiB) return false;
+      const field::PieceSizes sizes = sizes_on_grid(field, field.files.layouts.front());
+      return shape.cells[axis] > 2 * std::int64_t{sizes.slab[axis]} * sizes.piece_slabs[axis];
     };
     while (bytes() > local_brick_bytes_max || is_wasteful()) {
       std::int32_t& cut = shape.cells[axis_to_halve(shape.cells, field)];

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "field/rings/ring_parts.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -38,11 +40,19 @@ void BrickRun::for_each_share(const field::Part& part, const auto& copy) const {
   }
 }
 
+void BrickRun::fill_rings(const field::Part& part, const auto& source) const {
+  std::vector<float*> values(size());
+  std::ranges::transform(pins_, values.begin(), [](const auto& pin) { return pin->slot->values.get(); });
+  field::fill_ring_part(shelf()->bricks, first_.brick, part, source, values);
+}
+
 void BrickRun::fill(const field::Part& part, const field::Slab& slab) const {
+  if (shelf()->field().rings) return fill_rings(part, slab);
   for_each_share(part, [&](const field::Box& box, field::Destination to) { slab.cut(box, to); });
 }
 
 void BrickRun::fill(const field::Part& part, ByteView floats) const {
+  if (shelf()->field().rings) return fill_rings(part, floats);
   for_each_share(part, [&](const field::Box& box, field::Destination to) {
     field::paste(box, floats.data() + (box.first[0] - part.box.first[0]) * sizeof(float),
                  part.box.size[0] * sizeof(float), to);

@@ -25,6 +25,7 @@ class BrickRun {
  private:
   std::uint32_t size() const { return static_cast<std::uint32_t>(pins_.size()); }
   void for_each_share(const field::Part& part, const auto& copy) const;
+  void fill_rings(const field::Part& part, const auto& source) const;
 
   field::BrickKey first_;
   std::vector<std::shared_ptr<const Pin>> pins_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "field/rings/ring_parts.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -18,7 +20,8 @@ constexpr platform::Duration waiting_granted = 3s, waiting_gap_max = 300ms;
 constexpr double waiting_share_max = 0.8;
 
 bool has_whole_levels(const field::Description& field) {
-  const field::Layout& layout = field.files.layouts[field.files.stretch(0, 0, 0).layout];
+  const field::PieceSizes layout =
+      field::sizes_on_grid(field, field.files.layouts[field.files.stretch(0, 0, 0).layout]);
   return std::int64_t{layout.slab[1]} * layout.piece_slabs[1] >= field.axes[1].cells();
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "field/rings/ring_parts.hpp"
 #include "job/pools.hpp"
 #include "placement/owners.hpp"
 
@@ -58,17 +59,20 @@ std::optional<field::Index> Readers::cell_in_tile(const field::Slabs& slabs) con
   const field::Layout& layout = slabs.layout();
   if (!grid_.has_owners() || layout.slab_members > 1) return std::nullopt;
   const field::Box first = slabs.box(slabs.leader().slab);
+  const field::PieceSizes sizes =
+      field_.rings ? sizes_on_grid(field_, layout) : field::PieceSizes{first.size, layout.piece_slabs};
   field::Index cell{};
   for (int axis = 0; axis < 3; ++axis) {
     const std::int32_t cells = std::max(field_.axes[axis].cells(), 1);
     const auto side = static_cast<std::int32_t>(
-        std::min<std::int64_t>(std::int64_t{first.size[axis]} * layout.piece_slabs[axis], cells));
+        std::min<std::int64_t>(std::int64_t{sizes.slab[axis]} * sizes.piece_slabs[axis], cells));
     // If it spans the axis, the owners of the middle would do all the reading.
     if (side > (side < cells ? 2 : 1) * std::int64_t{grid_.tile[axis]}) return std::nullopt;
     const std::int32_t begin =
         field_.axes[axis].reversed ? first.first[axis] + first.size[axis] - side : first.first[axis];
     cell[axis] = std::clamp(begin + (side - 1) / 2, 0, cells - 1);
   }
+  if (field_.rings) std::ranges::copy(middle_of_ring_piece(field_, slabs), cell.begin());
   return cell;
 }
 

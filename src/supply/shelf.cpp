@@ -84,7 +84,7 @@ Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
   TW_TRY(slabs);
   for (const field::Part& part : parts) {
     const field::Slab& slab = *(*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
-    slab.cut(part.box, field::destination_of(shelf.bricks, key.brick, part, values));
+    field::fill_part(shelf.bricks, key.brick, part, slab, values);
   }
   return {};
 }

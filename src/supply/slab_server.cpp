@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/range/algorithm_ext/erase.hpp>
 
+#include "field/rings/ring_parts.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -29,6 +31,7 @@ bool makes_sense(const field::Description& field, const Ask& ask) {
     const field::Slabs slabs(field, ask.slab_of(want));
     if (want.slab >= slabs.count()) return false;
     const field::Box whole = slabs.box(want.slab);
+    if (field.rings) return field::is_ring_part(field, whole, want.box);
     for (int a = 0; a < 3; ++a) {
       const std::int64_t before = std::int64_t{want.box.first[a]} - whole.first[a];
       if (before < 0 || want.box.size[a] < 1 || before + want.box.size[a] > whole.size[a]) return false;
@@ -36,6 +39,18 @@ bool makes_sense(const field::Description& field, const Ask& ask) {
     return want.box.points() * sizeof(float) <= field::part_bytes_max;
   });
 }
+
+// A part that is to be sent.
+struct Cut {
+  field::SharedSlab slab;
+  field::Box box;
+  std::shared_ptr<const job::Job> job;  // only if its field is on rings
+  std::size_t bytes = job ? field::ring_part_bytes(job->field, slab->box, box) : box.points() * sizeof(float);
+
+  void write(std::byte* to) const {
+    job ? field::cut_ring_part(job->field, *slab, box, to) : slab->cut(box, to);
+  }
+};
 
 }  // namespace
 
@@ -233,15 +248,16 @@ void SlabServer::answer_here(Outbox& outbox) {
 
 std::size_t SlabServer::send_frame(Peer to, Outbox& outbox) {
   Delivery delivery;
-  std::vector<std::pair<field::SharedSlab, field::Box>> cuts;
+  std::vector<Cut> cuts;
   std::vector<SharedRequest> owners;
   std::size_t bytes = 0;
   while (bytes < frame_bytes_wanted && !outbox.requests.empty()) {
     const SharedRequest& request = owners.emplace_back(outbox.requests.begin()->second);
     auto& [want, slab] = request->ready.front();
-    const field::Box& box = request->ask.wants[want].box;
-    bytes += delivery.bytes.emplace_back(request->ask.first + want, box.points() * sizeof(float)).second;
-    cuts.emplace_back(std::move(slab), box);
+    const Shelf& shelf = *jobs_.at(request->ask.job);
+    cuts.push_back(
+        {std::move(slab), request->ask.wants[want].box, shelf.field().rings ? shelf.job : nullptr});
+    bytes += delivery.bytes.emplace_back(request->ask.first + want, cuts.back().bytes).second;
     request->ready.pop_front();
     if (request->ready.empty()) outbox.requests.erase(outbox.requests.begin());
   }
@@ -252,9 +268,9 @@ std::size_t SlabServer::send_frame(Peer to, Outbox& outbox) {
   auto cut = [frame, bytes, parts = std::move(cuts)] {
     std::size_t at = frame->size();
     frame->resize(at + bytes);
-    for (const auto& [slab, box] : parts) {
-      slab->cut(box, frame->data() + at);
-      at += box.points() * sizeof(float);
+    for (const Cut& part : parts) {
+      part.write(frame->data() + at);
+      at += part.bytes;
     }
   };
   // A request stays known until its last part is on its way, so that a probe does not take it for lost.

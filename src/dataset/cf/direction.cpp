@@ -196,7 +196,7 @@ void heed_gribs_grid(const Variable& variable, const Survey& found, Direction& d
           "its {}gridType is {}, and it has no uvRelativeToGrid to say whether it is along that grid", prefix,
           kind);
     else if (is_set && (found.curved ? !is_any_of(kind, {"regular_ll", "regular_gg", "mercator"})
-                                     : is_map && is_on_degrees))
+                                     : (is_map || kind == "healpix") && is_on_degrees))
       direction.doubt = fmt::format("its {} says that it is along GRIB's grid", flag);
     else
       continue;
@@ -246,6 +246,10 @@ Direction of_horizontal(const Variable& variable, const Survey& found, const Pro
   if (!found.curved && has_any_of(found.axes[x].units, {"deg"}))
     if (const std::string sign = sign_of_another_grid(array, direction.toward, producers); !sign.empty())
       return {.toward = direction.toward, .doubt = sign, .is_regridded = true};
+  if (found.rings && found.rings->nside > 0 && is_any_of(direction.toward, {"x", "y"}))
+    return {.toward = direction.toward,
+            .doubt = "its standard_name says that it lies along a grid",
+            .is_regridded = true};
   if (found.curved && is_any_of(direction.toward, {"x", "y"})) {
     if (array.has("GRIB_PARAM"))
       direction.doubt =

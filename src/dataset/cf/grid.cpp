@@ -143,6 +143,7 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
     if (sphere && a < 2) axis.units = a == 0 ? "degrees_east" : "degrees_north";
     field.axes[a] = std::move(axis);
   }
+  field.rings = first.rings;
   field.radius = sphere ? radius : 0;
   field.z_positive = first.axes[2].positive;
   return {};
@@ -150,6 +151,12 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
 
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar) {
   if (first.name == other.name) TW_TRY(check_same_direction(first, other));
+  if (first.rings != other.rings) {
+    const auto name_of = [](const Survey& one) { return one.rings ? one.rings->name() : "not one of rings"; };
+    return other.refuse(fmt::format(
+        "the grids disagree: its own is {}, but that of \"{}\" in {} is {}; regrid the files to one grid",
+        name_of(other), first.name, first.path, name_of(first)));
+  }
   if (first.curved.has_value() != other.curved.has_value() ||
       (first.curved && !first.curved->has_the_points_of(*other.curved)))
     return other.refuse(

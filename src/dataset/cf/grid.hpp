@@ -6,7 +6,7 @@
 
 namespace tidewright::dataset::cf {
 
-// Sets the axes, the radius and z_positive.
+// Sets the axes, the rings, the radius and z_positive.
 Result<> describe_grid(const Survey& first, double radius, field::Description& field);
 
 bool same_points(const Coordinate& a, const Coordinate& b);

@@ -51,6 +51,8 @@ class Levels {
   std::string producer_that_mislabels_them() const {
     const bool is_measured = is_length(units_in_file(level_)) || is_pressure(units_in_file(level_));
     if (!are_whole() || (is_measured && level_.text("long_name") != "generalized_height")) return {};
+    constexpr double level_number_max = 500;  // ICON's stores on HEALPix give pressures those names too
+    if (is_pressure(units_in_file(level_)) && std::ranges::max(axis_.points) > level_number_max) return {};
     for (const Recognised& one : producers_of(variable_.container(), variable_.array()))
       if (one->labels_level_numbers_as_heights && level_.text("standard_name") == "height")
         return one.evidence;

@@ -52,9 +52,10 @@ struct Request {
   std::optional<Staggering> staggering;
   std::optional<bool> along_grid;
   std::optional<bool> w_is_upward;
-  std::string projection;                // a PROJ string or WKT, which overrules the files
-  std::string mesh;                      // a file that has the grid
-  std::vector<std::string> coordinates;  // none, or the two arrays that give its points or corners
+  std::optional<bool> is_healpix_nested;  // either way, it says that the grid is HEALPix
+  std::string projection;                 // a PROJ string or WKT, which overrules the files
+  std::string mesh;                       // a file that has the grid
+  std::vector<std::string> coordinates;   // none, or the two arrays that give its points or corners
 };
 
 }  // namespace tidewright::dataset

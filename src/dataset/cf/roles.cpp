@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "dataset/cf/levels.hpp"
+#include "dataset/cf/rings.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/variable.hpp"
 
@@ -103,30 +104,32 @@ Role Variable::role_of(const Dimension& dimension) const {
   return role_by_name(dimension.name);
 }
 
-Result<> Variable::find_roles() {
+Result<> Variable::find_roles(std::optional<int> cells) {
   for (const Array* other : attached_)
     if (!other->refusal.empty() && other->type == Type::other)
       return refuse(fmt::format("its coordinate \"{}\" cannot be read: {}", other->name, other->refusal));
   if (array_.dimensions.size() > rank_max) return refuse("it has too many dimensions; name another variable");
   std::vector<int> left_over;
+  if (cells) dimensions_[x] = static_cast<std::int8_t>(*cells);
   // Long dimensions choose first, so that one of length 1 never displaces a real axis.
   for (const bool single : {false, true})
     for (int d = static_cast<int>(array_.dimensions.size()) - 1; d >= 0; --d) {
-      if ((array_.dimensions[d].length == 1) != single) continue;
+      if ((array_.dimensions[d].length == 1) != single || d == cells) continue;
       const Role role = role_of(array_.dimensions[d]);
       if (role != unknown && dimensions_[role] < 0)
         assign(role, d);
       else if (!single)
         left_over.push_back(d);
     }
-  TW_TRY(assign_left_over(std::move(left_over)));
-  if (dimensions_[x] < 0 || dimensions_[y] < 0)
-    return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid");
+  TW_TRY(assign_left_over(std::move(left_over), cells.has_value()));
+  if (!cells && (dimensions_[x] < 0 || dimensions_[y] < 0))
+    return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid" +
+                  hint_at_healpix(*this));
   return {};
 }
 
 // They come last first. CF's order is time, z, y, x, but a place in it is no evidence of levels.
-Result<> Variable::assign_left_over(std::vector<int> left_over) {
+Result<> Variable::assign_left_over(std::vector<int> left_over, bool has_cells) {
   const auto is_in_metres = [&](int d) {
     const Array* coordinate = coordinate_of(array_.dimensions[d]);
     return coordinate && conversion(units_of(*coordinate), "m");
@@ -142,7 +145,8 @@ Result<> Variable::assign_left_over(std::vector<int> left_over) {
   for (const int d : left_over) {
     const Dimension& extra = array_.dimensions[d];
     const Role claimed = role_of(extra);
-    const auto free = static_cast<Role>(std::ranges::find(dimensions_, -1) - dimensions_.begin());
+    const auto free = static_cast<Role>(
+        std::find(dimensions_.begin() + (has_cells ? z : x), dimensions_.end(), -1) - dimensions_.begin());
     if (claimed == time)
       return refuse(
           fmt::format("it has two dimensions of time, \"{}\" and \"{}\"; select one forecast or one step",

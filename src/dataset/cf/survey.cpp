@@ -38,7 +38,8 @@ Result<> refuse_unstructured(const Variable& variable) {
   if (!is_marked && std::ranges::none_of(array.dimensions, counts_cells)) return {};
   return variable.refuse(
       "it is on an unstructured mesh, which is not supported; interpolate it to a grid fine enough for the "
-      "coasts, and set [field] land = \"still\"");
+      "coasts, and set [field] land = \"still\"" +
+      hint_at_healpix(variable));
 }
 
 Result<> refuse_faces(const Variable& variable) {
@@ -60,7 +61,7 @@ Result<> require_coordinates(const Variable& variable, const Survey& found) {
     const Dimension* dimension = variable.dimension(role);
     const Array* coordinate = role == time ? time_coordinate(variable) : variable.coordinate(role);
     if (role == z && (!dimension || dimension->length == 1 || !found.axes[z].units.empty())) continue;
-    if (role == time ? found.steady : role != z && found.curved) continue;
+    if (role == time ? found.steady : role != z && (found.curved || found.rings)) continue;
     if (!coordinate)
       return variable.refuse(fmt::format("its dimension \"{}\" has no coordinate variable; add one{}",
                                          dimension->name,
@@ -109,9 +110,10 @@ Result<Survey> survey(Variable variable) {
   if (const Result<Packing> packing = Packing::of(array); !packing)
     return variable.refuse(packing.error().message);
   TW_TRY(refuse_staggering(variable));
-  TW_TRY(refuse_unstructured(variable));
+  const std::optional<int> cells = find_cells(variable);
+  if (!cells) TW_TRY(refuse_unstructured(variable));
   TW_TRY(refuse_faces(variable));
-  TW_TRY(variable.find_roles());
+  TW_TRY(variable.find_roles(cells));
   TW_TRY(refuse_sigma_of_the_sea(variable));
 
   Survey found{variable.path(), array.name, variable.units_of(array)};
@@ -119,10 +121,14 @@ Result<Survey> survey(Variable variable) {
   const auto keep = [](auto result, auto& in) {
     return result.map([&](auto& value) { in = std::move(value); });
   };
-  TW_TRY(keep(find_curved(variable), found.curved));
+  if (!cells) TW_TRY(keep(find_curved(variable), found.curved));
   for (const Role role : {x, y, z})
     TW_TRY(keep(read_axis(variable, variable.coordinate(role)), found.axes[role]));
+  if (cells) TW_TRY(read_rings(variable, found));
+  if (variable.request().is_healpix_nested && !(found.rings && found.rings->nside > 0))
+    return variable.refuse("it is not on a HEALPix grid; leave out [field] healpix_order");
   for (const Role role : {x, y}) {
+    if (cells) break;
     const Dimension& along = *variable.dimension(role);
     found.dimension_names[role] = along.name;
     if (!found.curved || variable.coordinate(role)) continue;

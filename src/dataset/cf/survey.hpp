@@ -5,6 +5,7 @@
 #include "dataset/cf/direction.hpp"
 #include "dataset/cf/hybrid.hpp"
 #include "dataset/cf/members.hpp"
+#include "dataset/cf/rings.hpp"
 #include "dataset/cf/times.hpp"
 
 namespace tidewright::dataset::cf {
@@ -31,6 +32,7 @@ struct Survey {
   bool is_logarithm = false;             // as far as its names tell
   std::optional<bool> holds_logarithms;  // if its names deny that, or its values tell
   std::optional<Curved> curved;          // then x and y only label its columns and rows
+  std::optional<field::Rings> rings;  // then x and y are what they are spread over, and it has cells along x
   std::array<std::string, 2> dimension_names;  // of x and y
   bool steady = false;                         // then it has one time, which means nothing
   Times times;

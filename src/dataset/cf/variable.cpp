@@ -125,6 +125,33 @@ Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
   return values;
 }
 
+Result<> Variable::scan(const Array& coordinate,
+                        const std::function<Result<>(std::span<const double>)>& take) const {
+  constexpr std::uint64_t read_min = 1 << 18, read_max = 1 << 24, given_max = 4096;
+  const Result<Packing> packing = Packing::of(coordinate);
+  if (!packing || !coordinate.refusal.empty())
+    return refuse(fmt::format("its coordinate \"{}\": {}", coordinate.name,
+                              packing ? coordinate.refusal : packing.error().message));
+  const std::uint64_t piece = coordinate.access == Access::ranges ? 1 : coordinate.piece[0];
+  const std::uint64_t length = coordinate.dimensions[0].length,
+                      step = std::min(piece * std::max<std::uint64_t>(read_min / piece, 1), read_max);
+  Bytes raw(std::min(step, length) * size_of(coordinate.type));
+  std::vector<double> values;
+  for (std::uint64_t first = 0; first < length; first += step) {
+    const Selection some{{first}, {std::min(step, length - first)}, raw.data()};
+    TW_TRY(container_.read(means_, coordinate, {&some, 1}));
+    for (std::uint64_t done = 0; done < some.count[0]; done += given_max) {
+      values.resize(std::min(given_max, some.count[0] - done));
+      with_type(coordinate.type, [&]<class Raw>(Raw) {
+        for (std::size_t i = 0; i < values.size(); ++i)
+          values[i] = packing->unpack(static_cast<double>(load<Raw>(&raw[(done + i) * sizeof(Raw)])));
+      });
+      TW_TRY(take(values));
+    }
+  }
+  return {};
+}
+
 const Array* find_lone(const Variable& variable, Role role) {
   const auto found = std::ranges::find_if(variable.attached(), [&](const Array* other) {
     return other->type != Type::other && values_in(other->shape()) == 1 && variable.role_of(*other) == role;

@@ -1,6 +1,8 @@
 // An array with what CF attaches to it: its coordinates, and the part that each dimension plays.
 #pragma once
 
+#include <functional>
+
 #include "dataset/cf/request.hpp"
 #include "dataset/cf/sgrid.hpp"
 #include "dataset/container.hpp"
@@ -27,8 +29,9 @@ class Variable {
   Variable(Means means, const Container& container, const Array& array, const std::string& path,
            const Request& request);
 
-  // Finds the part of each dimension, in roles.cpp. Call it first.
-  Result<> find_roles();
+  // Finds the part of each dimension, in roles.cpp. Call it first. A ring grid's dimension of `cells` is its
+  // x, and it has no y.
+  Result<> find_roles(std::optional<int> cells = std::nullopt);
 
   const Container& container() const { return container_; }
   const Array& array() const { return array_; }
@@ -48,6 +51,9 @@ class Variable {
   bool is_forecast_period(const Array& coordinate) const;
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
+  // Gives `take` all the values of a coordinate with one dimension of any length: unpacked, and some at a
+  // time.
+  Result<> scan(const Array& coordinate, const std::function<Result<>(std::span<const double>)>& take) const;
   Result<std::vector<std::string>> labels_of(const Array& text) const;  // as Container::labels()
   // Adds a few values from along its diagonal. Those that are missing are NaN. All are from that `place`
   // along the dimension `flat`, if one is given.
@@ -62,7 +68,7 @@ class Variable {
 
  private:
   const Array* coordinate_of(const Dimension& dimension) const;
-  Result<> assign_left_over(std::vector<int> left_over);
+  Result<> assign_left_over(std::vector<int> left_over, bool has_cells);
   void assign(Role role, int d);
 
   Means means_;

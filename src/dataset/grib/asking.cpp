@@ -100,6 +100,10 @@ Result<> label_all(platform::Objects& objects, const platform::Object& file,
   return label_batch();
 }
 
+Result<std::vector<double>> gaussian_latitudes(std::uint64_t half, const std::string& path) {
+  return ask_once<list_gaussian_latitudes, std::vector<double>>(wire::encode(half), path);
+}
+
 Result<Grid> grid_of(const Field& field, const std::string& path) {
   return ask_once<read_grid, Grid>(wire::encode(field.header), path);
 }

@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
+#include <numeric>
 
 #include "base/deferred.hpp"
 #include "base/own_files.hpp"
+#include "dataset/grib/healpix.hpp"
 #include "dataset/helper.hpp"
 
 namespace tidewright::dataset::grib {
@@ -47,7 +49,12 @@ void demand(bool holds, const std::string& what) {
 // It refers to the bytes.
 class Message {
  public:
-  explicit Message(codes_handle* handle) : handle_(handle) { demand(handle != nullptr, "header"); }
+  Message(ByteView bytes, bool is_whole) : stand_in_(with_plain_grid(bytes)) {
+    if (stand_in_) bytes = *stand_in_;
+    handle_ = is_whole ? codes_handle_new_from_message(nullptr, bytes.data(), bytes.size())
+                       : codes_handle_new_from_partial_message(nullptr, bytes.data(), bytes.size());
+    demand(handle_ != nullptr, "header");
+  }
   Message(const Message&) = delete;
   ~Message() { codes_handle_delete(handle_); }
 
@@ -78,12 +85,11 @@ class Message {
   void set_whole(const char* key, long value) { demand(codes_set_long(handle_, key, value) == 0, key); }
 
  private:
+  std::optional<Bytes> stand_in_;
   codes_handle* handle_;
 };
 
-Message open_header(ByteView header) {
-  return Message(codes_handle_new_from_partial_message(nullptr, header.data(), header.size()));
-}
+Message open_header(ByteView header) { return Message(header, false); }
 
 // The header's own date is not the field's, so a step in months or years would come out wrong.
 double step_of(const Message& message, bool is_edition_2) {
@@ -197,6 +203,13 @@ std::vector<double> longitudes_of(const Message& message, long count) {
   return evenly(first, last, count);
 }
 
+std::vector<double> all_gaussian_latitudes(double half) {
+  demand(half >= 1 && half <= 8000, "Gaussian number");
+  std::vector<double> all(2 * static_cast<std::size_t>(half));
+  demand(codes_get_gaussian_latitudes(static_cast<long>(half), all.data()) == 0, "latitudes");
+  return all;
+}
+
 std::vector<double> latitudes_of(const Message& message, long count, bool is_gaussian) {
   const double first = message.number("latitudeOfFirstGridPointInDegrees");
   const double last = message.number("latitudeOfLastGridPointInDegrees");
@@ -208,9 +221,7 @@ std::vector<double> latitudes_of(const Message& message, long count, bool is_gau
     return evenly(first, last, count);
   }
   const double half = message.number("N");
-  demand(half >= 1 && half <= 8000, "Gaussian number");
-  std::vector<double> all(2 * static_cast<std::size_t>(half));
-  demand(codes_get_gaussian_latitudes(static_cast<long>(half), all.data()) == 0, "latitudes");
+  std::vector<double> all = all_gaussian_latitudes(half);
   const double slack = 20 / half;
   std::erase_if(all, [&](double at) {
     return at < std::min(first, last) - slack || at > std::max(first, last) + slack;
@@ -218,6 +229,30 @@ std::vector<double> latitudes_of(const Message& message, long count, bool is_gau
   if (first < last) std::ranges::reverse(all);
   demand(std::ssize(all) == count, "latitudes");
   return all;
+}
+
+Grid reduced_gaussian_of(const Message& message) {
+  constexpr double rounding = 2e-3;  // GRIB 1 has only thousandths of a degree
+  Grid grid{.ring_points = message.numbers("pl")};
+  const std::vector<double>& points = grid.ring_points;
+  demand(!points.empty() && std::ranges::max(points) > 0, "rings");
+  const auto is_set = [&](const char* flag) { return message.find(flag).value_or(0) != 0; };
+  const double half = message.number("N"), all = std::reduce(points.begin(), points.end());
+  const double gap = 360 - std::fmod(message.number("longitudeOfLastGridPointInDegrees") + 360, 360);
+  // Some octahedral grids give the last longitude of a regular one, whose rings are a little shorter.
+  const bool is_whole = static_cast<double>(points.size()) == 2 * half &&
+                        message.number("longitudeOfFirstGridPointInDegrees") == 0 &&
+                        gap < 360 / std::min(std::ranges::max(points), 4 * half) + rounding &&
+                        (message.number("edition") == 1 || message.number("numberOfDataPoints") == all);
+  if (!is_whole || message.number("latitudeOfFirstGridPointInDegrees") <= 0 ||
+      std::ranges::any_of(std::array{"iScansNegatively", "jScansPositively", "jPointsAreConsecutive",
+                                     "alternativeRowScanning"},
+                          is_set))
+    grid.refusal =
+        "its reduced Gaussian grid is a region, or does not run southward and eastward from 0° east, which "
+        "is "
+        "not supported; supply the whole globe in that order, or regrid it";
+  return grid;
 }
 
 // In GRIB 1, ecCodes names the grid only once it has seen the data.
@@ -249,6 +284,11 @@ Bytes read_grid(ByteView question) {
   const Bytes header = wire::decode<Bytes>(question).value();
   const Message message = open_header(header);
   const std::string kind = kind_of_grid(message);
+  if (std::optional<Grid> rings =
+          kind == "reduced_gg" ? reduced_gaussian_of(message) : healpix_grid_of(header)) {
+    rings->coefficients = message.numbers("pv");
+    return wire::encode(*rings);
+  }
   Grid grid;
   if ((kind != "regular_ll" && kind != "regular_gg") ||
       message.find("alternativeRowScanning").value_or(0) != 0) {
@@ -271,8 +311,12 @@ Bytes read_grid(ByteView question) {
   return wire::encode(grid);
 }
 
+Bytes list_gaussian_latitudes(ByteView half) {
+  return wire::encode(all_gaussian_latitudes(static_cast<double>(wire::decode<std::uint64_t>(half).value())));
+}
+
 Bytes decode_field(ByteView bytes) {
-  Message message(codes_handle_new_from_message(nullptr, bytes.data(), bytes.size()));
+  Message message(bytes, true);
   message.set("missingValue", missing_from);
   const std::vector<double> values = message.numbers("values");
   Bytes floats(values.size() * sizeof(float));

@@ -32,14 +32,22 @@ struct Grid {
   bool by_columns = false;                    // latitude varies fastest
   std::vector<double> coefficients;           // of hybrid levels: GRIB's "pv"
   std::string refusal;
+  // A ring grid has one of these two, and neither longitudes nor latitudes.
+  std::vector<double> ring_points;  // of a reduced Gaussian grid: GRIB's "pl"
+  std::uint32_t nside = 0;          // of HEALPix
+  bool is_nested = false, has_winds_along_it = false;
 
   bool operator==(const Grid&) const = default;
-  void serialize(auto& archive) { archive(longitudes, latitudes, by_columns, coefficients, refusal); }
+  void serialize(auto& archive) {
+    archive(longitudes, latitudes, by_columns, coefficients, refusal, ring_points, nside, is_nested,
+            has_winds_along_it);
+  }
 };
 
 // Each is a helper::Task.
-Bytes label_fields(ByteView headers);  // from a vector of Field::header, a vector of Label
-Bytes read_grid(ByteView header);      // from one Field::header, its Grid
-Bytes decode_field(ByteView message);  // its values, as bare floats with NaN where they are missing
+Bytes label_fields(ByteView headers);          // from a vector of Field::header, a vector of Label
+Bytes read_grid(ByteView header);              // from one Field::header, its Grid
+Bytes list_gaussian_latitudes(ByteView half);  // from the std::uint64_t of rings in a hemisphere
+Bytes decode_field(ByteView message);          // its values, as bare floats with NaN where they are missing
 
 }  // namespace tidewright::dataset::grib

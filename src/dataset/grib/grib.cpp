@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "dataset/grib/asking.hpp"
@@ -72,6 +73,21 @@ std::map<std::string, Attribute> time_attributes(const std::vector<Entry>& entri
   return attributes;
 }
 
+// A ring grid has one dimension, and is described by GRIB's keys, as cfgrib names them.
+void add_cells(Array& array, const Grid& grid) {
+  const double cells =
+      12.0 * grid.nside * grid.nside + std::reduce(grid.ring_points.begin(), grid.ring_points.end());
+  array.dimensions.push_back({"values", static_cast<std::uint64_t>(cells)});
+  array.piece.push_back(array.dimensions.back().length);
+  array.attributes["GRIB_gridType"] = Attribute::of(grid.nside > 0 ? "healpix" : "reduced_gg");
+  if (grid.nside == 0) {
+    array.attributes["GRIB_pl"] = {{}, grid.ring_points, Type::f64};
+    return;
+  }
+  array.attributes["GRIB_orderingConvention"] = Attribute::of(grid.is_nested ? "nested" : "ring");
+  array.attributes["GRIB_uvRelativeToGrid"] = Attribute::of(grid.has_winds_along_it ? "1" : "0");
+}
+
 bool is_among(const std::vector<std::string>& variables, const std::string& short_name) {
   return !short_name.empty() && std::ranges::any_of(variables, [&](const std::string& name) {
     return name.substr(0, name.find('@')) == short_name;
@@ -87,7 +103,9 @@ void add_heights_between(double above_m, double up_to_m, Group& group, const std
   std::map<std::array<double, 4>, Entry> added;
   for (const Group* other : named) {
     const auto is_alike = [&](const auto& key) {
-      return grids.at(key).longitudes == grid.longitudes && grids.at(key).latitudes == grid.latitudes;
+      const Grid& its = grids.at(key);
+      return its.longitudes == grid.longitudes && its.latitudes == grid.latitudes &&
+             its.ring_points == grid.ring_points && its.nside == grid.nside;
     };
     if (std::ranges::none_of(other->grids, is_alike)) continue;
     for (const Entry& entry : other->entries) {
@@ -286,6 +304,10 @@ class Messages final : public Container {
     if (auto attributes = level_attributes(label.level_kind, levels.size() > 1)) {
       if (label.level_kind == "hybrid") (*attributes)["GRIB_pv"] = {{}, grid.coefficients, Type::f64};
       add_dimension(array, label.level_kind, levels, std::move(*attributes), false);
+    }
+    if (grid.nside > 0 || !grid.ring_points.empty()) {
+      add_cells(array, grid);
+      return add(std::move(array), {.fields = std::move(group.entries)});
     }
     for (const bool is_x : {grid.by_columns, !grid.by_columns})
       add_dimension(array, is_x ? "longitude" : "latitude", is_x ? grid.longitudes : grid.latitudes,

@@ -385,6 +385,7 @@ class MeshFinder {
 
 bool needs_mesh(const Request& request, Surveys surveys) {
   const Survey &u = *surveys[0], &v = *surveys[1];
+  if (std::ranges::any_of(surveys, [](const auto& one) { return one->rings.has_value(); })) return false;
   return u.curved ||
          (request.staggering ? request.staggering != Staggering::none : !v.curved && shifts_of_axes(u, v));
 }

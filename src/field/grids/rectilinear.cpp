@@ -34,7 +34,10 @@ class Rectilinear final : public Grid {
     return span[0] >= low - slack && span[1] <= high + slack;
   }
 
-  Summary summary() const override { return {"rectilinear A-grid", {ends(0), ends(1)}}; }
+  Summary summary() const override {
+    return {field_.rings ? field_.rings->name() + ", spread over columns" : "rectilinear A-grid",
+            {ends(0), ends(1)}};
+  }
 
   const Kernels& kernels(InstructionSet set) const override { return kernels_for(set); }
 
