@@ -22,11 +22,16 @@ int axis_to_halve(const field::Index& cells, const field::Description& field) {
                                               : std::ranges::max({0, 1, 2}, {}, worth);
 }
 
+// A nested chunk of HEALPix is a diamond, which several rows of bricks need.
+std::size_t slab_bytes_for(const field::Description& field, std::size_t brick_bytes) {
+  return field.rings && field.rings->is_nested ? brick_bytes : brick_bytes / 4;
+}
+
 }  // namespace
 
 LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes, std::size_t threads)
     : bricks_(bricks),
-      source_(bricks, memory_bytes / 4, threads),
+      source_(bricks, slab_bytes_for(bricks.field(), memory_bytes), threads),
       bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)),
       threads_(threads) {}
 
@@ -105,6 +110,11 @@ Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
   load(entry);
   TW_TRY(loading.outcome);
   return entry.values;
+}
+
+bool LocalBricks::has(field::BrickKey key) {
+  const std::scoped_lock lock(mutex_);
+  return by_key_.contains(key);
 }
 
 void LocalBricks::keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots) {

@@ -18,6 +18,7 @@ class LocalBricks final : public field::BrickProvider {
   LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes, std::size_t threads = 1);
 
   Result<field::BrickValues> get(field::BrickKey key) override;
+  bool has(field::BrickKey key);
   // Lets new bricks take the memory of all that are of other members or snapshots.
   void keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots);
   // From now on, a thread that would wait for a brick makes that of a later one of these snapshots instead.

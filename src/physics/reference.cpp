@@ -119,6 +119,8 @@ class Cohort final : public Outlet {
       waiting_.merge(*seeded);
       for (const auto& [place, particles] : *seeded) append(waiting_[place], particles);
     }
+    does_window_fit_ =
+        2 * std::size_t{bricks.count()} * bricks.floats_max() * sizeof(float) <= field_bytes_max;
     // With room for a third snapshot, one thread reads it while the others step.
     reads_ahead_ = steppers.size() > 1 &&
                    3 * std::size_t{bricks.count()} * bricks.floats_max() * sizeof(float) <= field_bytes_max;
@@ -156,11 +158,22 @@ class Cohort final : public Outlet {
     return waiting;
   }
 
+  // If a window's bricks do not all fit, another sweep would load them all again. So particles that have
+  // fallen behind go on while their brick is still here.
+  Waiting::iterator next_in_sweep(LocalBricks& provider, const job::Windows& windows) {
+    const auto ahead = waiting_.lower_bound(swept_to_);
+    return std::find_if(does_window_fit_ ? ahead : waiting_.begin(), ahead, [&](const auto& behind) {
+      return std::ranges::all_of(windows.snapshots(behind.first.first), [&](std::uint32_t snapshot) {
+        return provider.has({member_, snapshot, behind.first.second});
+      });
+    });
+  }
+
   // Window by window. Within one, in sweeps, so that a brick's particles gather before its next turn.
   void work(Stepper& stepper, LocalBricks& provider, const job::Windows& windows) {
     std::unique_lock lock(mutex_);
     while (outcome_ && (busy_ > 0 || !waiting_.empty())) {
-      auto next = waiting_.lower_bound(swept_to_);
+      auto next = next_in_sweep(provider, windows);
       if (next == waiting_.end() || next->first.first != swept_to_.first) next = waiting_.begin();
       if (next == waiting_.end() || next->first.first != swept_to_.first) {
         if (busy_ > 0) {
@@ -237,7 +250,7 @@ class Cohort final : public Outlet {
   Rows rows_;
   const std::size_t visit_bytes_max_;
 
-  bool reads_ahead_ = false, owns_bricks_ = true;
+  bool does_window_fit_ = true, reads_ahead_ = false, owns_bricks_ = true;
 
   std::mutex mutex_;  // for all that follows
   std::condition_variable changed_;
