@@ -101,10 +101,14 @@ def points_of(message):
     return eccodes.codes_get_array(message, "longitudes"), eccodes.codes_get_array(message, "latitudes")
 
 
-def write_grib(path, grid, flow=noise, packing="grid_simple", levels=LEVELS, **keys):
+def write_grib(path, grid, flow=noise, **keys):
+    return write_values(path, grid, flow(*points_of(grid)), **keys)
+
+
+def write_values(path, grid, fields, packing="grid_simple", levels=LEVELS, **keys):
     """The `keys` are set last, so they may make nonsense of it. NaN goes into a bitmap."""
     with path.open("wb") as file:
-        for name, values in flow(*points_of(grid)).items():
+        for name, values in fields.items():
             message = eccodes.codes_clone(grid)
             set_keys(message, shortName=name, dataDate=20200101, bitmapPresent=int(np.isnan(values).any()))
             set_keys(message, bitsPerValue=24, values=np.nan_to_num(values, nan=9999), packingType=packing, **keys)

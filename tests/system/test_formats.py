@@ -366,9 +366,9 @@ def test_grib_of_both_editions_across_the_meridian(tmp_path):
 
 @pytest.mark.parametrize("along_grid", [0, 1])
 def test_the_refusal_of_a_rotated_grib_grid_says_whether_its_winds_must_be_turned(tmp_path, along_grid):
-    (tmp_path / "a.grib").write_bytes(b"".join(grib_messages(WINDS, gridType="rotated_ll", uvRelativeToGrid=along_grid)))
+    (tmp_path / "a.grib").write_bytes(b"".join(grib_messages(WINDS, gridType="stretched_ll", uvRelativeToGrid=along_grid)))
     message = tidewright("describe", write_job(tmp_path, WINDS, source="grib", files=["a.grib"]), expect=2).stderr
-    assert "rotated_ll" in message and ("`cdo remapbil` does not turn them" in message) == along_grid
+    assert "stretched_ll" in message and ("`cdo remapbil` does not turn them" in message) == along_grid
 
 
 def test_grib_on_a_gaussian_grid(tmp_path):

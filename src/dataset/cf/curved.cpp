@@ -348,6 +348,9 @@ bool Curved::has_the_points_of(const Curved& other) const {
 Result<std::optional<Curved>> find_curved(const Variable& variable) {
   TW_TRY(refuse_moving_grid(variable));
   const Request& request = variable.request();
+  if (request.format == field::Format::grib && variable.array().has("grid_mapping") &&
+      (request.ignore_projection || !request.projection.empty()))
+    return variable.refuse("GRIB gives its projection or its pole; leave out [field] projection");
   const Array* along_x = variable.coordinate(x);
   const std::string units = along_x ? variable.units_of(*along_x) : "";
   Curved curved{.mapping = find_mapping(variable),

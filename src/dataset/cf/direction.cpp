@@ -234,6 +234,13 @@ std::string sign_of_another_grid(const Array& array, const std::string& toward, 
 Direction of_horizontal(const Variable& variable, const Survey& found, const Producers& producers) {
   const Array& array = variable.array();
   Direction direction{toward_by(array.text("standard_name")), "its standard_name"};
+  if (variable.request().format == field::Format::grib && array.has("grid_mapping")) {
+    // The standard_name is from a table of parameters, and tells only which component it is.
+    const bool is_u = direction.toward.empty() ? array.name == variable.request().wind[0]
+                                               : is_any_of(direction.toward, {"east", "x"});
+    return {array.text("GRIB_uvRelativeToGrid") == "1" ? (is_u ? "x" : "y") : (is_u ? "east" : "north"),
+            "its uvRelativeToGrid"};
+  }
   const auto tool = std::ranges::find_if(producers, [](auto& one) { return one->calls_any_wind_eastward; });
   // A model's convention holds on its own grid, which a tool may have left.
   const Direction usual =

@@ -11,6 +11,7 @@
 
 #include "base/deferred.hpp"
 #include "base/own_files.hpp"
+#include "dataset/grib/conformal.hpp"
 #include "dataset/grib/healpix.hpp"
 #include "dataset/helper.hpp"
 
@@ -255,10 +256,69 @@ Grid reduced_gaussian_of(const Message& message) {
   return grid;
 }
 
+// Says whether the message has them whole.
+bool read_earth(const Message& message, ConformalMap& map) {
+  const bool is_oblate = message.find("earthIsOblate") == 1;
+  map.major = message.find(is_oblate ? "earthMajorAxisInMetres" : "radius").value_or(0);
+  map.minor = message.find(is_oblate ? "earthMinorAxisInMetres" : "radius").value_or(0);
+  return map.minor > 6.3e6 && map.minor <= map.major && map.major < 6.4e6;
+}
+
+// These two say what keeps the grid from being read, if anything does.
+std::string read_map(const Message& message, bool is_polar, std::array<long, 2> counts, Grid& grid) {
+  constexpr int southern = 0x80, bipolar = 0x40;
+  constexpr double cell_slack = 0.1;
+  const auto centre = static_cast<int>(message.number("projectionCentreFlag"));
+  const std::optional<double> measured_at =
+      message.number("edition") == 2 ? message.find("LaDInDegrees") : std::nullopt;
+  ConformalMap map{.meridian = message.number(is_polar ? "orientationOfTheGridInDegrees" : "LoVInDegrees"),
+                   .is_polar = is_polar};
+  if (!read_earth(message, map)) return "does not give the size of the Earth";
+  if ((centre & bipolar) != 0) return "is bipolar";
+  if (is_polar) {
+    const double parallel = message.number("edition") == 2 ? message.number("LaDInDegrees") : 60;
+    if (parallel < 0 && (centre & southern) == 0)
+      return "is centred on the north pole, but measured in the south";
+    map.parallels.fill((centre & southern) != 0 ? -std::abs(parallel) : parallel);
+  } else {
+    map.parallels = {message.number("Latin1InDegrees"), message.number("Latin2InDegrees")};
+    // Most writers leave this one 0.
+    if (const double pole = message.find("latitudeOfSouthernPoleInDegrees").value_or(0);
+        pole != 0 && std::abs(pole) < 90)
+      return "is oblique";
+  }
+  if (map.parallels[0] + map.parallels[1] == 0 ||
+      std::max(std::abs(map.parallels[0]), std::abs(map.parallels[1])) > 90)
+    return "has impossible standard parallels";
+  // GRIB's manual measures the spacing at LaD, and ecCodes on the map.
+  if (!is_polar && measured_at &&
+      !(std::abs(map.scale_at(*measured_at) - 1) * static_cast<double>(std::ranges::max(counts)) <
+        cell_slack))
+    return "has a spacing that is in doubt, as its LaD is not a standard parallel";
+  const std::array first = map.place_of(message.number("longitudeOfFirstGridPointInDegrees"),
+                                        message.number("latitudeOfFirstGridPointInDegrees"));
+  const std::array steps{message.number("DxInMetres") * (message.number("iScansNegatively") != 0 ? -1 : 1),
+                         message.number("DyInMetres") * (message.number("jScansPositively") != 0 ? 1 : -1)};
+  demand(std::isfinite(first[0] + first[1]) && steps[0] * steps[1] != 0, "map");
+  for (int a = 0; a < 2; ++a)
+    (a == 0 ? grid.longitudes : grid.latitudes) =
+        evenly(first[a], first[a] + steps[a] * static_cast<double>(counts[a] - 1), counts[a]);
+  grid.projection = map.for_proj();
+  return {};
+}
+
+std::string read_pole(const Message& message, Grid& grid) {
+  grid.pole = {std::remainder(message.number("longitudeOfSouthernPoleInDegrees") + 180, 360),
+               -message.number("latitudeOfSouthernPoleInDegrees")};
+  return message.number("angleOfRotationInDegrees") == 0 ? "" : "is turned about its own pole";
+}
+
 // In GRIB 1, ecCodes names the grid only once it has seen the data.
 std::string kind_of_grid(const Message& message) {
   if (message.number("edition") == 2) return message.text("gridType");
   const double type = message.find("dataRepresentationType").value_or(255);
+  for (const auto& [number, name] : {std::pair{3, "lambert"}, {5, "polar_stereographic"}, {10, "rotated_ll"}})
+    if (type == number) return name;
   if (type != 0 && type != 4) return fmt::format("of type {}", type);
   return fmt::format("{}_{}", message.find("Ni") ? "regular" : "reduced", type == 0 ? "ll" : "gg");
 }
@@ -290,10 +350,12 @@ Bytes read_grid(ByteView question) {
     return wire::encode(*rings);
   }
   Grid grid;
-  if ((kind != "regular_ll" && kind != "regular_gg") ||
+  const bool is_map = kind == "lambert" || kind == "polar_stereographic",
+             is_rotated = kind == "rotated_ll" && message.find("Ni");
+  if ((kind != "regular_ll" && kind != "regular_gg" && !is_map && !is_rotated) ||
       message.find("alternativeRowScanning").value_or(0) != 0) {
     grid.refusal = fmt::format(
-        "its grid ({}) is a map projection, or is not in even rows, which is not supported yet; regrid it to "
+        "its grid ({}) is of a kind that is not supported, or its rows run both ways; regrid it to "
         "longitude and latitude, as `cdo remapbil` does, after turning any winds along it to east and north",
         kind);
     if (message.find("uvRelativeToGrid") == 1)
@@ -302,10 +364,25 @@ Bytes read_grid(ByteView question) {
           "`wgrib2 -new_grid_winds earth -new_grid latlon ...` does both";
     return wire::encode(grid);
   }
-  const double columns = message.number("Ni"), rows = message.number("Nj");
+  const double columns = message.number(is_map ? "Nx" : "Ni"), rows = message.number(is_map ? "Ny" : "Nj");
   demand(columns >= 1 && columns <= points_max && rows >= 1 && rows <= points_max, "size");
-  grid.longitudes = longitudes_of(message, static_cast<long>(columns));
-  grid.latitudes = latitudes_of(message, static_cast<long>(rows), kind == "regular_gg");
+  const std::array counts{static_cast<long>(columns), static_cast<long>(rows)};
+  if (!is_map) {
+    grid.longitudes = longitudes_of(message, counts[0]);
+    grid.latitudes = latitudes_of(message, counts[1], kind == "regular_gg");
+  }
+  if (is_map || is_rotated) {
+    constexpr int along_the_grid = 0x08, staggered = 0x0f;
+    std::string flaw = is_map ? read_map(message, kind != "lambert", counts, grid) : read_pole(message, grid);
+    if ((static_cast<int>(message.number("scanningMode")) & staggered) != 0) flaw = "is staggered";
+    if (!flaw.empty())
+      grid.refusal = fmt::format(
+          "its grid ({}) {}, which is not supported; correct its keys, as `grib_set` can, or regrid it after "
+          "turning any winds along it to east and north",
+          kind, flaw);
+    grid.has_winds_along_it =
+        (static_cast<int>(message.number("resolutionAndComponentFlags")) & along_the_grid) != 0;
+  }
   grid.by_columns = message.number("jPointsAreConsecutive") != 0;
   grid.coefficients = message.numbers("pv");
   return wire::encode(grid);

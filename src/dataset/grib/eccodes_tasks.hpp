@@ -36,11 +36,14 @@ struct Grid {
   std::vector<double> ring_points;  // of a reduced Gaussian grid: GRIB's "pl"
   std::uint32_t nside = 0;          // of HEALPix
   bool is_nested = false, has_winds_along_it = false;
+  // With one of these two, the longitudes and latitudes are a map's x and y in metres, or are rotated ones.
+  std::string projection;    // for PROJ
+  std::vector<double> pole;  // the longitude and latitude of the grid's north pole
 
   bool operator==(const Grid&) const = default;
   void serialize(auto& archive) {
     archive(longitudes, latitudes, by_columns, coefficients, refusal, ring_points, nside, is_nested,
-            has_winds_along_it);
+            has_winds_along_it, projection, pole);
   }
 };
 

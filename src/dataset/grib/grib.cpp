@@ -255,6 +255,28 @@ class Messages final : public Container {
         {Bytes(values.begin(), values.end())});
   }
 
+  void add_axes(Array& array, const Grid& grid) {
+    for (const bool is_x : {grid.by_columns, !grid.by_columns}) {
+      std::string what = is_x ? "longitude" : "latitude", units = is_x ? "degrees_east" : "degrees_north";
+      if (!grid.projection.empty()) what = is_x ? 'x' : 'y', units = 'm';
+      if (!grid.pole.empty()) what = is_x ? "rlon" : "rlat", units = "degrees";
+      add_dimension(array, what, is_x ? grid.longitudes : grid.latitudes,
+                    texts({{"axis", is_x ? "X" : "Y"}, {"units", units}}), true);
+    }
+    if (grid.projection.empty() && grid.pole.empty()) return;
+    Array mapping{.name = "mapping of " + array.name};
+    mapping.attributes =
+        texts({{"grid_mapping_name", grid.pole.empty() ? "conformal" : "rotated_latitude_longitude"},
+               {"proj4", grid.projection}});
+    if (!grid.pole.empty()) {
+      mapping.attributes["grid_north_pole_longitude"] = {{}, {grid.pole[0]}, Type::f64};
+      mapping.attributes["grid_north_pole_latitude"] = {{}, {grid.pole[1]}, Type::f64};
+    }
+    array.attributes.merge(texts(
+        {{"grid_mapping", mapping.name}, {"GRIB_uvRelativeToGrid", grid.has_winds_along_it ? "1" : "0"}}));
+    add(std::move(mapping));
+  }
+
   void add_array(const std::string& name, Group group, const Grids& grids) {
     const Label& label = group.label;
     const Grid& grid = grids.at(*group.grids.begin());
@@ -309,10 +331,7 @@ class Messages final : public Container {
       add_cells(array, grid);
       return add(std::move(array), {.fields = std::move(group.entries)});
     }
-    for (const bool is_x : {grid.by_columns, !grid.by_columns})
-      add_dimension(array, is_x ? "longitude" : "latitude", is_x ? grid.longitudes : grid.latitudes,
-                    texts({{"axis", is_x ? "X" : "Y"}, {"units", is_x ? "degrees_east" : "degrees_north"}}),
-                    true);
+    add_axes(array, grid);
     add(std::move(array), {.fields = std::move(group.entries)});
   }
 

@@ -70,6 +70,13 @@ class MeshFinder {
 
  private:
   Result<Staggering> find_staggering() const {
+    if (request_.format == field::Format::grib && u_.curved && !u_.curved->mapping.empty()) {
+      if (!shifts_of_axes(u_, v_) && request_.staggering.value_or(Staggering::none) == Staggering::none)
+        return Staggering::none;
+      return u_.refuse(
+          "GRIB's winds on a staggered map or rotated grid are not supported; interpolate them to the same "
+          "points, and leave out [field] staggering");
+    }
     if (request_.staggering) return *request_.staggering;
     const auto padding = points_.sgrid_shifts();
     if (u_.dimension_names[0] == "xi_u" && v_.dimension_names[1] == "eta_v" &&
