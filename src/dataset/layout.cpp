@@ -19,6 +19,8 @@ constexpr std::uint64_t bucket_pieces_max = 16;  // in a slab, since each may ta
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
 // A larger piece is cut into bands, so that a small cache can keep just what the particles are near.
 constexpr std::uint64_t slab_bytes_max = 4 * MiB, band_bytes = 512 * KiB;
+// A ring grid's piece keeps its levels together if it can, since they share the work of finding the rings.
+constexpr std::uint64_t ring_cells_min = 1 << 16;
 // A smaller slab costs more to ask for and to keep than its values do, however many times its piece holds.
 constexpr std::uint64_t slab_values_min = 256;
 // A variable without levels is the same at all of them.
@@ -111,6 +113,11 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   Shape slab = unit;
   for (std::size_t d = 0; d < slab.size(); ++d)
     if (!is_space(d)) slab[d] = 1;
+  if (const int cells = dimension[0];
+      cells >= 0 && dimension[1] < 0 && values_in(slab) > slab_bytes_max / sizeof(float))
+    slab[cells] =
+        part_of(slab[cells], lengths[cells],
+                std::max(ring_cells_min, band_bytes / sizeof(float) * slab[cells] / values_in(slab)));
   if (values_in(slab) > slab_bytes_max / sizeof(float)) slab = cut(slab, lengths, band_bytes / sizeof(float));
 
   field::Layout layout{dimension};

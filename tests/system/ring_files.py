@@ -54,7 +54,10 @@ def dataset(values, cell="cell", **attributes):
 
     axes = {"time": ("time", HOURS, {"units": "hours since 2020-01-01"}), "level": ("level", LEVELS, {"units": "hPa"})}
     return xr.Dataset(
-        {name: ((*axes, cell), everywhere(sheet), {"units": UNITS[name]} | attributes) for name, sheet in values.items()},
+        {
+            name: ((*axes, cell), everywhere(sheet), {"units": UNITS[name]} | attributes)
+            for name, sheet in values.items()
+        },
         axes,
     )
 
@@ -135,5 +138,6 @@ def as_cdo_writes(grid, flow=noise):
     keys |= {"latitudes": "lat", "reduced_points": "reduced_points"}
     data = dataset(flow(lon, lat), "rgrid", **{f"CDI_grid_{key}": value for key, value in keys.items()})
     return data.assign_coords(
-        lat=("lat", np.unique(lat)[::-1], {"units": "degrees_north"}), reduced_points=eccodes.codes_get_array(grid, "pl")
+        lat=("lat", np.unique(lat)[::-1], {"units": "degrees_north"}),
+        reduced_points=eccodes.codes_get_array(grid, "pl"),
     )

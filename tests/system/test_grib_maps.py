@@ -10,7 +10,7 @@ import xarray as xr
 from ring_files import RADIUS, set_keys, unit, write_grib
 
 SPHERES = {1: "+R=6367470", 2: "+R=6371229"}
-COLUMNS, ROWS = 61, 50
+COLUMNS, ROWS = 221, 200
 
 
 def lambert(meridian, first, second):
@@ -37,8 +37,8 @@ class Grid:
         text, keys, measured_at = kind
         is_map = measured_at is not None
         self.proj = pyproj.Proj(f"{text} {earth or SPHERES[edition] if is_map else f'+R={180 / np.pi}'}")
-        self.step = 50_000 if is_map else 0.5
-        corner = -np.multiply(ways, [COLUMNS / 2 - shift, ROWS / 2 - 0.25]) * self.step
+        self.step = 12_500 if is_map else 0.125
+        corner = -np.multiply(ways, [COLUMNS / 2 - 0.1 - shift, ROWS / 2 - 0.2]) * self.step
         first = np.round(self.proj(*corner, inverse=True), 3) if is_map else corner
         corner = self.proj(*first) if is_map else corner
         x, y = (corner[a] + ways[a] * self.step * np.arange(count) for a, count in enumerate([COLUMNS, ROWS]))
@@ -72,7 +72,10 @@ class Grid:
     def point_by_point(self, along_grid):
         """As a Dataset that has each point's place, and no projection."""
         order = np.lexsort([self.x, self.y]).reshape(ROWS, COLUMNS)
-        places = {"lon": ("cell", self.lon, {"units": "degrees_east"}), "lat": ("cell", self.lat, {"units": "degrees_north"})}
+        places = {
+            "lon": ("cell", self.lon, {"units": "degrees_east"}),
+            "lat": ("cell", self.lat, {"units": "degrees_north"}),
+        }
         return rings.dataset(self.winds(along_grid)).assign_coords(places).isel(cell=xr.Variable(["y", "x"], order))
 
     def write(self, path, along_grid, names="uvw", **keys):
@@ -81,7 +84,7 @@ class Grid:
         return rings.write_values(path, self.message, chosen, resolutionAndComponentFlags=flags, **keys)
 
     def trace(self, field, **keys):
-        lon, lat = self.proj(*np.random.default_rng(1).uniform(-6, 6, (2, 50)) * self.step, inverse=True)
+        lon, lat = self.proj(*np.random.default_rng(1).uniform(-24, 24, (2, 50)) * self.step, inverse=True)
         seeds = {"x": lon, "y": lat, "z": 500.0}
         return tw.trace(tw.rk4, field, seeds, runtime="6h", step="10min", progress=False, **keys)
 
@@ -112,8 +115,9 @@ def test_a_rotation_with_the_winds_either_way(tmp_path, name):
         lon, lat, z = path.lon.values, path.lat.values, path.z.values
         plain = grid.trace(grid.point_by_point(along_grid), wind_along="grid" if along_grid else "east and north")
         assert RADIUS * abs(unit(lon, lat) - unit(plain.lon.values, plain.lat.values)).max() < 1
+        # After 850 km. On any mesh, winds along it fare worse near a pole, and on an ellipsoid's map.
         errors = unit(lon[:, -1], lat[:, -1]) - rings.rotated(lon[:, 0], lat[:, 0], 21600)
-        assert RADIUS * np.linalg.norm(errors, axis=1).max() < 400  # after 850 km, in cells of 50
+        assert RADIUS * np.linalg.norm(errors, axis=1).max() < (1000 if along_grid else 25)
         np.testing.assert_allclose(z[:, -1], 500 + 216 * rings.OMEGA, atol=1e-3)
 
 

@@ -73,7 +73,10 @@ def test_each_column_lies_between_the_points_that_eccodes_gives(tmp_path, name):
     def along(row, values, turning):
         ring = np.flatnonzero(lat.round(10) == row)
         ring = ring[np.argsort(lon[ring])]
-        around, angle = np.r_[lon[ring] - 360, lon[ring], lon[ring] + 360], turning * np.radians(np.sin(np.radians(row)))
+        around, angle = (
+            np.r_[lon[ring] - 360, lon[ring], lon[ring] + 360],
+            turning * np.radians(np.sin(np.radians(row))),
+        )
         return np.interp(columns, around, np.tile(values[ring], 3) * np.exp(angle * around)) * np.exp(-angle * columns)
 
     np.testing.assert_allclose(got.warmth, np.ravel([along(row, values["t"], 0) for row in rows]), atol=1e-4)
@@ -98,6 +101,9 @@ HEALPIX_FORMS = {
     "cells first": lambda _: healpix(8).transpose("cell", ...),
     "ring order, levels last": lambda _: healpix(8, "ring").transpose(..., "level"),
     "nextgems": lambda _: healpix(8, healpix_nside=8, healpix_order="nest").rename(cell="ncells"),
+    "icon's levels": lambda _: healpix(8).assign_coords(
+        level=healpix(8).level.assign_attrs(standard_name="height", long_name="generalized_height", positive="up")
+    ),
     "crs along time": lambda _: unmarked(healpix(8)).assign_coords(crs=("time", [np.nan] * 3, healpix(8).crs.attrs)),
     "index": lambda _: healpix(8).assign_coords(cell=("cell", np.arange(768), {"standard_name": "healpix_index"})),
     "xdggs": lambda _: unmarked(healpix(8)).assign_coords(
@@ -106,7 +112,11 @@ HEALPIX_FORMS = {
     "grib": lambda at: write_grib(at / "w.grib", healpix_message(8), packing="grid_ccsds"),
     "grib that eccodes unpacks": lambda at: write_grib(at / "w.grib", healpix_message(8, "ring"), packing="grid_ieee"),
     "destination earth": lambda at: write_grib(
-        at / "w.grib", healpix_message(8), productionStatusOfProcessedData=12, setLocalDefinition=1, dataset="climate-dt"
+        at / "w.grib",
+        healpix_message(8),
+        productionStatusOfProcessedData=12,
+        setLocalDefinition=1,
+        dataset="climate-dt",
     ),
 }
 
@@ -186,7 +196,11 @@ def rough_job(request, tmp_path_factory):
     """No two values are alike, and particles are from pole to pole."""
     folder = tmp_path_factory.mktemp("rings")
     is_nested = request.param == "nested"
-    data = healpix(128, flow=rings.rotation) if is_nested else rings.as_cfgrib_opens(gaussian_message("O160"), rings.rotation)
+    data = (
+        healpix(128, flow=rings.rotation)
+        if is_nested
+        else rings.as_cfgrib_opens(gaussian_message("O160"), rings.rotation)
+    )
     for values in data.values():
         values.values *= np.random.default_rng(4).uniform(0.5, 1.5, values.shape)
     saved(data, folder / "w.zarr", chunks=(1, 2, 4**6 if is_nested else 10_000))

@@ -98,3 +98,11 @@ def test_a_regridded_field_is_not_taken_for_the_healpix_that_it_still_names():
     data = healpix(4).isel(cell=xr.DataArray(np.tile(np.arange(192), (48, 1)), axes, ["lat", "lon"]))
     clean = xr.Dataset({name: (data.u.dims, data[name].values, {"units": "m/s"}) for name in "uv"}, data.coords)
     assert trace(data).lon.equals(trace(clean.drop_vars("crs")).lon)
+
+
+def test_on_trust_cells_that_were_reordered_and_have_no_coordinate():
+    moved = healpix(4).roll(cell=5)
+    sound = healpix(4, flow=lambda lon, lat: rings.noise(np.roll(lon, 5), np.roll(lat, 5)))
+    assert moved.identical(sound)
+    with pytest.raises(tw.BadInput, match="is 187 at cell 0"):
+        trace(indexed().roll(cell=5, roll_coords=True))
