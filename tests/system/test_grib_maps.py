@@ -7,7 +7,7 @@ import pytest
 import ring_files as rings
 import tidewright as tw
 import xarray as xr
-from ring_files import RADIUS, set_keys, unit, write_grib
+from ring_files import RADIUS, set_keys, unit
 
 SPHERES = {1: "+R=6367470", 2: "+R=6371229"}
 COLUMNS, ROWS = 221, 200

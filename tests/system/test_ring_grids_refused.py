@@ -40,6 +40,8 @@ DATASETS = {
     "two cells swapped": (lambda: indexed().isel(cell=np.r_[:100, 101, 100, 102:192]), {}, "is 101 at cell 100"),
     "ellipsoid": (lambda: healpix(4, indexing_scheme="nested", inverse_flattening=298.3), {}, "ellipsoid"),
     "along the faces": (lambda: with_attributes(healpix(4), standard_name="x_wind"), {}, "turn the winds"),
+    "said to be along them": (lambda: healpix(4), {"wind_along": "grid"}, "along HEALPix's faces"),
+    "another reduced grid": (lambda: with_attributes(gaussian(), GRIB_gridType="reduced_ll"), {}, "reduced_ll"),
     "staggered": (lambda: healpix(4), {"staggering": "nemo"}, "leave out staggering"),
     "no lengths": (lambda: with_attributes(gaussian(), GRIB_pl="lost"), {}, "points in each ring"),
     "gaussian region": (lambda: gaussian().isel(values=slice(999)), {}, "region of one"),

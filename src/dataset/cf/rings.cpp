@@ -134,6 +134,8 @@ Result<> read_healpix(const Variable& variable, Survey& found) {
     TW_TRY(check_size(variable, *witness));
     TW_TRY(check_sphere(variable, *witness));
   }
+  if (variable.request().along_grid == true)
+    return variable.refuse("winds along HEALPix's faces are not supported; turn them to east and north, and correct [field] wind_along");
   const std::uint64_t nside = nside_of(cells.length);
   if (nside == 0 || (order->is_nested && !std::has_single_bit(nside)))
     return variable.refuse(
@@ -240,7 +242,10 @@ std::optional<int> find_cells(const Variable& variable) {
   return candidates.size() == 1 ? std::optional(candidates[0]) : std::nullopt;
 }
 
-std::string hint_at_healpix(const Variable& variable) {
+std::string hint_at_rings(const Variable& variable) {
+  const Array* mapping = variable.container().find(variable.array().text("grid_mapping"));
+  if (const std::string kind = mapping ? mapping->text("grid_mapping_name") : kind_in_grib(variable.array()); kind.starts_with("reduced"))
+    return fmt::format(". Its reduced grid is given as \"{}\", which is not supported", kind);
   for (const Dimension& along : variable.array().dimensions)
     if (const Role role = variable.role_of(along);
         nside_of(along.length) > 0 && (role <= y || role == unknown))

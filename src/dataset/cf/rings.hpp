@@ -12,8 +12,8 @@ struct Survey;
 // the headers, and no Variable::find_roles().
 std::optional<int> find_cells(const Variable& variable);
 
-// What to add to the refusal of a variable with one horizontal dimension, if that could be HEALPix's.
-std::string hint_at_healpix(const Variable& variable);
+// What to add to the refusal of a variable with one horizontal dimension, if that could be a ring grid's.
+std::string hint_at_rings(const Variable& variable);
 
 // For a variable with such a dimension: sets the rings, and the axes of x and y that they are spread over.
 Result<> read_rings(const Variable& variable, Survey& found);

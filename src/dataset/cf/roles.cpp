@@ -124,7 +124,7 @@ Result<> Variable::find_roles(std::optional<int> cells) {
   TW_TRY(assign_left_over(std::move(left_over), cells.has_value()));
   if (!cells && (dimensions_[x] < 0 || dimensions_[y] < 0))
     return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid" +
-                  hint_at_healpix(*this));
+                  hint_at_rings(*this));
   return {};
 }
 

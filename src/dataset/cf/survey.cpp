@@ -39,7 +39,7 @@ Result<> refuse_unstructured(const Variable& variable) {
   return variable.refuse(
       "it is on an unstructured mesh, which is not supported; interpolate it to a grid fine enough for the "
       "coasts, and set [field] land = \"still\"" +
-      hint_at_healpix(variable));
+      hint_at_rings(variable));
 }
 
 Result<> refuse_faces(const Variable& variable) {
