@@ -128,6 +128,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Questions go to the nodes, and their state travels with them](questions-on-the-nodes.md)
 - [Positions stay in longitude and latitude, and a C-grid's step is taken in index space](meshes.md)
 - [Nodes read the mesh whole, and PROJ runs only at submit](where-a-mesh-comes-from.md)
+- [Rings are spread over columns as a brick is filled](ring-grids.md)
 - [Python physics is data that the engine interprets](python-physics.md)
 - [The step, the modules and the seeds are chosen on evidence](steps-modules-and-seeds.md)
 - [The program chooses the wind, and Python asks it](the-wind-and-datasets.md)

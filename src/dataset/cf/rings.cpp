@@ -135,7 +135,9 @@ Result<> read_healpix(const Variable& variable, Survey& found) {
     TW_TRY(check_sphere(variable, *witness));
   }
   if (variable.request().along_grid == true)
-    return variable.refuse("winds along HEALPix's faces are not supported; turn them to east and north, and correct [field] wind_along");
+    return variable.refuse(
+        "winds along HEALPix's faces are not supported; turn them to east and north, and correct [field] "
+        "wind_along");
   const std::uint64_t nside = nside_of(cells.length);
   if (nside == 0 || (order->is_nested && !std::has_single_bit(nside)))
     return variable.refuse(
@@ -244,7 +246,8 @@ std::optional<int> find_cells(const Variable& variable) {
 
 std::string hint_at_rings(const Variable& variable) {
   const Array* mapping = variable.container().find(variable.array().text("grid_mapping"));
-  if (const std::string kind = mapping ? mapping->text("grid_mapping_name") : kind_in_grib(variable.array()); kind.starts_with("reduced"))
+  if (const std::string kind = mapping ? mapping->text("grid_mapping_name") : kind_in_grib(variable.array());
+      kind.starts_with("reduced"))
     return fmt::format(". Its reduced grid is given as \"{}\", which is not supported", kind);
   for (const Dimension& along : variable.array().dimensions)
     if (const Role role = variable.role_of(along);
