@@ -49,7 +49,7 @@ Debian's ecCodes lacks HEALPix's template, and then cannot name a message's para
 ## GRIB's maps
 
 Lambert, polar and rotated grids are given CF's axes and mapping, and become meshes. Eight real files put their points within a metre of ecCodes's.
-The first point is projected by a formula, since nodes index the files and have no PROJ. For a southern polar map in GRIB 1 we follow the WMO, and measure at 60° south, where ecCodes gives other points.
+The first point is projected by a formula, since nodes index the files and have no PROJ. [NCEP's GRIB 1 has its own sphere](bugs/bug-rings-01-nceps-sphere.md), and [a southern polar map in GRIB 1 is refused](bugs/bug-rings-02-southern-maps-in-grib-1.md).
 
 We expected a rotation of 850 km to end within 50 m, and were wrong. Winds along any mesh are off by 1 to 3 km near a pole in cells of 50 km, and by 300 to 500 m in cells of 12.5.
 Along an ellipsoid's map, 600 to 900 m remain in the finer cells, probably since its axes are not at right angles on our sphere. The same points in NetCDF give the same paths.

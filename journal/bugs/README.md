@@ -262,6 +262,9 @@ Worst class first. Each entry names its test in full.
 | [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | fixed |
 | [science-50](bug-science-50-a-crash-on-a-fill-value-ends-another-particle.md) | a step that crashes on a fill value ends another particle too | wrong answer | `system/test_turns.py` | fixed |
 | [science-51](bug-science-51-a-lanes-object-keeps-a-fill-value.md) | a fill value that a lane's object keeps goes unnoticed | wrong answer | `system/test_turns.py` | fixed |
+| [rings-01](bug-rings-01-nceps-sphere.md) | NCEP's maps in GRIB 1 are drawn on too small a sphere | wrong answer | `system/test_grib_maps.py` | fixed |
+| [rings-02](bug-rings-02-southern-maps-in-grib-1.md) | a southern polar map in GRIB 1 may be turned half round | wrong answer | `system/test_grib_maps.py` | fixed |
+| [rings-03](bug-rings-03-unheard-evidence-of-order.md) | HEALPix is traced in an order that its file contradicts | wrong answer | `system/test_ring_grids_refused.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |

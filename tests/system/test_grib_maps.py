@@ -97,7 +97,8 @@ GRIDS = {
     "westward, by columns": (lambert(15, 63, 63), {"ways": (-1, 1), "by_columns": True}),
     "arctic": (polar(249, 60), {}),
     "true at the pole": (polar(20, 90), {}),
-    "antarctic, in grib 1": (polar(100, -60), {"edition": 1}),
+    "arctic, in grib 1": (polar(100, 60), {"edition": 1}),
+    "antarctic": (polar(100, -60), {}),
     "antarctic, on an ellipsoid": (polar(0, -71), {"earth": "+ellps=WGS84", "ways": (1, -1)}),
     "cosmo": (rotated(10, -40), {}),
     "rotated over the pole, in grib 1": (rotated(-115, -2), {"edition": 1, "ways": (1, -1)}),
@@ -108,7 +109,7 @@ GRIDS = {
 def test_a_rotation_with_the_winds_either_way(tmp_path, name):
     kind, options = GRIDS[name]
     grid = Grid(kind, **options)
-    if "ways" not in options and name != "antarctic, in grib 1":  # ecCodes measures that at 60° north
+    if "ways" not in options:
         assert RADIUS * abs(unit(*rings.points_of(grid.message)) - unit(grid.lon, grid.lat)).max() < 5
     for along_grid in False, True:
         path = grid.trace(grid.write(tmp_path / f"{along_grid}.grib", along_grid))
@@ -119,6 +120,24 @@ def test_a_rotation_with_the_winds_either_way(tmp_path, name):
         errors = unit(lon[:, -1], lat[:, -1]) - rings.rotated(lon[:, 0], lat[:, 0], 21600)
         assert RADIUS * np.linalg.norm(errors, axis=1).max() < (1000 if along_grid else 25)
         np.testing.assert_allclose(z[:, -1], 500 + 216 * rings.OMEGA, atol=1e-3)
+
+
+def test_nceps_grid_212_in_grib_1_has_its_published_corners(tmp_path):
+    message = eccodes.codes_grib_new_from_samples("regular_ll_pl_grib1")
+    keys = {"centre": 7, "table2Version": 2, "gridType": "lambert"} | lambert(265, 25, 25)[1]
+    keys |= {"Ni": 185, "Nj": 129, "DxInMetres": 40635, "DyInMetres": 40635, "scanningMode": 64}
+    keys |= {"longitudeOfFirstGridPointInDegrees": 226.541, "latitudeOfFirstGridPointInDegrees": 12.19}
+    rows, columns = np.indices((129, 185), float).reshape(2, -1)
+    set_keys(message, deleteLocalDefinition=1, **keys, values=rows)
+    field = rings.write_values(tmp_path / "w.grib", message, {"u": columns, "v": rows})
+
+    @tw.physics(column=0.0, row=0.0)
+    def sample(p, field, dt):
+        p.column, p.row = field.u(p), field.v(p)
+
+    just_inside = [(-49.385 - 0.007, 57.290 - 0.003, 500), (-65.091 - 0.003, 14.335 + 0.004, 500)]
+    got = tw.trace(sample, field, just_inside, runtime="1h", step="1h", progress=False).isel(obs=-1)
+    np.testing.assert_allclose([got.column, got.row], [[184, 184], [128, 0]], atol=0.02)
 
 
 def test_a_cluster_has_the_same_bits(tmp_path, cluster):
@@ -138,12 +157,16 @@ def test_a_cluster_has_the_same_bits(tmp_path, cluster):
         ("hrrr", {"latitudeOfSouthernPoleInDegrees": -30}, "oblique"),
         ("hrrr", {"scanningMode": 64 + 8}, "is staggered"),
         ("hrrr", {"scanningMode": 64 + 16}, "rows run both ways"),
+        ("hrrr", {"projectionCentreFlag": 128}, "parallels in the north"),
+        ("arctic", {"projectionCentreFlag": 1}, "unknown projectionCentreFlag"),
+        ("arctic, in grib 1", {"projectionCentreFlag": 128}, "southern one in GRIB 1"),
+        ("arctic, in grib 1", {"projectionCentreFlag": 1}, "southern one in GRIB 1"),
         ("arctic", {"LaDInDegrees": -60}, "measured in the south"),
         ("cosmo", {"angleOfRotationInDegrees": 10.0}, "turned about its own pole"),
     ],
 )
 def test_a_grid_that_is_in_doubt(tmp_path, name, keys, complaint):
-    grid = Grid(GRIDS[name][0])
+    grid = Grid(GRIDS[name][0], **GRIDS[name][1])
     with pytest.raises(tw.BadInput, match=complaint):
         grid.trace(grid.write(tmp_path / "w.grib", True, **keys), wind=["u", "v"])
 

@@ -25,12 +25,29 @@ def gaussian():
     return as_cfgrib_opens(gaussian_message("O32"))
 
 
+def unordered():
+    return healpix(4, healpix_nside=4)
+
+
+AS_RING = {"healpix_order": "ring"}
 DATASETS = {
     "no mark": (lambda: rings.dataset(rings.noise(*rings.healpix_points(4, "ring"))), {}, "HEALPix.*healpix_order"),
     "no order": (lambda: healpix(4, healpix_nside=4), {}, "nothing gives the order.*healpix_order"),
     "cfgrib's": (lambda: as_cfgrib_opens(healpix_message(4)), {}, "nothing gives the order"),
     "key against file": (lambda: healpix(4), {"healpix_order": "ring"}, "disagree on the order"),
     "two attributes": (lambda: healpix(4, healpix_order="ring", indexing_scheme="nested"), {}, "disagree on the order"),
+    "key against variable": (
+        lambda: with_attributes(unordered(), healpix_order="nest"),
+        AS_RING,
+        "disagree on the order",
+    ),
+    "key against fits": (lambda: healpix(4, ORDERING="NESTED"), AS_RING, "disagree on the order"),
+    "bare index": (lambda: healpix(4).assign_coords(cell_ids=("cell", np.arange(192)[::-1])), {}, "is 191 at cell 0"),
+    "bare latitudes": (
+        lambda: healpix(4).assign_coords(lats=("cell", rings.healpix_points(4, "ring")[1])),
+        {},
+        '"lats" is',
+    ),
     "key against points": (lambda: as_cfgrib_opens(healpix_message(4)), {"healpix_order": "ring"}, "itude. is"),
     "bad key": (lambda: healpix(4), {"healpix_order": "nest"}, 'must be "nested" or "ring"'),
     "key on gaussian": (gaussian, {"healpix_order": "ring"}, "not on a HEALPix grid"),
@@ -108,3 +125,9 @@ def test_on_trust_cells_that_were_reordered_and_have_no_coordinate():
     assert moved.identical(sound)
     with pytest.raises(tw.BadInput, match="is 187 at cell 0"):
         trace(indexed().roll(cell=5, roll_coords=True))
+
+
+def test_on_trust_the_first_quarter_of_a_healpix_grid_that_does_not_give_its_size():
+    quarter = healpix(4, healpix_order="nest").isel(cell=slice(48))
+    values = {name: each[0, 0].values for name, each in quarter.items()}
+    assert quarter.identical(healpix(2, flow=lambda *_: values, healpix_order="nest"))

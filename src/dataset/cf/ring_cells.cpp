@@ -21,13 +21,15 @@ Tells told_by(const Variable& variable, const Array& other, const Dimension& cel
   const std::string meaning = other.text("standard_name"), units = variable.units_of(other);
   const bool is_angle = boost::istarts_with(units, "deg");
   if (meaning == "longitude" || (is_angle && is_longitude_unit(units)) ||
-      is_any_of(other.name, {"lon", "longitude", "clon"}))
+      is_any_of(other.name, {"lon", "lons", "longitude", "longitudes", "clon"}))
     return Tells::longitude;
   if (meaning == "latitude" || (is_angle && has_any_of(units, {"north", "_n"})) ||
-      is_any_of(other.name, {"lat", "latitude", "clat"}))
+      is_any_of(other.name, {"lat", "lats", "latitude", "latitudes", "clat"}))
     return Tells::latitude;
-  return other.name == cells.name || meaning == "healpix_index" || other.has("grid_name") ? Tells::index
-                                                                                          : Tells::nothing;
+  const bool is_named_so =
+      other.name == cells.name || is_any_of(other.name, {"cell", "cells", "cell_id", "cell_ids", "cell_index",
+                                                         "healpix_index", "ipix", "pix", "pixel", "pixels"});
+  return is_named_so || meaning == "healpix_index" || other.has("grid_name") ? Tells::index : Tells::nothing;
 }
 
 Result<> check_coordinate(const Variable& variable, const Survey& found, const Array& coordinate,

@@ -117,6 +117,15 @@ Result<Order> order_of(const Variable& variable, const std::vector<const Array*>
   if (stated.empty())
     return variable.refuse(fmt::format(
         "it is on a HEALPix grid, but nothing gives the order of its cells; set {}", order_lines));
+  // Attributes that follow no convention are not enough to settle it, but they may contradict.
+  const auto hear = [&](const std::map<std::string, Attribute>& attributes) {
+    for (const auto& [name, attribute] : attributes)
+      if (has_any_of(name, {"order", "indexing_scheme"}) &&
+          is_any_of(attribute.text, {"nest", "nested", "ring"}))
+        stated.push_back({!is_any_of(attribute.text, {"ring"}), "the attribute " + name});
+  };
+  hear(variable.array().attributes);
+  for (const Array* witness : witnesses) hear(witness->attributes);
   if (const auto other = std::ranges::find(stated, !stated[0].is_nested, &Order::is_nested);
       other != stated.end())
     return variable.refuse(

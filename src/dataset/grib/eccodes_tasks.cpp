@@ -261,6 +261,10 @@ bool read_earth(const Message& message, ConformalMap& map) {
   const bool is_oblate = message.find("earthIsOblate") == 1;
   map.major = message.find(is_oblate ? "earthMajorAxisInMetres" : "radius").value_or(0);
   map.minor = message.find(is_oblate ? "earthMinorAxisInMetres" : "radius").value_or(0);
+  // GRIB 1 can name only one sphere, and NCEP's maps are drawn on another.
+  constexpr double ncep = 7, ncep_radius = 6'371'200;
+  if (!is_oblate && message.number("edition") == 1 && message.find("centre") == ncep)
+    map.major = map.minor = ncep_radius;
   return map.minor > 6.3e6 && map.minor <= map.major && map.major < 6.4e6;
 }
 
@@ -276,12 +280,18 @@ std::string read_map(const Message& message, bool is_polar, std::array<long, 2> 
   if (!read_earth(message, map)) return "does not give the size of the Earth";
   if ((centre & bipolar) != 0) return "is bipolar";
   if (is_polar) {
+    // NCEP's library turns it half round, and ecCodes measures it at 60° north. Some writers flag it with 1.
+    if (message.number("edition") == 1 && centre != 0)
+      return "is a southern one in GRIB 1, whose points readers place in different ways";
+    if ((centre & ~southern) != 0) return "has an unknown projectionCentreFlag";
     const double parallel = message.number("edition") == 2 ? message.number("LaDInDegrees") : 60;
     if (parallel < 0 && (centre & southern) == 0)
       return "is centred on the north pole, but measured in the south";
     map.parallels.fill((centre & southern) != 0 ? -std::abs(parallel) : parallel);
   } else {
     map.parallels = {message.number("Latin1InDegrees"), message.number("Latin2InDegrees")};
+    if ((centre & southern) != 0 && map.parallels[0] + map.parallels[1] > 0)
+      return "is centred on the south pole, but has its standard parallels in the north";
     // Most writers leave this one 0.
     if (const double pole = message.find("latitudeOfSouthernPoleInDegrees").value_or(0);
         pole != 0 && std::abs(pole) < 90)

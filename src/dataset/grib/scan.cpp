@@ -133,7 +133,8 @@ class Scanner {
     Field field{{{start_, length}}, bytes_at(start_, bitmap)};
     check_end_mark(end);
     Bytes& header = field.header;
-    field.grid_hash = XXH3_64bits(header.data() + grid, bitmap - grid);
+    const std::uint64_t centre = number_in(header, product + 4, 1);  // a map's sphere depends on it
+    field.grid_hash = XXH3_64bits_withSeed(header.data() + grid, bitmap - grid, centre);
     field.reference_time =
         time_of((number_in(header, century, 1) * 100 + number_in(header, year, 1) - 100) & 0xffff,
                 ByteView(header).subspan(year + 1), 0);
