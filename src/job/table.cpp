@@ -50,6 +50,11 @@ bool is_number_with_either_mark(std::string_view text) {
   return number_in(number).has_value();
 }
 
+// Such as #N/A or #DIV/0!, which in a table of one column look like comments.
+bool is_spreadsheets_error(std::string_view line) {
+  return line == "#N/A" || (line.find(' ') == line.npos && (line.ends_with('!') || line.ends_with('?')));
+}
+
 // As in 1,500, but not in 0,500, 1000,500 or 1,50.
 bool could_set_off_thousands(std::string_view number, std::size_t mark) {
   const std::size_t first = number[0] == '-' || number[0] == '+';
@@ -67,7 +72,7 @@ Table::Table(std::string path, const std::function<bool(const Names&)>& is_heade
     : path_(std::move(path)), lines_(std::make_unique<Lines>(path_)) {
   std::vector<std::pair<std::uint32_t, std::string>> titles;
   while (titles.size() < titles_max && next_record()) {
-    if (record_[0] == '#') continue;
+    if (record_[0] == '#' && !is_spreadsheets_error(record_)) continue;
     for (const char separator : separators) {
       separator_ = separator;
       while (split(separator) == Quotes::open) continue_record();
@@ -190,6 +195,7 @@ Table::Quotes Table::split(char separator) {
 bool Table::is_comment() const {
   if (cells_.size() != (width_ > 0 ? width_ : names_.size())) return true;
   const std::string_view first = cells_[0];
+  if (cells_.size() == 1) return !is_spreadsheets_error(first);
   const std::size_t start = first.find_first_not_of("# \t");
   const bool was_a_row =
       start != first.npos && std::string_view("0123456789+-.").find(first[start]) != first.npos;

@@ -120,6 +120,8 @@ def test_a_list_of_ids_is_read_as_people_save_it(cluster, jobs, tmp_path):
     for text, message in (
         ("4\x007", "zero bytes"),
         ("", "is empty"),
+        ("#DIV/0!\n17", "line 1 is"),
+        ("4\n#N/A\n17", "begins with #"),
         ('trajectory\n"1,234"', "line 2 is `1,234`"),
         ("trajectory\n1,234", "too many columns"),
         ('"trajectory","x"\n"1",17,3', "too many columns"),
