@@ -265,6 +265,8 @@ Worst class first. Each entry names its test in full.
 | [rings-01](bug-rings-01-nceps-sphere.md) | NCEP's maps in GRIB 1 are drawn on too small a sphere | wrong answer | `system/test_grib_maps.py` | fixed |
 | [rings-02](bug-rings-02-southern-maps-in-grib-1.md) | a southern polar map in GRIB 1 may be turned half round | wrong answer | `system/test_grib_maps.py` | fixed |
 | [rings-03](bug-rings-03-unheard-evidence-of-order.md) | HEALPix is traced in an order that its file contradicts | wrong answer | `system/test_ring_grids_refused.py` | fixed |
+| [queries-01](bug-queries-01-a-list-of-ids-is-misread.md) | a list of ids selects other trajectories | wrong answer | `system/test_selections.py` | fixed |
+| [queries-02](bug-queries-02-a-shortened-date-is-taken-for-seconds.md) | `--time 2020-01-02/05` gives what lies before the 2nd | wrong answer | `system/test_selections.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -281,6 +283,9 @@ Worst class first. Each entry names its test in full.
 | [guest-25](bug-guest-25-a-strangers-lock.md) | a user who once opened a folder can still hold its lock | security | `system/test_folders.py` | fixed |
 | [guest-37](bug-guest-37-a-strangers-libraries.md) | the bundle's program, copied alone to `/tmp/x`, loads a stranger's `/tmp/lib` | security | `system/test_installation.py` | fixed |
 | [guest-43](bug-guest-43-header-from-the-temporary-folder.md) | `#include "../x.h"` finds another user's `/tmp/x.h` first | security | `system/test_compiling.py` | fixed |
+| [clouds-01](bug-clouds-01-a-proxy-sees-metadata-credentials.md) | a proxy sees a container's token and an instance's keys | security | `system/test_credentials.py` | fixed |
+| [clouds-02](bug-clouds-02-an-endpoint-under-s3-is-ignored.md) | signed requests go past the endpoint under a profile's `s3` | security | `system/test_credentials.py` | fixed |
+| [clouds-03](bug-clouds-03-googles-token-in-the-clear.md) | Google's token goes in the clear to an endpoint without a scheme | security | `system/test_credentials.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -445,3 +450,4 @@ Worst class first. Each entry names its test in full.
 | [science-54](bug-science-54-a-late-table-is-built-65-times.md) | a table that a step builds late is built 65 times | other promise | `system/test_turns.py` | fixed |
 | [operating-01](bug-operating-01-healthy-without-a-zone.md) | after a stop of all, a cluster that lacks one of its two zones is called healthy | other promise | `system/test_departures.py` | fixed |
 | [operating-02](bug-operating-02-safe-to-stop-beside-a-hung-member.md) | a member of etcd is called safe to stop just after another hangs | other promise | `system/test_departures.py` | fixed |
+| [promises-21](bug-promises-21-prefixes-at-the-first-hindrance.md) | `--partial` gives prefixes of a done job at the first hindrance | other promise | `system/test_departures.py` | fixed |
