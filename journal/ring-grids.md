@@ -51,7 +51,16 @@ Debian's ecCodes lacks HEALPix's template, and then cannot name a message's para
 Lambert, polar and rotated grids are given CF's axes and mapping, and become meshes. Eight real files put their points within a metre of ecCodes's.
 The first point is projected by a formula, since nodes index the files and have no PROJ. [NCEP's GRIB 1 has its own sphere](bugs/bug-rings-01-nceps-sphere.md), and [a southern polar map in GRIB 1 is refused](bugs/bug-rings-02-southern-maps-in-grib-1.md).
 
-We expected a rotation of 850 km to end within 50 m, and were wrong. Winds along any mesh are off by 1 to 3 km near a pole in cells of 50 km, and by 300 to 500 m in cells of 12.5.
-Along an ellipsoid's map, 600 to 900 m remain in the finer cells, probably since its axes are not at right angles on our sphere. The same points in NetCDF give the same paths.
+With winds along the grid, a rotation of 850 km first ended up to 900 m off, where we expected 50. An independent review found two causes, and neither is in the reader.
+
+| Worst error in metres, in cells of | 50 km | 25 km | 12.5 km | 6.25 km |
+|---|---|---|---|---|
+| Over a pole, in steps of 10 min | 1,005 | 477 | 374 | 184 |
+| The same, in steps of 10 s | 689 | 189 | 45 | 13 |
+| An ellipsoid's Lambert map, with the flow projected on each axis | 602 | 615 | 618 | |
+| The same, with the flow split into parts along the axes | 58 | 19 | 7 | |
+
+A mesh takes its directions from each cell's sides, so they jump between cells, most of all near a pole. Steps that cross a whole cell sample those jumps by chance.
+And an ellipsoid's map has axes that are not quite at right angles on our sphere, so the test's winds were not the flow's. A real model's winds along such a map are turned by up to 0.2°.
 
 **Not done.** Regions of ring grids, HEALPix on an ellipsoid or at several resolutions, Mercator and staggered GRIB, and `etadot`. Each is refused by name.

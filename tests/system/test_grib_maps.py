@@ -62,11 +62,14 @@ class Grid:
 
     def winds(self, along_grid):
         winds = rings.rotation(self.lon, self.lat)
-        for name, (dx, dy) in zip("uv", 1e-3 * self.step * np.eye(2), strict=True):
-            ahead, behind = (unit(*self.proj(self.x + s * dx, self.y + s * dy, inverse=True)) for s in (1, -1))
-            way = (ahead - behind) / np.linalg.norm(ahead - behind, axis=1, keepdims=True)
-            if along_grid:
-                winds[name] = (np.cross(rings.SPIN, unit(self.lon, self.lat)) * way).sum(1)
+        if along_grid:  # on our sphere, the axes of an ellipsoid's map are not quite at right angles
+            ways = []
+            for dx, dy in 1e-3 * self.step * np.eye(2):
+                ahead, behind = (unit(*self.proj(self.x + s * dx, self.y + s * dy, inverse=True)) for s in (1, -1))
+                ways.append((ahead - behind) / np.linalg.norm(ahead - behind, axis=1, keepdims=True))
+            up = unit(self.lon, self.lat)
+            parts = np.linalg.solve(np.stack([*ways, up], -1), np.cross(rings.SPIN, up)[..., None])
+            winds["u"], winds["v"], _ = parts[..., 0].T.copy()
         return winds
 
     def point_by_point(self, along_grid):
@@ -86,7 +89,7 @@ class Grid:
     def trace(self, field, **keys):
         lon, lat = self.proj(*np.random.default_rng(1).uniform(-24, 24, (2, 50)) * self.step, inverse=True)
         seeds = {"x": lon, "y": lat, "z": 500.0}
-        return tw.trace(tw.rk4, field, seeds, runtime="6h", step="10min", progress=False, **keys)
+        return tw.trace(tw.rk4, field, seeds, runtime="6h", step="10s", progress=False, **keys)
 
 
 GRIDS = {
@@ -116,9 +119,9 @@ def test_a_rotation_with_the_winds_either_way(tmp_path, name):
         lon, lat, z = path.lon.values, path.lat.values, path.z.values
         plain = grid.trace(grid.point_by_point(along_grid), wind_along="grid" if along_grid else "east and north")
         assert RADIUS * abs(unit(lon, lat) - unit(plain.lon.values, plain.lat.values)).max() < 1
-        # After 850 km. On any mesh, winds along it fare worse near a pole, and on an ellipsoid's map.
+        # After 850 km. A mesh's directions jump a little from cell to cell, so near a pole this needs short steps.
         errors = unit(lon[:, -1], lat[:, -1]) - rings.rotated(lon[:, 0], lat[:, 0], 21600)
-        assert RADIUS * np.linalg.norm(errors, axis=1).max() < (1000 if along_grid else 25)
+        assert RADIUS * np.linalg.norm(errors, axis=1).max() < (60 if along_grid else 25)
         np.testing.assert_allclose(z[:, -1], 500 + 216 * rings.OMEGA, atol=1e-3)
 
 
