@@ -120,6 +120,7 @@ Bugs have [an index of their own](bugs/README.md).
 **What users see**
 - [Near a pole, only the step changes coordinates](the-poles.md)
 - [Hybrid levels are sampled as they are, in whole columns](hybrid-levels.md)
+- [Heights for each point: nothing is regridded, and each variable stays on its own points](heights-for-each-point.md)
 - [Levels are taken on evidence, and a field has those that its winds share](levels-on-evidence.md)
 - [A series is whole, and members pair, only on evidence](whole-series.md)
 - [A study of the atmosphere is a job file](a-study-without-code.md)

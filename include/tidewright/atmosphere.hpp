@@ -100,10 +100,16 @@ inline double anywhere_between(double ceiling, double top_level, double ground, 
 }  // namespace detail
 
 // Gives a particle that is below `height` a new place below it, with every kilogram of air as likely.
-// There is no air above the top level.
+// There is no air above the top level. Where z is a height, every metre is as likely, as Diffusion has it.
 inline void mix_below(double height, Vec& position, double time, const Field& field, Random& random) {
   if (!(height > 0)) return;
   const double ceiling = field.z_at_height(position, time, height);
+  if (field.pascals_per_unit() == 0) {
+    if (!(position[2] <= ceiling)) return;
+    const double top = field.top_level(position, time), ground = field.z_at_height(position, time, 0);
+    position[2] = -detail::anywhere_between(-ceiling, -top, -ground, random);
+    return;
+  }
   if (!(position[2] >= ceiling)) return;
   position[2] = detail::anywhere_between(ceiling, field.top_level(position, time),
                                          field.surface_pressure(position, time), random);
@@ -116,13 +122,19 @@ inline void mix_below(LaneMask lanes, const Lanes<double>& heights, Vecs& positi
   if (lanes == 0) return;
   alignas(64) Lanes<double> ceilings, tops, grounds;
   field.z_at_height(lanes, positions, times, heights, ceilings);
-  lanes &= detail::where(batch_size_max, [&](LaneMask i) { return positions[2][i] >= ceilings[i]; });
+  const double down = field.pascals_per_unit() == 0 ? -1 : 1;
+  lanes &=
+      detail::where(batch_size_max, [&](LaneMask i) { return down * positions[2][i] >= down * ceilings[i]; });
   if (lanes == 0) return;
   field.air(detail::OfAir::top_level, lanes, positions, times, tops);
-  field.surface_pressure(lanes, positions, times, grounds);
+  if (down > 0)
+    field.surface_pressure(lanes, positions, times, grounds);
+  else
+    field.z_at_height(lanes, positions, times, {}, grounds);
   for (; lanes != 0; lanes &= lanes - 1) {
     const int i = __builtin_ctzll(lanes);
-    positions[2][i] = detail::anywhere_between(ceilings[i], tops[i], grounds[i], randoms[i]);
+    positions[2][i] =
+        down * detail::anywhere_between(down * ceilings[i], down * tops[i], down * grounds[i], randoms[i]);
   }
 }
 

@@ -31,7 +31,7 @@ def field_section(field: Any, options: Mapping[str, Any], read: Collection[str],
         wind, grounds = variables_to_read(members, list(wind), [*scalars, *named], section)
         paths = [folder / f"field-{number}.nc" for number in range(len(members))]
         for member, ground, path in zip(members, grounds, paths):
-            write_field(member, wind, scalars, [ground, *named], options, path)
+            write_field(member, wind, scalars, [*ground, *named], options, path)
         section = {"wind": wind} | section | {"source": "netcdf", "files": [escaped(str(path)) for path in paths]}
     elif members:
         section["files"] = [[_pattern(name) for name in member] for member in members]

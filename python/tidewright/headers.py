@@ -41,8 +41,8 @@ def packing_of(stored: Mapping[Any, Any]) -> Packing | None:
 
 def variables_to_read(
     members: Sequence[xr.Dataset], wind: Sequence[str], scalars: Collection[str], keys: Mapping[str, Any]
-) -> tuple[list[str], list[str]]:
-    """The wind, which is chosen if none is given; and each member's surface pressure, or an empty name."""
+) -> tuple[list[str], list[list[str]]]:
+    """The wind, which is chosen if none is given; and what gives each member's levels and ground."""
     units = keys.get("units")
     question: dict[str, Any] = {
         "members": [
@@ -56,7 +56,7 @@ def variables_to_read(
     if keys.get("healpix_order") is not None:
         question["healpix_order"] = str(keys["healpix_order"])
     answer = _ask("variables", json.dumps(question))
-    return list(answer["wind"]), list(answer["surface_pressures"])
+    return list(answer["wind"]), list(answer["verticals"])
 
 
 def field_keys() -> list[str]:

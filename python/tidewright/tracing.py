@@ -29,7 +29,7 @@ from .piped import read_records
 from .seeds import ALIASES, Columns, columns_of, floats_in, with_pythons_remedies
 from .times import bare, is_duration, seconds_in
 
-_VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
+_VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature", "ground_height"]
 _ATMOSPHERES_VARIABLES = ("boundary_layer", "cape", "cloud_top")  # the parameters that name what it reads
 _GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
 _LOADED_BYTES_MAX = 2 << 30

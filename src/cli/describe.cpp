@@ -30,11 +30,12 @@ void show_axis(const Description& field, const Summary& grid, int a) {
   const field::Axis& axis = field.axes[a];
   if (axis.points.size() == 1) return show(job::axis_names[a], "a single level, which stands for any z");
   const auto [low, high] = a < 2 ? grid.ends[a] : job::Span{axis.points.front(), axis.points.back()};
-  std::string text =
-      fmt::format("{} points from {:.7g} to {:.7g} {}", axis.points.size(), low, high, axis.units);
+  std::string text = fmt::format("{} points from {:.7g} to {:.7g} {}",
+                                 a < 2 ? field.mesh_points(a) : axis.points.size(), low, high, axis.units);
   if (axis.period > 0) text += ", periodic";
   if (a == 2 && !field.z_positive.empty()) text += ", positive " + field.z_positive;
   if (a == 2 && field.vertical.is_hybrid()) text += ", hybrid levels over the standard surface pressure";
+  if (a == 2 && field.vertical.heights) text += ", above the sea, in one of the columns";
   if (a == 2 && !grid.levels.empty()) text += ", " + grid.levels;
   show(job::axis_names[a], text);
 }

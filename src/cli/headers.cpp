@@ -77,9 +77,12 @@ Result<json> variables_to_read(const json& question) {
     const Headers headers(member);
     listing.add(dataset::list_variables({*objects, pages}, headers, request));
     const std::vector<std::string> names = dataset::cf::find_surface_pressures(headers);
-    grounds.push_back(names.empty() ? "" : names[0]);  // a job with several must name one
+    grounds.push_back(json::array({names.empty() ? "" : names[0]}));  // a job with several must name one
+    for (const Array& array : headers.arrays())
+      for (const dataset::cf::Recognised& producer : dataset::cf::producers_of(headers, array))
+        if (producer->heights.include(array.name)) grounds.back().push_back(array.name);
   }
-  json answer = {{"wind", request.wind}, {"surface_pressures", grounds}};
+  json answer = {{"wind", request.wind}, {"verticals", grounds}};
   if (!request.wind.empty()) return answer;
   const Result<dataset::WindChoice> choice = dataset::choose_wind(listing, question.at("scalars"));
   TW_TRY(choice);

@@ -63,11 +63,16 @@ class Describer {
       paths_.insert(paths_.end(), match.files.begin(), match.files.end());
       ends.push_back(paths_.size());
     }
-    const Result<std::string> ground =
-        name_surface_pressure(objects_, request_, std::span(paths_).first(ends[0]));
-    TW_TRY(ground);
+    const Result<VerticalNames> vertical =
+        name_vertical(objects_, request_, std::span(paths_).first(ends[0]));
+    TW_TRY(vertical);
     field_.vertical.temperature = add_name(request_.temperature);
-    field_.vertical.surface_pressure = add_name(*ground);
+    field_.vertical.surface_pressure = add_name(vertical->surface_pressure);
+    if (!vertical->heights.terms.empty()) {
+      field::Heights& heights = field_.vertical.heights.emplace();
+      for (const std::string& name : vertical->heights.terms) heights.terms.push_back(*add_name(name));
+      heights.terrain = add_name(vertical->heights.terrain);
+    }
     firsts_.resize(names_.size());
     for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
@@ -82,6 +87,7 @@ class Describer {
       const Request wider = widened_to_snapshots();
       return Describer(objects_, request_, &wider).run(matches);
     }
+    TW_TRY(measure_levels(objects_, field_, *first_snapshot));
     const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
     TW_TRY(speed);
     field_.speed_max = *speed;
@@ -183,7 +189,7 @@ class Describer {
     dated_ = order[0];
     for (const std::size_t v : order) {
       // The control's scalar serves all members, unless the control is one of them and so theirs are missing.
-      const bool is_ground = v == field_.vertical.surface_pressure;
+      const bool is_ground = std::ranges::count(field_.vertical.variables_of_walls(), v) > 0;
       const std::optional<MemberId> owner = all[v].begin()->first;
       const bool is_shared = v >= request_.wind.size() && !is_ground && all[v].size() == 1 && owner &&
                              (owner->is_labelled || owner->number == 0) &&
@@ -410,7 +416,7 @@ class Describer {
   }
 
   Result<> describe_variables() {
-    TW_TRY(share_levels(request_, firsts_, field_));
+    if (!firsts_[0]->needs_heights) TW_TRY(share_levels(request_, firsts_, field_));
     for (std::size_t v = 0; v < names_.size(); ++v)
       field_.variables.push_back({.name = names_[v],
                                   .units = firsts_[v]->units,
@@ -418,8 +424,10 @@ class Describer {
                                                 firsts_[v]->axes[2].points.size() == 1 &&
                                                 firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
                                   .steady = firsts_[v]->steady});
+    TW_TRY(stack_levels(request_, firsts_, field_));
     TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, directions_, field_)
                                          : cf::describe_grid(*firsts_[0], request_.radius, field_));
+    fit_to_axes(field_);
     TW_TRY(describe_land(request_, *firsts_[0], field_));
     field_.calendar = name_of(calendar());
     for (std::size_t v = 0; v < names_.size(); ++v) {
@@ -431,6 +439,7 @@ class Describer {
         return firsts_[v]->refuse(
             "it is the speed through the levels, but the third wind must be omega; name that in [field] "
             "wind, or only two");
+      if (v == 2 && !is_scalar) TW_TRY(take_speed_as_omega(*firsts_[v], field_));
       const Result<double> factor =
           is_scalar ? 1 : cf::wind_to_grid_units(*firsts_[v], static_cast<int>(v), field_);
       TW_TRY(factor);

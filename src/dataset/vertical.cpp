@@ -70,14 +70,14 @@ Result<> require_evidence(std::span<const std::optional<cf::Survey>> surveys,
 
 }  // namespace
 
-Result<std::string> name_surface_pressure(platform::Objects& objects, const Request& request,
-                                          std::span<const Paths> paths) {
-  if (!request.surface_pressure.empty()) return request.surface_pressure;
+Result<VerticalNames> name_vertical(platform::Objects& objects, const Request& request,
+                                    std::span<const Paths> paths) {
+  if (!request.surface_pressure.empty()) return VerticalNames{request.surface_pressure};
   std::optional<cf::Survey> wind;
   std::vector<std::string> seen;
   std::vector<std::string> likely;
-  const auto choose = [&]() -> Result<std::string> {
-    if (likely.size() == 1) return likely[0];
+  const auto choose = [&]() -> Result<VerticalNames> {
+    if (likely.size() == 1) return VerticalNames{likely[0]};
     return wind->refuse(fmt::format(
         R"(it is on hybrid levels, and "{}" may each be their surface pressure; name one, as in [field] )"
         R"(surface_pressure = "{}")",
@@ -98,12 +98,18 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
         if (std::ranges::count(seen, name) == 0) seen.push_back(name);
     }
     if (!wind) continue;
-    if (!wind->hybrid) return "";
+    if (wind->needs_heights) continue;  // the best of them may be in any file
+    if (!wind->hybrid) return VerticalNames();
     const std::string& named = wind->hybrid->surface_pressure;
-    if (std::ranges::count(seen, named) > 0) return named;
+    if (std::ranges::count(seen, named) > 0) return VerticalNames{named};
     if (named.empty() && !likely.empty()) return choose();
   }
-  if (!wind || !likely.empty()) return wind ? choose() : "";
+  if (wind && wind->needs_heights) {
+    const HeightNames heights = name_heights(*wind, request, seen);
+    if (heights.terms.empty()) return refusal_without_heights(*wind);
+    return VerticalNames{.heights = heights};
+  }
+  if (!wind || !likely.empty()) return wind ? choose() : VerticalNames();
   return wind->refuse(fmt::format(
       "it is on hybrid levels, but no file has their surface pressure{}; add its files to [field] files, or "
       "name it, as in [field] surface_pressure = \"sp\"",
@@ -132,6 +138,25 @@ Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, f
       fmt::format("its units are \"{}\", but [field] temperature must be in K; name another "
                   "variable, or correct them under [field.units]",
                   temperature.units));
+}
+
+Result<> take_speed_as_omega(cf::Survey& w, field::Description& field) {
+  const std::optional<double> factor = cf::conversion_to_rate(w.units, "m");
+  if (!factor || !cf::conversion(field.axes[2].units, "Pa")) return {};
+  if (!field.vertical.temperature)
+    return w.refuse(fmt::format(
+        R"(its units "{}" cannot be converted to "{}" a second, which "{}" needs; name the levels' heights in [field] )"
+        "level_heights, or the temperature in [field] temperature, or omega in [field] wind, or correct the "
+        "units "
+        "under [field.units]",
+        w.units, field.axes[2].units, w.axes[2].name));
+  if (field.mesh && field.mesh->winds == field::Mesh::Winds::through_faces)
+    return w.refuse("a speed on levels of pressure is not supported on a C-grid; name omega in [field] wind");
+  field.vertical.w_to_metres_a_second = factor;
+  field.variables[2].units = w.units = std::string("Pa s-1");
+  field::add(field.decisions,
+             {"omega", fmt::format("from {}, as in hydrostatic dry air", w.name), "[field] temperature"});
+  return {};
 }
 
 Result<> check_ground(platform::Objects& objects, const Request& request, const field::Description& field,

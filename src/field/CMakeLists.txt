@@ -44,7 +44,7 @@ set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
 set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/c_kernels.cpp grids/c_step.cpp grids/curvilinear.cpp
-                            grids/locator.cpp grids/locator_tables.cpp polar.cpp
+                            grids/locator.cpp grids/locator_tables.cpp heights.cpp polar.cpp
                             PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
 set_source_files_properties(rings/spread.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-trapping-math")
 set_source_files_properties(air.cpp air_column.cpp air_lanes.cpp altitudes.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")

@@ -25,13 +25,10 @@ Air::Spot& Air::spot_at(const Vec& position, double time) const {
   return spot_;
 }
 
-// Between the last row and a pole, the columns are those of that row.
 const AirColumn& Air::column_of(Spot& spot) const {
   if (spot.column) return *spot.column;
-  Vec position = {spot.place[0], spot.place[1], 0};
-  if (field_.radius > 0 && std::abs(position[1]) > 90) fold_over_pole(position);
   const Focus& focus = sampler_.focus();
-  const Place x = focus.rulers[0].locate(position[0]), y = focus.rulers[1].locate(position[1]);
+  const auto [x, y] = sampler_.grid().places_at(focus.rulers, {spot.place[0], spot.place[1], 0});
   const double time = spot.place[2];
   std::optional<Corners> corners;
   if (spot.focus != no_focus)
@@ -60,6 +57,7 @@ double Air::density(const Vec& position, double time) const {
 }
 
 double Air::height(const Vec& position, double time) const {
+  if (vertical_.heights) return position[2] - sampler_.walls(position, time).low;
   Spot& spot = spot_at(position, time);
   const double z = positive(position[2]), pascals = vertical_.pascals_per_unit;
   if (std::isnan(spot.ground)) return spot.ground;
@@ -73,6 +71,7 @@ double Air::height(const Vec& position, double time) const {
 }
 
 [[gnu::flatten]] double Air::z_at_height(const Vec& position, double time, double height) const {
+  if (vertical_.heights) return sampler_.walls(position, time).low + height;
   Spot& spot = spot_at(position, time);
   const double pascals = vertical_.pascals_per_unit;
   if (std::isnan(spot.ground) || height == 0) return spot.ground;

@@ -3,7 +3,7 @@
 // With a temperature in the field, a level's altitude follows from the columns around a position
 // (altitudes.hpp), and a height is the altitude of z less that of the ground. Without one, the air is the
 // standard atmosphere (ISO 2533), whose temperature depends on the pressure alone, and is taken as constant
-// above 11 km.
+// above 11 km. Where the field has Heights, only height() and z_at_height() may be asked.
 #pragma once
 
 #include "field/air_column.hpp"

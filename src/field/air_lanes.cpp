@@ -106,6 +106,7 @@ inline void AirLanes::locate_all() {
   each(count_, [&](std::size_t i) { grounds_[i] = last_.grounds[i] > 0 ? last_.grounds[i] : usual; });
   if (!vertical_.temperature) return;
 
+  if (!sampler_.grid().has_axes()) live_ = 0;  // columns are found along axes
   each(count_,
        [&, from = sampler_.focus().earlier_time, rate = sampler_.focus().per_duration](std::size_t i) {
          later_weights_[i] = static_cast<float>((last_.times[i] - from) * rate);

@@ -1,6 +1,7 @@
 // A field as a job pins it: its grid, its snapshots, and where its values come from.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -57,12 +58,15 @@ struct Variable {
   std::string units;  // as the files give them
   // A brick holds unpacked values in the files' units. For the wind, this factor makes them axis
   // units a second, or m/s along the surface of a sphere.
-  double to_grid_units = 1;  // for the surface pressure, it gives z's units
+  double to_grid_units = 1;  // for the surface pressure and for heights, it gives z's units
   bool on_surface = false;   // it has no levels
   bool logarithmic = false;  // the files hold its logarithm, and bricks hold the value
   bool steady = false;       // it has no time, and is the same in every snapshot
   Fill fill = Fill::missing;
-  std::optional<Offsets> offsets;  // if there is a mesh
+  std::optional<Offsets> offsets;  // if there is a mesh, or some variable is on faces
+  // Where there are Heights: the axis along which it lies on the faces of cells. Its point p is then the face
+  // before centre p, and that axis has a point more than there are centres.
+  std::optional<std::uint8_t> on_faces_across;
 
   void fields(auto& visit) {
     visit(1, name);
@@ -73,11 +77,33 @@ struct Variable {
     visit(6, steady);
     visit(7, fill);
     visit(8, offsets);
+    visit(9, on_faces_across);
   }
 };
 
 // What becomes of a particle that ends a step above the top or below the bottom.
 enum class Boundary : std::uint8_t { hold, leave, reflect };
+
+// Levels whose heights are given for each point. z is then in metres above the sea, and its axis holds only
+// the levels of one column, as a guide.
+struct Heights {
+  static constexpr std::size_t terms_max = 2;
+
+  std::vector<std::uint32_t> terms;      // the variables whose sum they are
+  bool are_of_faces = false;             // between the layers, or else of their middles
+  std::optional<std::uint32_t> terrain;  // a variable; without it, the lowest of them is the bottom wall
+
+  std::vector<std::uint32_t> variables() const {
+    std::vector<std::uint32_t> all = terms;
+    if (terrain) all.push_back(*terrain);
+    return all;
+  }
+  void fields(auto& visit) {
+    visit(1, terms);
+    visit(2, are_of_faces);
+    visit(3, terrain);
+  }
+};
 
 // What z means, beyond its axis.
 struct Vertical {
@@ -92,10 +118,22 @@ struct Vertical {
   std::vector<double> ap, b;
   // The wind has a single height, and the files have it at this one too, under another name such as "10u".
   std::optional<double> height_apart;
+  std::optional<Heights> heights;
+  // If the files' third wind is a speed, though z is a pressure. Bricks hold it in Pa/s: see omega.hpp.
+  std::optional<double> w_to_metres_a_second;
 
+  bool has_uneven_walls() const { return surface_pressure || heights; }  // Sampler::walls() gives them
+  bool has_ground() const {
+    return surface_pressure || (heights && (heights->terrain || heights->are_of_faces));
+  }
+  const char* key_of_ground() const { return heights ? "field.ground_height" : "field.surface_pressure"; }
+  std::vector<std::uint32_t> variables_of_walls() const {
+    if (surface_pressure) return {*surface_pressure};
+    return heights.value_or(Heights()).variables();
+  }
   bool is_hybrid() const { return !b.empty(); }
   bool has_altitudes() const { return surface_pressure && temperature; }  // in bricks: see altitudes.hpp
-  bool needs_whole_columns() const { return is_hybrid() || has_altitudes(); }
+  bool needs_whole_columns() const { return is_hybrid() || has_altitudes() || heights; }
   void fields(auto& visit) {
     visit(1, top_and_bottom);
     visit(2, pascals_per_unit);
@@ -103,6 +141,8 @@ struct Vertical {
     visit(4, temperature);
     visit(5, ap);
     visit(6, b);
+    visit(7, heights);
+    visit(8, w_to_metres_a_second);
     visit(100, height_apart);
   }
 };
@@ -127,6 +167,14 @@ struct Description {
   std::optional<Rings> rings;  // what the files have, if x and y are only what that is spread over
   Decisions decisions;
 
+  bool has_faces_across(int axis) const {
+    return std::ranges::any_of(variables, [&](const Variable& each) { return each.on_faces_across == axis; });
+  }
+  // Along x or y, without the point that only holds a last face.
+  std::size_t mesh_points(int axis) const {
+    return axes[axis].points.size() - (has_faces_across(axis) ? 1 : 0);
+  }
+  std::int32_t mesh_cells(int axis) const { return axes[axis].cells() - (has_faces_across(axis) ? 1 : 0); }
   // At 4 bytes a value.
   std::uint64_t snapshot_bytes() const {
     return 4 * values_in_column(axes[2].points.size()) * axes[0].points.size() * axes[1].points.size();

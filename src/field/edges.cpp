@@ -31,7 +31,7 @@ Edges::Edges(const Bricks& bricks)
     const Ruler& ruler = bricks.ruler(a);
     const bool open = ruler.periodic || (a < 2 && !has_axes_) || (a == 0 && circles_the_globe(field)) ||
                       (a == 2 && ruler.cells == 0 && field.wind_components == 2) ||
-                      (a == 2 && field.vertical.surface_pressure);
+                      (a == 2 && field.vertical.has_uneven_walls());
     wrap_low_[a] = ruler.low;
     period_[a] = has_axes_ ? field.axes[a].period : 0;
     wall_low_[a] = open ? -far : ruler.low;

@@ -9,10 +9,13 @@ namespace tidewright::field {
 
 double Sampler::ground(const Vec& position, double time) {
   float value = try_scalar(focus_.ground_variable, position, time);
-  if (!std::isfinite(value))
-    value = static_cast<float>(sample_level(focus_.ground_variable, position, {}, time)[0]);
+  if (!std::isfinite(value)) value = static_cast<float>(scalar(focus_.ground_variable, position, time));
   value *= focus_.ground_to_z;
   return levels_.can_stand_on(value) ? value : std::numeric_limits<double>::quiet_NaN();
+}
+
+Walls Sampler::walls(const Vec& position, double time) {
+  return field_.vertical.heights ? walls_by_heights(position, time) : levels_.walls(ground(position, time));
 }
 
 Sampler::Grounded Sampler::meet_ground(int count, LaneMask lanes, Vecs& positions,
@@ -24,14 +27,14 @@ Sampler::Grounded Sampler::meet_ground(int count, LaneMask lanes, Vecs& position
     const int lane = std::countr_zero(lanes);
     const Vec position = {positions[0][lane], positions[1][lane], positions[2][lane]};
     if (!std::isfinite(position[0] + position[1] + position[2])) continue;
-    const double here = std::isnan(grounds[lane]) ? ground(position, times[lane]) : grounds[lane];
-    if (std::isnan(here)) {
+    const Walls here =
+        std::isnan(grounds[lane]) ? walls(position, times[lane]) : levels_.walls(grounds[lane]);
+    if (std::isnan(here.high)) {
       grounded.missing |= LaneMask{1} << lane;
       continue;
     }
-    const Walls walls = levels_.walls(here);
-    const double z = positions[2][lane] = confined(position[2], walls, field_.vertical.top_and_bottom);
-    if (z < walls.low || z > walls.high) grounded.left |= LaneMask{1} << lane;
+    const double z = positions[2][lane] = confined(position[2], here, field_.vertical.top_and_bottom);
+    if (z < here.low || z > here.high) grounded.left |= LaneMask{1} << lane;
   }
   return grounded;
 }

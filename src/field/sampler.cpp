@@ -74,6 +74,9 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
     focus_.ground_variable = *ground;
     focus_.ground_to_z = static_cast<float>(field_.variables[*ground].to_grid_units);
   }
+  focus_.field = &field_;
+  if (const std::optional<Heights>& heights = field_.vertical.heights)
+    focus_.last_height = levels_.cells - (!heights->are_of_faces && field_.has_faces_across(2) ? 1 : 0);
   focus_.rulers = &bricks.ruler(0);
   focus_.components = static_cast<int>(field_.wind_components);
   focus_.to_grid_units = {1, 1, 1};
@@ -86,7 +89,7 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
     focus_.cells_per_wind[a] = focus_.units_per_wind[a] * bricks.ruler(a).scale;
     fastest = std::max({fastest, std::abs(focus_.units_per_wind[a]), std::abs(focus_.cells_per_wind[a])});
   }
-  if (grid_.has_axes()) focus_.float_step_max = 1e30 / fastest;
+  if (grid_.has_axes() && !field_.vertical.heights) focus_.float_step_max = 1e30 / fastest;
   if (field_.radius == 0) return;
   focus_.plain_latitudes = {-polar_latitude, polar_latitude};
   if (!grid_.has_axes()) return;
@@ -224,6 +227,8 @@ Sampler::Aim Sampler::aim(std::size_t variable, const std::array<Place, 3>& plac
 }
 
 Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level, double time) {
+  if (field_.vertical.heights)
+    return sample_in_column(variable, grid_.places_at(focus_.rulers, position), position[2], time);
   return sample_grid(
       variable, {bricks_.ruler(0).locate(position[0]), bricks_.ruler(1).locate(position[1]), level}, time);
 }
@@ -274,6 +279,18 @@ Vec Sampler::sample_on_axes(std::size_t variable, const Vec& position, double ti
   if (field_.variables[variable].on_surface) return sample_level(variable, position, {}, time);
   const std::optional<Place> level = levels_.locate(position[2], focus_.hybrid ? ground(position, time) : 0);
   return level ? sample_level(variable, position, *level, time) : Vec{nan, nan, nan};
+}
+
+Vec Sampler::sample_in_column(std::size_t variable, const Across& across, double z, double time) {
+  const auto at = [&](std::size_t which, Place level) {
+    return sample_grid(which, {across[0], across[1], level}, time);
+  };
+  if (field_.variables[variable].on_surface) return at(variable, {});
+  if (field_.vertical.heights) return sample_by_heights(variable, across, z, time);
+  const float ground =
+      focus_.hybrid ? static_cast<float>(at(focus_.ground_variable, {})[0]) * focus_.ground_to_z : 0;
+  const std::optional<Place> level = levels_.locate(z, ground);
+  return level ? at(variable, *level) : Vec{nan, nan, nan};
 }
 
 Vec Sampler::wind(const Vec& position, double time) {

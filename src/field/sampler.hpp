@@ -40,6 +40,8 @@ class Sampler {
   double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
   // The surface pressure in z's units, which the field must have. The position's z does not matter.
   double ground(const Vec& position, double time);
+  // The bottom and the top of the air there, if the field has_uneven_walls(). Both are NaN at a fill value.
+  Walls walls(const Vec& position, double time);
   const Bricks& bricks() const { return bricks_; }
   InstructionSet set() const { return set_; }
   std::uint64_t focus_serial() const { return focus_serial_; }  // no other focus of any Sampler has it
@@ -48,7 +50,7 @@ class Sampler {
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
 
-  // For the end of a step, if the field has a ground: applies top_and_bottom to these lanes.
+  // For the end of a step, if the field has_uneven_walls(): applies top_and_bottom to these lanes.
   // A position that is not finite is left alone.
   struct Grounded {
     LaneMask left = 0;     // the domain
@@ -98,6 +100,7 @@ class Sampler {
   }
   Vec blend(std::size_t variable, const Corners& corners) const;
   Vec sample_on_axes(std::size_t variable, const Vec& position, double time);
+  Vec sample_in_column(std::size_t variable, const Across& across, double z, double time);
   // The step that advect() takes if the grid has none of its own, but along this wind.
   Vec advect_along(const std::function<Vec(const Vec&, double)>& wind, const Scheme& scheme, const Vec& from,
                    double time, double dt) const;
@@ -126,6 +129,8 @@ class Sampler {
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);
   Vec sample_grid(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_grid(std::size_t variable, const std::array<Place, 3>& places, double time);
+  Vec sample_by_heights(std::size_t variable, const Across& across, double z, double time);
+  Walls walls_by_heights(const Vec& position, double time);
   std::optional<Vec> advect_on_axes(const Scheme& scheme, const Vec& from, double time, double dt);
   Vec blend_above_ground(std::size_t variable, const Index& cell, std::array<std::uint32_t, 2> snapshots,
                          Corners corners);

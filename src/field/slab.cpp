@@ -7,6 +7,7 @@
 
 #include "field/altitudes.hpp"
 #include "field/maths.hpp"
+#include "field/omega.hpp"
 #include "field/rings/ring_parts.hpp"
 #include "field/rings/spread.hpp"
 
@@ -355,18 +356,23 @@ void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
     if (v >= bricks.field().wind_components) finish_scalar(bricks, brick, v, values);
   }
   add_altitudes(bricks, brick, values);
-  if (bricks.field().rings) return spread_wind(bricks, brick, values);
+  if (bricks.field().rings) {
+    spread_wind(bricks, brick, values);
+    return turn_w_into_omega(bricks, brick, values);
+  }
   const bool is_turned_round =  // across a fold, x and y point the other way
       row_across_fold(bricks.field(), box) >= 0 && bricks.field().mesh->winds == Mesh::Winds::along_the_grid;
   std::vector<float> apart(bricks.field().wind_components * points);
-  for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
-    std::copy_n(values, apart.size(), apart.begin());
+  for (std::int32_t z = 0; z < box.size[2]; ++z) {
+    float* const level = values + z * apart.size();
+    std::copy_n(level, apart.size(), apart.begin());
     for (std::size_t c = 0; c < 2 && is_turned_round; ++c)
       for (float& value : std::span(apart).first((c + 1) * points).last(box.size[0])) value = -value;
     if (bricks.field().variables[0].fill == Fill::still)
       for (float& value : apart) value = std::isnan(value) ? 0 : value;
-    (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, values);
+    (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, level);
   }
+  turn_w_into_omega(bricks, brick, values);
 }
 
 }  // namespace tidewright::field

@@ -30,9 +30,13 @@ void check_atmosphere(const Section& physics, const Job& job) {
   const Section parameters = physics.section("parameters");
   const field::Description& field = job.field;
   for (const char* parameter : {"boundary_layer", "boundary_layer_height", "cape"}) {
-    if (parameters.has(parameter) && !field.vertical.surface_pressure)
-      parameters.refuse(parameter, "the field has no ground; name it in field.surface_pressure");
+    if (parameters.has(parameter) && !field.vertical.has_ground())
+      parameters.refuse(
+          parameter, fmt::format("the field has no ground; name it in {}", field.vertical.key_of_ground()));
   }
+  if (parameters.has("cape") && field.vertical.heights)
+    parameters.refuse(
+        "cape", "convection needs the air's mass, so it is not supported where z is a height; remove it");
   for (const char* parameter : {"boundary_layer", "cloud_top"}) {
     const std::string* name = text_of(job.physics, parameter);
     if (!name) continue;

@@ -8,16 +8,32 @@
 
 namespace tidewright::job {
 
+constexpr double scale_height = 8000;
+
+Airspace::Airspace(field::Sampler& sampler, const field::Vec& position, double time)
+    : walls_(sampler.walls(position, time)),
+      z_is_height_(sampler.bricks().field().vertical.heights.has_value()),
+      has_top_(sampler.levels().cells > 0) {}
+
+bool Airspace::is_under_ground(double z, double slack) const {
+  return z_is_height_ ? z < ground() - slack * scale_height : z > ground() * (1 + slack);
+}
+
+bool Airspace::is_above_top(double z, double slack) const {
+  return has_top_ && (z_is_height_ ? z > top() + slack * scale_height : z < top() * (1 - slack));
+}
+
 Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds, double slack,
                                         std::uint64_t rows_before) try {
-  const std::optional<std::uint32_t> ground = job.field.vertical.surface_pressure;
-  if (!ground) return {};
+  if (!job.field.vertical.has_uneven_walls()) return {};
   const field::Bricks bricks(job.field, {.cells = {32, 32, job.field.axes[2].cells()}});
   const Windows windows(job);
   dataset::Source source(bricks, 64 * MiB);
   field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
     const auto values = std::make_shared<float[]>(bricks.floats_max());
-    if (const Result<> filled = source.fill_scalar(key, *ground, values.get()); !filled) throw filled.error();
+    for (const std::uint32_t variable : job.field.vertical.variables_of_walls())
+      if (const Result<> filled = source.fill_scalar(key, variable, values.get()); !filled)
+        throw filled.error();
     return field::BrickValues(values, values.get());
   });
   std::map<std::pair<std::uint32_t, field::BrickIndex>, std::vector<std::size_t>> rows;
@@ -39,11 +55,10 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
     for (const auto& [place, some] : rows) {
       sampler.focus_on(member, place.second, windows.snapshots(place.first));
       for (const std::size_t row : some) {
-        const double here = sampler.ground(seeds[row].position, job.timeline.time_at(seeds[row].release));
+        const Airspace air(sampler, seeds[row].position, job.timeline.time_at(seeds[row].release));
         const double z = seeds[row].position[2];
-        if (z > here * (1 + slack)) found.try_emplace(row, Buried{row, member, here});
-        if (is_above_top(z, here, sampler.levels(), slack))
-          found.try_emplace(row, Buried{row, member, sampler.levels().walls(here).low});
+        if (air.is_under_ground(z, slack)) found.try_emplace(row, Buried{row, member, air.ground()});
+        if (air.is_above_top(z, slack)) found.try_emplace(row, Buried{row, member, air.top()});
       }
     }
   }
@@ -57,8 +72,10 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
 std::string why_buried(const Job& job, const Seed& seed, const Buried& buried) {
   const double z = seed.position[2];
   return fmt::format("{} is {}, which is at {:.7g} {} there{}", z,
-                     z > buried.wall ? "under the ground" : "above the top level", buried.wall,
-                     job.field.axes[2].units,
+                     (z > buried.wall) == job.field.vertical.heights.has_value() ? "above the top level"
+                     : job.field.vertical.has_ground()                           ? "under the ground"
+                                                                                 : "under the lowest level",
+                     buried.wall, job.field.axes[2].units,
                      job.field.members > 1 ? fmt::format(" in member {}", buried.member) : "");
 }
 

@@ -1,8 +1,8 @@
 // Finds the seeds that are not in the air: under the ground, or above a top level that follows it. It reads
-// the surface pressure alone.
+// only the variables that give those.
 #pragma once
 
-#include "field/levels.hpp"
+#include "field/sampler.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::job {
@@ -16,10 +16,20 @@ struct Buried {
 // Rounding may put a seed that was meant to be on the ground this far under it, and likewise at the top.
 constexpr double ground_slack = 1e-6;
 
-// A single level stands for any z.
-inline bool is_above_top(double z, double ground, const field::Levels& levels, double slack = ground_slack) {
-  return levels.cells > 0 && z < levels.walls(ground).low * (1 - slack);
-}
+// The air over one place. A `slack` is a share of the pressure, or where z is a height, of 8 km.
+class Airspace {
+ public:
+  Airspace(field::Sampler& sampler, const field::Vec& position, double time);
+
+  double ground() const { return z_is_height_ ? walls_.low : walls_.high; }
+  double top() const { return z_is_height_ ? walls_.high : walls_.low; }
+  bool is_under_ground(double z, double slack = ground_slack) const;
+  bool is_above_top(double z, double slack = ground_slack) const;
+
+ private:
+  field::Walls walls_;
+  bool z_is_height_, has_top_;  // a single level stands for any z
+};
 
 // By row. None, if the field has no ground. Members share the rows, unless they are an earlier job's.
 // Those may be only a part, with `rows_before` them.

@@ -116,11 +116,11 @@ Result<> complete(Grid& grid, const Job& job) {
   };
   const field::Vertical& vertical = job.field.vertical;
   const bool is_our_height = grid.vertical == "height" && column(grid.vertical) == columns.end();
-  if (is_our_height && !vertical.surface_pressure) {
+  if (is_our_height && !vertical.has_ground()) {
     return bad_input(
         fmt::format("grid.vertical: the grid \"{}\" is by height, but the field has no ground; name it "
-                    "in field.surface_pressure",
-                    grid.name));
+                    "in {}",
+                    grid.name, vertical.key_of_ground()));
   }
   for (const auto& [key, name] : {std::pair{"weight", grid.weight},
                                   {"class", grid.class_column},

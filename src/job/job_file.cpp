@@ -364,16 +364,16 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
 }  // namespace
 
 std::vector<std::string_view> field_keys() {
-  return {"source",           "files",        "wind",
-          "scalars",          "units",        "calendar",
-          "radius",           "members",      "top_and_bottom",
-          "projection",       "levels",       "half_levels",
-          "surface_pressure", "temperature",  "land",
-          "steady",           "mesh",         "coordinates",
-          "staggering",       "wind_along",   "time_coordinate",
-          "longest_interval", "pair_members", "w_positive",
-          "level_one",        "z_positive",   "shared_levels",
-          "healpix_order"};
+  return {"source",           "files",         "wind",
+          "scalars",          "units",         "calendar",
+          "radius",           "members",       "top_and_bottom",
+          "projection",       "levels",        "half_levels",
+          "surface_pressure", "temperature",   "land",
+          "steady",           "mesh",          "coordinates",
+          "staggering",       "wind_along",    "time_coordinate",
+          "longest_interval", "pair_members",  "w_positive",
+          "level_one",        "z_positive",    "shared_levels",
+          "healpix_order",    "level_heights", "ground_height"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "dataset/cf/variable.hpp"
+#include "field/description.hpp"
 #include "job/table.hpp"
 
 namespace tidewright::job {
@@ -76,6 +77,18 @@ std::string one_of(const Section& field, std::string_view key, std::string_view 
   return value;
 }
 
+void read_level_heights(const Section& field, dataset::Request& request) {
+  std::vector<std::string>& names = request.level_heights;
+  names = field.value("level_heights", "").is_array() ? field.texts("level_heights", R"(["PH", "PHB"])")
+                                                      : std::vector{field.text("level_heights", "\"zg\"")};
+  if (names.empty() || names.size() > field::Heights::terms_max || std::ranges::count(names, "") > 0 ||
+      std::ranges::adjacent_find(names) != names.end())
+    field.refuse("level_heights",
+                 R"(must name a variable, or two that are added, such as "zg" or ["PH", "PHB"])");
+  if (field.has("levels"))
+    field.refuse("level_heights", "says what the levels are; remove it, or field.levels");
+}
+
 }  // namespace
 
 void read_levels(const Section& field, dataset::Request& request) {
@@ -92,6 +105,8 @@ void read_levels(const Section& field, dataset::Request& request) {
   request.z_positive = one_of(field, "z_positive", "up", "down");
   request.shared_levels = field.flag("shared_levels");
   if (field.has("surface_pressure")) request.surface_pressure = field.text("surface_pressure", "\"sp\"");
+  if (field.has("ground_height")) request.ground_height = field.text("ground_height", "\"orog\"");
+  if (field.has("level_heights")) read_level_heights(field, request);
   if (field.has("temperature")) request.temperature = field.text("temperature", "\"t\"");
 }
 

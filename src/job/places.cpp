@@ -23,6 +23,10 @@ std::optional<Span> pair_of(const toml::node& node, auto number_of) {
 Span extent_of(const field::Description& field, int a) {
   const field::Axis& axis = field.axes[a];
   if (a < 2) return field::Grid::of(field)->extent(a);
+  if (field.vertical.heights) {  // the axis is of one column
+    constexpr double relief_max = 20'000;
+    return {std::round(axis.points.front()) - relief_max, std::round(axis.points.back()) + relief_max};
+  }
   if (const field::Vertical& vertical = field.vertical; vertical.surface_pressure) {
     constexpr double deepest_ground_pa = 115'000;
     return {vertical.is_hybrid() ? vertical.ap[0] : axis.points.front(),
@@ -116,8 +120,9 @@ void read_height(const Section& section, const field::Description& field, std::o
   height = one ? Span{*one, *one} : pair_of(node, finite_number);
   if (!height || (*height)[0] < 0 || (*height)[0] > (*height)[1] || (*height)[1] > 100'000)
     section.refuse("height", "must be metres above the ground, such as 100 or [0, 500]");
-  if (!field.vertical.surface_pressure)
-    section.refuse("height", "the field has no ground; name it in field.surface_pressure, or give z");
+  if (!field.vertical.has_ground())
+    section.refuse("height", fmt::format("the field has no ground; name it in {}, or give z",
+                                         field.vertical.key_of_ground()));
 }
 
 void read_uniform(const Section& section, const field::Description& field, Uniform& uniform) {

@@ -214,7 +214,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
       if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
-        if (job.field.vertical.surface_pressure)
+        if (job.field.vertical.has_uneven_walls())
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));
       } else if (drops) {
@@ -242,7 +242,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
   } catch (const Table::Malformed& malformed) {
     particles.refuse("file", malformed.message);
   }
-  if (job.field.vertical.surface_pressure)
+  if (job.field.vertical.has_uneven_walls())
     refuse_or_drop_buried(particles, path, job, std::move(lines_and_numbers), seeds, dropped);
   if (seeds.empty() && !dropped.empty())
     particles.refuse("outside", fmt::format("every seed was dropped; look at {}", extent_text(job.field, 0)));

@@ -17,7 +17,7 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
   one_.time[0] = job_.timeline.time_at(particle->step);
   set_lane(one_.position, 0, particle->position);
   // A built-in record reads the field only for a height.
-  if (!job_.physics.builtin.empty() && !job_.field.vertical.surface_pressure) return {};
+  if (!job_.physics.builtin.empty() && !job_.field.vertical.has_uneven_walls()) return {};
   const job::Windows windows(job_);
   return runner_.focus_on(provider_, one_.member, bricks_.containing(particle->position),
                           windows.snapshots(windows.containing(particle->step)));

@@ -62,10 +62,10 @@ def test_a_mesh_is_refused(tmp_path, words):
     refused(tmp_path, saved(tmp_path, make()) | keys, words)
 
 
-def test_a_surface_pressure_on_a_mesh_is_refused(tmp_path):
+def test_a_surface_pressure_on_a_c_grid_is_refused(tmp_path):
     sea = a_grid(patch, 20, 10, False).expand_dims(z=2).assign_coords(z=axis("z", [500, 900], "hPa"))
     field = saved(tmp_path, sea.assign(ps=(YX, ZEROS + 1e5, {"units": "Pa"}))) | {"surface_pressure": "ps"}
-    refused(tmp_path, field, "not supported on a curvilinear")
+    refused(tmp_path, field | {"staggering": "nemo"}, "not supported on a staggered")
 
 
 def test_a_mesh_must_be_in_one_file(tmp_path):

@@ -101,7 +101,8 @@ bool writes_upward(const Producer& producer, const std::string& name) {
 }
 
 // With a doubt, `toward` is only what the variable claims.
-Direction of_vertical_speed(const Variable& variable, const Coordinate& level, const Producers& producers) {
+Direction of_vertical_speed(const Variable& variable, const Survey& found, const Producers& producers) {
+  const Coordinate& level = found.axes[z];
   const Array& array = variable.array();
   const Statements stated(array);
   const auto model =
@@ -125,8 +126,9 @@ Direction of_vertical_speed(const Variable& variable, const Coordinate& level, c
                                  stated.unknown)};
   if (model != producers.end()) return {"up", fmt::format("the convention of {}", (*model)->name)};
   if (variable.request().staggering == Staggering::nemo) return {"up", "the convention of NEMO"};
+  if (found.needs_heights) return {.doubt = "it may be upward or downward"};
   const auto means_upward = [&](const Producer& any) { return writes_upward(any, array.name); };
-  if (level.positive == "up")
+  if (level.positive == "up" && !conversion(level.units, "Pa"))
     return {
         .toward = "up",
         .evidence = fmt::format("\"{}\", which is positive up", level.name),
@@ -149,9 +151,10 @@ Direction of_rate_of_pressure(const Array& array) {
 
 Direction of_vertical(const Variable& variable, const Survey& found, const Producers& producers) {
   const Coordinate& level = found.axes[z];
-  const bool is_speed = conversion(level.units, "m") && conversion_to_rate(found.units, "m");
+  const bool has_density = conversion(level.units, "Pa") && !variable.request().temperature.empty();
+  const bool is_speed = (conversion(level.units, "m") || has_density) && conversion_to_rate(found.units, "m");
   Direction own;  // on any other levels, it is the rate at which their coordinate changes
-  if (is_speed && level.points.size() > 1) own = of_vertical_speed(variable, level, producers);
+  if (is_speed && level.points.size() > 1) own = of_vertical_speed(variable, found, producers);
   if (conversion_to_rate(found.units, "Pa")) own = of_rate_of_pressure(variable.array());
   const std::optional<bool> is_up = variable.request().w_is_upward;
   if (!is_up) return own.doubt.empty() ? own : Direction{.doubt = own.doubt};
@@ -321,7 +324,7 @@ Result<double> direction_of(const Survey& wind, int axis) {
                       R"([field] w_positive = "down"{})",
                       wind.direction.doubt, is_of_pressure ? R"(, or set its `positive` to "down")" : ""));
     // A rate of pressure runs along its axis, whatever that is called.
-    const std::string positive = is_of_pressure ? "down" : level.positive;
+    const std::string positive = is_of_pressure || conversion(level.units, "Pa") ? "down" : level.positive;
     if (positive.empty())
       return wind.refuse(fmt::format("\"{}\" has no `positive`; remove [field] w_positive", level.name));
     return toward == positive ? 1 : -1;

@@ -157,6 +157,11 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
         "the grids disagree: its own is {}, but that of \"{}\" in {} is {}; regrid the files to one grid",
         name_of(other), first.name, first.path, name_of(first)));
   }
+  if (first.name == other.name &&
+      (first.needs_heights != other.needs_heights || first.on_faces_across != other.on_faces_across))
+    return other.refuse(fmt::format(
+        "it is on the model's own levels and points in only one of this file and {}; supply all in one way",
+        first.path));
   if (first.curved.has_value() != other.curved.has_value() ||
       (first.curved && !first.curved->has_the_points_of(*other.curved)))
     return other.refuse(

@@ -26,6 +26,11 @@ Result<> read_ground(const Variable& variable, Survey& found) {
   const Array& array = variable.array();
   const std::string words = array.name + " " + array.text("long_name");
   found.is_named_as_ground = array.name == variable.request().surface_pressure;
+  // ICON gives its geometric heights, which are above the sea, that standard name too.
+  const std::string said = array.text("long_name") + " " + array.text("description");
+  found.is_above_the_ground =
+      (array.text("standard_name") == "height" && !has_any_of(said, {"geometric"})) ||
+      has_any_of(array.name + " " + said, {"agl", "above ground", "above the ground", "above_ground"});
   found.is_logarithm =
       has_any_of(array.name, {"lnsp", "lnps"}) ||
       (has_any_of(words, {"logarithm", "log surface", "log of"}) && has_any_of(words, {"pressure"}));
@@ -36,7 +41,8 @@ Result<> read_ground(const Variable& variable, Survey& found) {
   // Tools keep the names of a logarithm when they undo it. The logarithm of a pressure is about 11.
   std::vector<double> samples;
   // A job may never come to a piece that is damaged.
-  const Result<> read = variable.add_samples(array, samples, variable.dimensions()[z]);
+  const Result<> read =
+      variable.add_samples(*variable.container().find(array.name), samples, variable.dimensions()[z]);
   if (!read && read.error().kind == Error::Kind::unavailable) return read;
   std::erase_if(samples, [](double value) { return !(value > 0 && value < 2e5); });
   if (!samples.empty()) found.holds_logarithms = std::ranges::min(samples) < 20;

@@ -4,10 +4,12 @@
 
 #include <boost/algorithm/string.hpp>
 #include <cmath>
+#include <numeric>
 
 #include "dataset/cf/producers.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
+#include "field/ruler.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -225,7 +227,48 @@ Result<> take_as_hybrid(const Variable& variable, Survey& found, const std::stri
   return {};
 }
 
+// Null unless they are the model levels of a producer that gives their heights.
+const Producer* producer_of_levels(const Variable& variable, const Coordinate& axis) {
+  const bool are_its_own = axis.name.empty()
+                               ? is_any_of(variable.dimension(z)->name, {"bottom_top", "bottom_top_stag"})
+                               : !Levels(variable, axis).producer_that_mislabels_them().empty();
+  if (!are_its_own) return nullptr;
+  for (const Recognised& one : producers_of(variable.container(), variable.array()))
+    if (!one->heights.of_faces.empty()) return one.producer;
+  return nullptr;
+}
+
+// Says whether their heights are given for each point.
+bool take_by_heights(const Variable& variable, Survey& found) {
+  const Dimension* along = variable.dimension(z);
+  Coordinate& axis = found.axes[z];
+  if (!along || along->length < 2 || along->length > field::cells_max ||
+      variable.request().levels_as_labelled)
+    return false;
+  found.levels_producer = producer_of_levels(variable, axis);
+  if (!found.levels_producer && variable.request().level_heights.empty()) return false;
+  if (axis.name.empty()) {
+    axis.points.resize(along->length);
+    std::iota(axis.points.begin(), axis.points.end(), 0);
+  }
+  axis = {along->name, "m", axis.points, "up"};
+  found.needs_heights = true;
+  return true;
+}
+
 }  // namespace
+
+bool gives_steady_heights(const Variable& variable, const Coordinate& axis) {
+  const auto writes_it = [&](const Producer& producer) {
+    return producer.heights.are_steady && producer.heights.include(variable.array().name);
+  };
+  const Dimension *times = variable.dimension(time), *levels = variable.dimension(z);
+  if (std::ranges::none_of(known_producers(), writes_it) || (times && times->length > 1)) return false;
+  if (levels && levels->length > 1 && !producer_of_levels(variable, axis))
+    return false;  // on others, they change
+  return std::ranges::any_of(producers_of(variable.container(), variable.array()),
+                             [&](const Recognised& one) { return writes_it(*one.producer); });
+}
 
 bool names_a_plain_level(const std::string& standard_name) {
   return is_any_of(standard_name, {"air_pressure", "sea_water_pressure", "height", "altitude", "depth",
@@ -248,7 +291,7 @@ Result<> refuse_sigma_of_the_sea(const Variable& variable) {
 
 Result<> read_levels(const Variable& variable, Survey& found) {
   Coordinate& axis = found.axes[z];
-  if (axis.name.empty()) return {};
+  if (take_by_heights(variable, found) || axis.name.empty()) return {};
   find_direction(variable, found);
   const Request& request = variable.request();
   const bool are_several = axis.points.size() > 1;
@@ -268,14 +311,8 @@ Result<> read_levels(const Variable& variable, Survey& found) {
     return take_as_labelled("[field] levels");
   }
   const Levels levels(variable, axis);
-  if (const std::string producer = levels.producer_that_mislabels_them(); !producer.empty()) {
-    if (!are_several) return take_as_hybrid(variable, found, producer);
-    return variable.refuse(fmt::format(
-        "\"{}\" only numbers model levels that follow the ground ({}), and their heights are not supported; "
-        "interpolate it to heights or pressures. To keep each particle on its level, with that number for z, "
-        "name two winds and set [field] levels = \"as labelled\"",
-        axis.name, producer));
-  }
+  if (const std::string producer = levels.producer_that_mislabels_them(); !producer.empty())
+    return take_as_hybrid(variable, found, producer);  // a single level
   if (request.levels_are_hybrid)
     return take_as_hybrid(variable, found,
                           request.half_levels.b.empty() ? "[field] levels" : "[field] half_levels");

@@ -6,6 +6,7 @@
 
 namespace tidewright::dataset::cf {
 
+struct Coordinate;
 struct Survey;
 
 // An ocean model's levels that follow the sea floor.
@@ -17,5 +18,8 @@ Result<> read_levels(const Variable& variable, Survey& found);
 
 // Whether that standard name is of a vertical coordinate that means what its values say.
 bool names_a_plain_level(const std::string& standard_name);
+
+// It is a height that its producer never changes, and has one time at most.
+bool gives_steady_heights(const Variable& variable, const Coordinate& axis);
 
 }  // namespace tidewright::dataset::cf

@@ -84,6 +84,10 @@ std::vector<Producer> make_table() {
        .omega = {"omega", "wap"},
        .level_one = End::top,
        .time = "time",
+       .heights = {.of_faces = {"z_ifc", "HHL", "zghalf"},
+                   .of_middles = {"z_mc", "zg"},
+                   .of_terrain = {"topography_c", "HSURF"},
+                   .are_steady = true},
        .labels_level_numbers_as_heights = true},
       {.name = "WRF",
        .marks = {attribute("TITLE", "OUTPUT FROM WRF"), attribute("MemoryOrder")},
@@ -91,7 +95,8 @@ std::vector<Producer> make_table() {
        .upward = {"W", "wa"},
        .level_one = End::ground,
        .time = "XTIME",
-       .is_always_curved = true},
+       .is_always_curved = true,
+       .heights = {.of_faces = {"PH", "PHB"}, .of_terrain = {"HGT"}, .are_added = true, .gravity = 9.81}},
 
       {.name = "ECMWF",
        .marks = centre("ecmf", {"European Centre for Medium", "European Center for Medium"},
@@ -159,6 +164,11 @@ std::string sight_of(const Mark& mark, const Container& container, const Array& 
 }
 
 }  // namespace
+
+bool Producer::Heights::include(std::string_view variable) const {
+  return std::ranges::any_of(std::array{&of_faces, &of_middles, &of_terrain},
+                             [&](const Names* names) { return std::ranges::count(*names, variable) > 0; });
+}
 
 const std::vector<Producer>& known_producers() {
   static const std::vector<Producer> table = make_table();

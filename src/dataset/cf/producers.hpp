@@ -30,6 +30,15 @@ struct Producer {
     Along along = Along::unknown;  // on a curved grid
   };
   using Names = std::vector<std::string_view>;
+  // The variables that give the heights of its model levels.
+  struct Heights {
+    Names of_faces = {}, of_middles = {}, of_terrain = {};
+    bool are_added = false;   // those of the faces are terms, and no alternatives
+    bool are_steady = false;  // even if they are written with a time
+    double gravity = 9.80665;
+
+    bool include(std::string_view variable) const;
+  };
 
   std::string_view name;
   std::vector<Mark> marks;  // any one is enough
@@ -41,6 +50,7 @@ struct Producer {
   End level_one = End::unknown;   // of its model levels
   std::string_view time = {};     // the variable that dates a snapshot
   bool is_always_curved = false;  // so on longitudes and latitudes, it has been regridded
+  Heights heights;
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;

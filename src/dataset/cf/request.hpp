@@ -38,6 +38,8 @@ struct Request {
   std::string z_positive;                     // "up" or "down" overrules the files
   bool shared_levels = false;                 // the field may lose levels that only a scalar lacks
   std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
+  std::vector<std::string> level_heights;     // variables, whose sum is the height of each point
+  std::string ground_height;                  // a variable
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;

@@ -22,7 +22,8 @@ bool names_members(const std::string& name) {
 bool names_levels(const std::string& name) {
   std::vector<std::string> words;
   boost::split(words, name, !boost::is_alpha(std::locale::classic()));
-  return is_any_of(name, {"z", "bottom_top", "s_rho", "s_w", "siglay", "pfull", "phalf"}) ||
+  return is_any_of(name,
+                   {"z", "bottom_top", "bottom_top_stag", "s_rho", "s_w", "siglay", "pfull", "phalf"}) ||
          std::ranges::any_of(words, [](const std::string& word) {
            return has_any_of(word, {"level", "depth", "height", "pressure", "isobaric"}) ||
                   boost::iends_with(word, "lev") || boost::iends_with(word, "levs") ||
@@ -32,10 +33,10 @@ bool names_levels(const std::string& name) {
 
 Role role_by_name(const std::string& name) {
   if (boost::istarts_with(name, "lon") ||
-      is_any_of(name, {"x", "xc", "xt", "nx", "east", "easting", "west_east"}))
+      is_any_of(name, {"x", "xc", "xt", "nx", "east", "easting", "west_east", "west_east_stag"}))
     return x;
   if (boost::istarts_with(name, "lat") ||
-      is_any_of(name, {"y", "yc", "yt", "ny", "north", "northing", "south_north"}))
+      is_any_of(name, {"y", "yc", "yt", "ny", "north", "northing", "south_north", "south_north_stag"}))
     return y;
   if (names_levels(name)) return z;
   if (names_members(name)) return member;
@@ -154,7 +155,8 @@ Result<> Variable::assign_left_over(std::vector<int> left_over, bool has_cells) 
     const Array* coordinate = coordinate_of(extra);
     const bool is_a_period = coordinate && free != time && conversion(units_of(*coordinate), "s");
     const bool may_be_free = free < member && claimed == unknown && !is_a_period;
-    const bool is_told = request_.levels_as_labelled || request_.levels_are_hybrid;
+    const bool is_told =
+        request_.levels_as_labelled || request_.levels_are_hybrid || !request_.level_heights.empty();
     if (!may_be_free || (free == z && !is_told && !is_in_metres(d)))
       return refuse(fmt::format(
           "nothing marks its dimension \"{}\" as {}x, y, level, time or member; select one of its values, or "

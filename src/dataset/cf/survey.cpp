@@ -10,19 +10,24 @@
 #include "dataset/cf/ground.hpp"
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
+#include "dataset/cf/stagger.hpp"
 #include "dataset/cf/units.hpp"
 #include "field/ruler.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
 
-Result<> refuse_staggering(const Variable& variable) {
-  const Array& array = variable.array();
-  if (array.text("stagger").empty() &&
-      std::ranges::none_of(array.dimensions, [](auto& d) { return d.name.ends_with("_stag"); }))
-    return {};
-  return variable.refuse(
-      "it is on WRF's staggered grid, which is not supported; interpolate the wind to the cells' centres");
+Result<Survey> survey_at_centres(const Variable& variable, const Stagger& stagger) {
+  Result<Survey> found = survey(variable.with_header(stagger.centred));
+  TW_TRY(found);
+  if (!found->needs_heights || !found->curved)
+    return variable.refuse(
+        "it is on WRF's staggered grid, which is supported only with its model levels, XLONG and XLAT; "
+        "supply "
+        "those, and leave out [field] levels, or interpolate the wind to the cells' centres");
+  found->on_faces_across = stagger.across;
+  field::add(found->decisions, {"place of " + found->name, "on the faces of cells", "its dimensions"});
+  return found;
 }
 
 Result<> refuse_unstructured(const Variable& variable) {
@@ -109,7 +114,9 @@ Result<Survey> survey(Variable variable) {
   if (!array.refusal.empty()) return variable.refuse(array.refusal);
   if (const Result<Packing> packing = Packing::of(array); !packing)
     return variable.refuse(packing.error().message);
-  TW_TRY(refuse_staggering(variable));
+  const Result<std::optional<Stagger>> stagger = find_stagger(variable);
+  TW_TRY(stagger);
+  if (*stagger) return survey_at_centres(variable, **stagger);
   const std::optional<int> cells = find_cells(variable);
   if (!cells) TW_TRY(refuse_unstructured(variable));
   TW_TRY(refuse_faces(variable));
@@ -138,7 +145,7 @@ Result<Survey> survey(Variable variable) {
     found.axes[role] = {along.name, "", std::vector<double>(along.length)};
     std::iota(found.axes[role].points.begin(), found.axes[role].points.end(), 0);
   }
-  found.steady = is_steady(variable);
+  found.steady = is_steady(variable) || gives_steady_heights(variable, found.axes[z]);
   TW_TRY(check_lengths(variable));
   TW_TRY(read_ground(variable, found));
   TW_TRY(read_levels(variable, found));

@@ -10,6 +10,8 @@
 
 namespace tidewright::dataset::cf {
 
+struct Producer;
+
 struct Coordinate {
   std::string name;            // empty if the variable has no such dimension
   std::string units;           // may be empty for a single level
@@ -22,11 +24,15 @@ struct Survey {
   std::string units;  // may be empty
   Direction direction;
   std::array<Coordinate, 3> axes;
-  std::optional<Coordinate> lone_level;  // a level that is given as a single number, with no dimension
-  std::optional<double> height_apart;    // as in field::Vertical
-  std::optional<Hybrid> hybrid;          // then z's points are its pressures()
-  std::string doubt_of_z;                // a refusal, should anything depend on which way z runs
-  bool is_z_only_named = false;          // it is called z, which people call depths too
+  std::optional<Coordinate> lone_level;         // a level that is given as a single number, with no dimension
+  std::optional<double> height_apart;           // as in field::Vertical
+  std::optional<Hybrid> hybrid;                 // then z's points are its pressures()
+  bool needs_heights = false;                   // for each point. Then z's points only label its levels
+  const Producer* levels_producer = nullptr;    // whose own model levels those are, if that is known
+  bool is_above_the_ground = false;             // it says so, if it is a height
+  std::optional<std::uint8_t> on_faces_across;  // x or y. Then all else here is said of the centres
+  std::string doubt_of_z;                       // a refusal, should anything depend on which way z runs
+  bool is_z_only_named = false;                 // it is called z, which people call depths too
   bool is_z_unsaid = false;              // that is only for lack of evidence, which another variable may have
   bool is_named_as_ground = false;       // by the job
   bool is_logarithm = false;             // as far as its names tell

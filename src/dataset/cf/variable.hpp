@@ -33,6 +33,9 @@ class Variable {
   // x, and it has no y.
   Result<> find_roles(std::optional<int> cells = std::nullopt);
 
+  // The same variable, described otherwise. Its own values cannot be read through that.
+  Variable with_header(const Array& header) const { return {means_, container_, header, path_, request_}; }
+
   const Container& container() const { return container_; }
   const Array& array() const { return array_; }
   const std::string& path() const { return path_; }

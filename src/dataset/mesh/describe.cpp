@@ -40,14 +40,15 @@ class MeshFinder {
         files_(objects, request, u_) {}
 
   Result<> run() {
-    if (u_.hybrid || field_.vertical.surface_pressure)
-      return u_.refuse(
-          "hybrid levels and a surface pressure are not supported on a curvilinear, projected or "
-          "staggered grid; interpolate it to fixed levels, and leave out [field] surface_pressure");
     TW_TRY(files_.open());
     const Result<Staggering> staggering = find_staggering();
     TW_TRY(staggering);
     staggering_ = *staggering;
+    if (staggering_ != Staggering::none && field_.vertical.has_uneven_walls())
+      return u_.refuse(
+          "hybrid levels, heights for each point and a surface pressure are not supported on a staggered "
+          "grid "
+          "other than WRF's; interpolate the wind to the cells' centres");
     Result<Sheet> sheet =
         staggering_ == Staggering::none ? points_.read_points() : points_.read_corners(staggering_);
     TW_TRY(sheet);
@@ -325,6 +326,13 @@ class MeshFinder {
     TW_TRY(closed);
     join_edges(sheet, *closed);
     const bool is_periodic = *closed;
+    if (const field::MeshSource& done = sheet.source;
+        u_.on_faces_across && (is_periodic || done.has_added_row() || done.closed_fold || done.swaps_axes ||
+                               winds != Winds::along_the_grid))
+      return u_.refuse(
+          "WRF's staggered winds are not supported on a grid that goes round the globe, nor as east and "
+          "north; "
+          "interpolate them to the cells' centres");
     for (field::Layout& layout : field_.files.layouts) {
       if (!sheet.source.swaps_axes) break;
       std::swap(layout.dimension[0], layout.dimension[1]);
@@ -334,7 +342,8 @@ class MeshFinder {
     }
     Survey indexed = staggering_ != Staggering::none && field_.wind_components == 3 ? *surveys_[2] : u_;
     for (int a = 0; a < 2; ++a) {
-      indexed.axes[a] = {"index", "1", std::vector<double>(a == 0 ? sheet.columns : sheet.rows)};
+      const std::size_t points = (a == 0 ? sheet.columns : sheet.rows) + (field_.has_faces_across(a) ? 1 : 0);
+      indexed.axes[a] = {"index", "1", std::vector<double>(points)};
       std::iota(indexed.axes[a].points.begin(), indexed.axes[a].points.end(), 0);
     }
     TW_TRY(cf::describe_grid(indexed, 0, field_));

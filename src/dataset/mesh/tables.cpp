@@ -36,8 +36,8 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
   forget_placeholders(*sheet);
   if (source.swaps_axes) swap_axes(*sheet);
   if (source.reverses_rows) reverse_rows(*sheet);
-  const std::size_t columns = field.axes[0].points.size(),
-                    rows = field.axes[1].points.size() - (source.has_added_row() ? 1 : 0);
+  const std::size_t columns = field.mesh_points(0),
+                    rows = field.mesh_points(1) - (source.has_added_row() ? 1 : 0);
   if (source.first_column < 0 || source.first_column + columns > sheet->columns || source.first_row < 0 ||
       source.first_row + rows > sheet->rows)
     return changed();

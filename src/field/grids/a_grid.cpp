@@ -74,6 +74,17 @@ void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& 
   for (; lost != 0; lost &= lost - 1) values[std::countr_zero(lost)] = NAN;
 }
 
+LaneMask ground_of_lanes(Focus& focus, const Levels& levels, int count, const Vecs& at,
+                         const Lanes<double>& times, Lanes<double>& grounds) {
+  MeshCells& cells = *focus.mesh;
+  const LaneMask lost = cells.find(focus, count, at);
+  InCells counted;
+  count_cells(cells, count, at, counted);
+  const LaneMask beyond = cells.along_axes->ground(focus, levels, count, counted.positions, times, grounds);
+  for (LaneMask rest = lost; rest != 0; rest &= rest - 1) grounds[std::countr_zero(rest)] = NAN;
+  return beyond | lost;
+}
+
 struct alignas(64) Paths {
   Vecs probes, slopes, sums;
   Lanes<double> times;
@@ -102,19 +113,7 @@ struct alignas(64) Paths {
 
 LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
                       const Lanes<double>& times, double dt) {
-  Paths paths;
-  paths.probes = positions;
-  for (Lanes<double>& sums : paths.sums) sums.fill(Stride::empty_sum);
-  LaneMask undone = 0;
-  for (int stage = 0; stage < scheme.stages; ++stage) {
-    for (int n = 0; n < lanes_max; ++n) paths.times[n] = times[n] + dt * scheme.when[stage];
-    undone |= wind_of_lanes(focus, count, paths.probes, paths.times, paths.slopes);
-    undone |= take_stage({scheme, stage, dt}, count, positions, focus.degrees_per_metre, paths);
-    undone &= first_lanes(count);
-    for (LaneMask rest = undone; rest != 0; rest &= rest - 1) paths.probes[0][std::countr_zero(rest)] = NAN;
-  }
-  keep_done(first_lanes(count) & ~undone, paths.probes, positions);
-  return undone;
+  return advect_along(wind_of_lanes, focus, scheme, count, positions, times, dt);
 }
 
 class AGrid final : public Curvilinear {
@@ -127,7 +126,11 @@ class AGrid final : public Curvilinear {
   }
 
   const Kernels& kernels(InstructionSet set) const override {
-    static const Kernels own = mesh_kernels(wind_of_lanes, advect_lanes, scalar_of_lanes);
+    static const Kernels own = [] {
+      Kernels all = mesh_kernels(wind_of_lanes, advect_lanes, scalar_of_lanes);
+      all.ground = ground_of_lanes;
+      return all;
+    }();
     return set == InstructionSet::plain ? kernels_for(set) : own;
   }
 
@@ -136,10 +139,8 @@ class AGrid final : public Curvilinear {
 
   Vec sample(Sampler& sampler, std::size_t variable, const Pair& in_cells, double z, double time) const {
     const Ruler* rulers = sampler.focus().rulers;
-    const Place level = field_.variables[variable].on_surface ? Place{} : rulers[2].locate(z);
-    return sampler.blend(
-        variable, sampler.corners_at(
-                      variable, {rulers[0].locate(in_cells[0]), rulers[1].locate(in_cells[1]), level}, time));
+    return sampler.sample_in_column(variable, {rulers[0].locate(in_cells[0]), rulers[1].locate(in_cells[1])},
+                                    z, time);
   }
 
   double scalar_at(Sampler& sampler, std::size_t variable, const Location& place, double z,
@@ -212,6 +213,23 @@ class AGrid final : public Curvilinear {
 };
 
 }  // namespace
+
+LaneMask advect_along(decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme, int count,
+                      Vecs& positions, const Lanes<double>& times, double dt) {
+  Paths paths;
+  paths.probes = positions;
+  for (Lanes<double>& sums : paths.sums) sums.fill(Stride::empty_sum);
+  LaneMask undone = 0;
+  for (int stage = 0; stage < scheme.stages; ++stage) {
+    for (int n = 0; n < lanes_max; ++n) paths.times[n] = times[n] + dt * scheme.when[stage];
+    undone |= wind(focus, count, paths.probes, paths.times, paths.slopes);
+    undone |= take_stage({scheme, stage, dt}, count, positions, focus.degrees_per_metre, paths);
+    undone &= first_lanes(count);
+    for (LaneMask rest = undone; rest != 0; rest &= rest - 1) paths.probes[0][std::countr_zero(rest)] = NAN;
+  }
+  keep_done(first_lanes(count) & ~undone, paths.probes, positions);
+  return undone;
+}
 
 std::unique_ptr<const Grid> make_a_grid(const Description& field) { return std::make_unique<AGrid>(field); }
 

@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "field/heights.hpp"
+
 namespace tidewright::field {
 namespace {
 
@@ -123,13 +125,19 @@ std::array<std::int32_t, 2> Curvilinear::cell_at(const Ruler*, double x, double 
   return cell;
 }
 
+Across Curvilinear::places_at(const Ruler* rulers, Vec position) const {
+  if (field_.radius > 0 && std::abs(position[1]) > 90) fold_over_pole(position);
+  const Location place = locator().locate(position[0], position[1]);
+  return {rulers[0].locate(place.i + place.parts[0]), rulers[1].locate(place.j + place.parts[1])};
+}
+
 void Curvilinear::prepare(Focus& focus, InstructionSet set) const {
   if (!focus.mesh) focus.mesh = std::make_shared<MeshCells>();
   MeshCells& cells = *focus.mesh;
   cells.entered = cells.sure = 0;
   cells.locator = &locator();
   cells.field = &field_;
-  cells.along_axes = &kernels_for(set);
+  cells.along_axes = field_.vertical.heights ? &kernels_by_heights(set) : &kernels_for(set);
   cells.handedness = locator().handedness();
   cells.radius = field_.radius;
   focus.grid_latitudes = {-far, far};  // those kernels are given rows
@@ -153,7 +161,7 @@ double Curvilinear::scalar(Sampler& sampler, std::size_t variable, const Vec& po
 }
 
 Grid::Summary Curvilinear::summary_as(std::string kind) const {
-  const std::size_t cells = std::size_t{1} * field_.axes[0].cells() * field_.axes[1].cells();
+  const std::size_t cells = std::size_t{1} * field_.mesh_cells(0) * field_.mesh_cells(1);
   const auto [width, height] = locator().usual_widths();
   return {std::move(kind),
           {extent(0), extent(1)},

@@ -17,6 +17,7 @@ class Curvilinear : public Grid {
   std::shared_ptr<const SharedMemory> tables() const final { return locator().tables(); }
   void use_tables(ByteView tables) const final;
   std::array<std::int32_t, 2> cell_at(const Ruler*, double x, double y) const final;
+  Across places_at(const Ruler* rulers, Vec position) const final;
   Pair extent(int axis) const final { return locator().extent(axis); }
   bool has_cell_at(double x, double y) const final { return locator().locate(x, y).is_inside; }
   void prepare(Focus& focus, InstructionSet set) const override;
@@ -103,6 +104,10 @@ inline void keep_done(LaneMask done, const Vecs& ends, Vecs& positions) {
   for (; done != 0 && done != first_lanes(lanes_max); done &= done - 1)
     for (int a = 0; a < 3; ++a) positions[a][std::countr_zero(done)] = ends[a][std::countr_zero(done)];
 }
+
+// Kernels::advect, in longitudes and latitudes, along any Kernels::wind.
+LaneMask advect_along(decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme, int count,
+                      Vecs& positions, const Lanes<double>& times, double dt);
 
 // The plain kernels, with these three in place of theirs. Single particles are left to the definition.
 Kernels mesh_kernels(decltype(Kernels::wind) wind, decltype(Kernels::advect) advect,

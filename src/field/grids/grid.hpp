@@ -15,6 +15,7 @@ enum class InstructionSet;
 struct Focus;
 struct Kernels;
 using Pair = std::array<double, 2>;
+using Across = std::array<Place, 2>;  // a place along x, and one along y
 
 // It refers to the description, costs nothing to make, and is safe on any thread.
 class Grid {
@@ -32,7 +33,8 @@ class Grid {
 
   // The column and row of the cell that holds a position, or of one near it. Any position will do, even NaN.
   virtual std::array<std::int32_t, 2> cell_at(const Ruler* rulers, double x, double y) const = 0;
-  virtual Pair extent(int axis) const = 0;  // longitudes may run past 180
+  virtual Across places_at(const Ruler* rulers, Vec position) const = 0;  // of a finite one
+  virtual Pair extent(int axis) const = 0;                                // longitudes may run past 180
   // A position is on the grid if it passes both of these.
   virtual bool spans(int /*axis*/, Pair /*from_and_to*/) const { return true; }
   virtual bool has_cell_at(double /*x*/, double /*y*/) const { return true; }

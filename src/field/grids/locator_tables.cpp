@@ -41,9 +41,9 @@ bool comes_near_pole(std::span<const MeshPoint> row) {
 Locator::Locator(const Description& field, std::span<const MeshPoint> points)
     : head_{.radius = field.radius,
             .periodic = field.axes[0].period > 0,
-            .cells = {field.axes[0].cells(), field.axes[1].cells()}} {
-  const std::size_t columns = field.axes[0].points.size();
-  TW_CHECK(points.size() == columns * field.axes[1].points.size());
+            .cells = {field.mesh_cells(0), field.mesh_cells(1)}} {
+  const std::size_t columns = field.mesh_points(0);
+  TW_CHECK(points.size() == columns * field.mesh_points(1));
   for (std::size_t first = 0; first < points.size() && head_.radius > 0; first += columns)
     head_.polar_rows += comes_near_pole(points.subspan(first, columns)) ? 1 : 0;
   const double fineness = std::sqrt(std::min(bins_per_cell, bins_max / head_.cells[0] / head_.cells[1]));

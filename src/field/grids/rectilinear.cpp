@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "field/grids/curvilinear.hpp"
+#include "field/heights.hpp"
 #include "field/sampler.hpp"
 
 namespace tidewright::field {
@@ -15,6 +16,12 @@ class Rectilinear final : public Grid {
 
   std::array<std::int32_t, 2> cell_at(const Ruler* rulers, double x, double y) const override {
     return {rulers[0].locate(x).cell, rulers[1].locate(y).cell};
+  }
+
+  // Between the last row and a pole, they are those of that row.
+  Across places_at(const Ruler* rulers, Vec position) const override {
+    if (field_.radius > 0 && std::abs(position[1]) > 90) fold_over_pole(position);
+    return {rulers[0].locate(position[0]), rulers[1].locate(position[1])};
   }
 
   Pair extent(int axis) const override {
@@ -39,7 +46,9 @@ class Rectilinear final : public Grid {
             {ends(0), ends(1)}};
   }
 
-  const Kernels& kernels(InstructionSet set) const override { return kernels_for(set); }
+  const Kernels& kernels(InstructionSet set) const override {
+    return field_.vertical.heights ? kernels_by_heights(set) : kernels_for(set);
+  }
 
   Vec wind(Sampler& sampler, const Vec& position, double time) const override {
     return in_grid_units(sampler.sample_on_axes(Sampler::the_wind, position, time), sampler.focus());

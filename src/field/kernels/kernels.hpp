@@ -127,6 +127,8 @@ struct Focus {
   Columns columns;
   std::int32_t last_level = 0;      // a guess for a single particle's cell on hybrid levels
   std::shared_ptr<MeshCells> mesh;  // if the grid has one
+  const Description* field = nullptr;
+  std::int32_t last_height = 0;  // the last level that has one, if the field has Heights
 };
 
 Vec in_grid_units(const Vec& wind, const Focus& focus);

@@ -102,6 +102,7 @@ void line_up(const Rings& rings, const Slab& slab) {
 }
 
 void add_ring_parts(const Description& field, SlabKey any, const Box& box, std::vector<Part>& parts) {
+  const std::size_t begin = parts.size();
   const Slabs slabs(field, any);
   const Patch patch = patch_of(field, box);
   const Interval levels = field.variables[any.variable].on_surface ? Interval{0, 1} : along(box, 2);
@@ -120,6 +121,17 @@ void add_ring_parts(const Description& field, SlabKey any, const Box& box, std::
                            .place = {0, rows.first - box.first[1], level - levels.first},
                            .ring_values = static_cast<std::uint32_t>(points * count)});
         }
+  // Beside a variable on half levels, one on full levels has its last twice.
+  const std::optional<Offsets>& offsets = field.variables[any.variable].offsets;
+  for (std::size_t n = begin, end = parts.size(); offsets && offsets->lengths[2] < levels.end && n < end;
+       ++n) {
+    Part top = parts[n];
+    if (along(top.box, 2).end < offsets->lengths[2]) continue;
+    top.ring_values /= std::exchange(top.box.size[2], 1);
+    top.box.first[2] = offsets->lengths[2] - 1;
+    top.place[2] = offsets->lengths[2] - levels.first;
+    parts.push_back(top);
+  }
 }
 
 bool is_ring_part(const Description& field, const Box& slab, const Box& part) {

@@ -101,7 +101,7 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
 
 bool Placer::needs_ground(std::uint64_t id) const {
   const job::Seeding& seeding = job_.seeding;
-  return job_.field.vertical.surface_pressure &&
+  return job_.field.vertical.has_uneven_walls() &&
          (!seeding.listed || (!firsts_.empty() && id >= seeding.continued));
 }
 
@@ -119,13 +119,11 @@ Placer::Fit Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampl
                                                               : z_at(between({low, high}, part));
     if (!std::isfinite(found)) return Fit::gap;
     z = found;
-    return job::is_above_top(z, sampler.ground(seed.position, time), sampler.levels()) ? Fit::no_air
-                                                                                       : Fit::in_the_air;
+    return job::Airspace(sampler, seed.position, time).is_above_top(z) ? Fit::no_air : Fit::in_the_air;
   }
   for (std::uint64_t attempt = 1; attempt < attempts_max; ++attempt) {
-    const double ground = sampler.ground(seed.position, time);
-    const field::Walls walls = sampler.levels().walls(ground);
-    if (std::isnan(ground) || (z >= walls.low && z <= walls.high)) return Fit::in_the_air;
+    const field::Walls walls = sampler.walls(seed.position, time);
+    if (std::isnan(walls.high) || (z >= walls.low && z <= walls.high)) return Fit::in_the_air;
     // By air mass, a column with less air gets fewer. Otherwise each keeps its share, if it has any air at
     // all.
     const job::Span air = {std::max(release.region[2][0], walls.low),

@@ -41,7 +41,7 @@ std::vector<Source> sources_of(const job::Seeding& seeding) {
 }  // namespace
 
 Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source) try {
-  if (!job.field.vertical.surface_pressure) return {};
+  if (!job.field.vertical.has_uneven_walls()) return {};
   std::set<field::BrickKey> keys;
   field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
     keys.insert(key);

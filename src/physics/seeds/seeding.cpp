@@ -101,7 +101,7 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
                                 : job::ParticleHeader::sets_out;
   header.flags = job::ParticleHeader::at_release | fate;
   if (fate != job::ParticleHeader::sets_out) return header;
-  if (job_.field.vertical.surface_pressure) {
+  if (job_.field.vertical.has_uneven_walls()) {
     if (header.position != seed.position || header.step != seed.release)
       TW_TRY(keep_above_ground(header, bunch, header.position != seed.position));
   } else if (z != seed.position[2] && !job::covers(job_.field, 2, {z, z})) {
@@ -114,28 +114,25 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
 
 // A physics that only puts off the release cannot know how the ground will have moved, so that is no fault.
 Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& bunch, bool was_moved) {
-  double ground = 0, asked_ground = 0;
+  std::optional<job::Airspace> air, asked;
   double& z = particle.position[2];
-  bool is_too_high = false;
   TW_TRY(read_at(place_of(particle.trajectory, particle.position, particle.step, needs_bricks(bunch.id[0])),
                  [&](field::Sampler& sampler) {
-                   ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
-                   asked_ground = sampler.ground(particle.position, bunch.time[0]);
-                   is_too_high = job::is_above_top(z, ground, sampler.levels()) &&
-                                 job::is_above_top(z, asked_ground, sampler.levels());
+                   air.emplace(sampler, particle.position, job_.timeline.time_at(particle.step));
+                   asked.emplace(sampler, particle.position, bunch.time[0]);
                  }));
-  if (was_moved && is_too_high) {
+  if (was_moved && air->is_above_top(z) && asked->is_above_top(z)) {
     return tl::unexpected(runner_.blame(
         bunch, 0, Function::seed, fmt::format("put it at z = {}, above the top level; start it lower", z)));
   }
-  if (was_moved && z > std::max(ground, asked_ground) * (1 + job::ground_slack)) {
+  if (was_moved && air->is_under_ground(z) && asked->is_under_ground(z)) {
     return tl::unexpected(runner_.blame(
         bunch, 0, Function::seed,
         fmt::format(
             "put it at z = {}, under the ground at {}; use field.z_at_height() or field.surface_pressure()",
-            z, ground)));
+            z, air->ground())));
   }
-  if (z > ground) z = ground;
+  if (air->is_under_ground(z, 0)) z = air->ground();
   return {};
 }
 
@@ -148,7 +145,7 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
   // Brick by brick, if it may read any.
   boost::unordered_flat_map<Place, std::vector<std::uint64_t>, boost::hash<Place>> by_place;
   for (std::uint64_t i = 0;
-       i < range.size() && (job_.field.vertical.surface_pressure || runner_.seeds_with_field()); ++i) {
+       i < range.size() && (job_.field.vertical.has_uneven_walls() || runner_.seeds_with_field()); ++i) {
     if (is_seeded(particle_at(i))) continue;
     const std::uint64_t id = (range.first + i) % job_.seeding.count;
     const job::Seed seed = placer_.place(id, row_of(i));

@@ -56,6 +56,7 @@ bool are_metres_above_ground(const std::string& units) {
 double rebound(double z, field::Walls walls, const field::Vertical& vertical) {
   if (vertical.top_and_bottom != field::Boundary::leave)
     return field::confined(z, walls, field::Boundary::reflect);
+  if (vertical.heights && vertical.has_ground() && z < walls.low) return 2 * walls.low - z;
   return vertical.surface_pressure && z > walls.high ? 2 * walls.high - z : z;
 }
 
@@ -112,19 +113,21 @@ void FieldView::check_metres(std::string_view variable) const {
 }
 
 field::Walls FieldView::walls_at(const Vec& position, double time) const {
+  if (field_.vertical.heights) return read_walls(position, time);
   const field::Levels& levels = sampler_.levels();
   return has_ground() ? levels.walls(surface_pressure(position, time))
                       : field::Walls{levels.z_of(0, 0), levels.z_of(levels.cells, 0)};
 }
 
 double FieldView::top_level(const Vec& position, double time) const {
+  if (field_.vertical.heights) return walls_at(position, time).high;
   return sampler_.levels().cells == 0 ? 0 : walls_at(position, time).low;  // a single level stands for any z
 }
 
 Vec FieldView::jumped(const Vec& position, double time, double east, double north) const {
   for (int axis = 0; radius() == 0 && axis < 2; ++axis) check_axis(axis);
   const Vec to = moved(position, {east, north, 0});
-  if (!has_ground() || sampler_.levels().cells == 0) return to;
+  if (!field_.vertical.has_uneven_walls() || sampler_.levels().cells == 0) return to;
   const field::Walls there = walls_at(to, time);
   const auto fits = [&](double z) { return !(z < there.low || z > there.high); };
   // The wind may have carried it beyond a wall, from which the end of the step will bring it back.
@@ -148,7 +151,9 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
                                 const Lanes<double>& dt, const Lanes<double>& horizontal,
                                 const Lanes<double>& vertical, Random* randoms) const {
   lanes = in_batch(lanes);
-  if (std::popcount(lanes) < 3 || field_.axes[2].period > 0 || !FloatMode::is_usual()) return lanes;
+  if (std::popcount(lanes) < 3 || field_.vertical.heights || field_.axes[2].period > 0 ||
+      !FloatMode::is_usual())
+    return lanes;
   const field::Levels& levels = sampler_.levels();
   const double pascals = pascals_per_unit();
   const int count = (std::bit_width(lanes) + 7) & ~7;

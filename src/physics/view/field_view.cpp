@@ -238,10 +238,21 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
 }
 
+field::Walls FieldView::read_walls(const Vec& position, double time) const {
+  if (!FloatMode::is_usual()) return in_usual_mode([&] { return read_walls(position, time); });
+  const Vec both = read(position, time, [&] {
+    const field::Walls walls = sampler_.walls(position, time);
+    return Vec{walls.low, walls.high};
+  });
+  return {both[0], both[1]};
+}
+
 void FieldView::check_air(OfAir question) const {
   if (question >= OfAir::surface_pressure && !has_ground())
-    complaint_.misuse("asked about the ground, but the field has none; name it in field.surface_pressure");
-  if (pascals_per_unit() == 0) complaint_.misuse("asked about the air, but z is not a pressure");
+    complaint_.misuse(fmt::format("asked about the ground, but the field has none; name it in {}",
+                                  field_.vertical.key_of_ground()));
+  if (pascals_per_unit() == 0 && question <= OfAir::surface_pressure)
+    complaint_.misuse("asked about the air, but z is not a pressure");
 }
 
 [[gnu::always_inline]] inline double FieldView::sample_air(OfAir question, const Vec& position, double time,
@@ -251,7 +262,8 @@ void FieldView::check_air(OfAir question) const {
     case OfAir::density: return air_.density(position, time);
     case OfAir::height: return air_.height(position, time);
     case OfAir::z_at_height: return air_.z_at_height(position, time, height);
-    default: return air_.ground(position, time);
+    default:
+      return field_.vertical.heights ? sampler_.walls(position, time).high : air_.ground(position, time);
   }
 }
 
@@ -352,7 +364,7 @@ void FieldView::air(OfAir question, LaneMask lanes, const Vecs& positions, const
         [&](const Vec& position, double time) { return Vec{sample_air(question, position, time, height)}; },
         [&](int lane, const Vec& value) { results[lane] = value[0]; });
   }
-  for (; question == OfAir::top_level && lanes != 0; lanes &= lanes - 1) {
+  for (; question == OfAir::top_level && !field_.vertical.heights && lanes != 0; lanes &= lanes - 1) {
     double& z = results[std::countr_zero(lanes)];
     z = sampler_.levels().cells == 0 ? 0 : sampler_.levels().walls(z).low;
   }
@@ -415,6 +427,9 @@ double FieldView::coordinate(int axis, std::int64_t index) const {
     complaint_.misuse(
         "asked for a coordinate along x or y, which a curvilinear, projected or staggered grid does not "
         "offer");
+  if (field_.vertical.heights && axis == 2)
+    complaint_.misuse(
+        "asked for the z of a level, which differs from place to place; read its heights as a scalar");
   return field_.axes[axis].points[ascending(axis, index)];
 }
 

@@ -65,7 +65,7 @@ class FieldView final : public Field {
   double pascals_per_unit() const override { return field_.vertical.pascals_per_unit; }
   double air_temperature(const Vec& position, double time) const override;
   double air_density(const Vec& position, double time) const override;
-  bool has_ground() const override { return field_.vertical.surface_pressure.has_value(); }
+  bool has_ground() const override { return field_.vertical.has_ground(); }
   double surface_pressure(const Vec& position, double time) const override;
   double height(const Vec& position, double time) const override;
   double z_at_height(const Vec& position, double time, double height) const override;
@@ -89,6 +89,7 @@ class FieldView final : public Field {
   double sample_air(detail::OfAir question, const Vec& position, double time, double height) const;
   void try_air(detail::OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
                const Lanes<double>& heights, Lanes<double>& values) const;
+  field::Walls read_walls(const Vec& position, double time) const;
   double read_air(detail::OfAir question, const Vec& position, double time, double height = 0) const;
   bool ask_in_turn(detail::OfAir question, const Vec& position, double time, double height = 0) const;
   template <detail::OfAir question>

@@ -161,7 +161,7 @@ class BatchVisitor final : public Visitor {
       steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
       const LaneMask timed = field::in_vectors(
           stage_.set, [&] { return tick(bunch_, until_, job_.timeline.start, job_.timeline.dt); });
-      if (job_.field.vertical.surface_pressure)
+      if (job_.field.vertical.has_uneven_walls())
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = runner_.outside(bunch_, low, high);
       const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;

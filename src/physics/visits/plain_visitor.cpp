@@ -82,7 +82,7 @@ class PlainVisitor final : public Visitor {
       return tl::unexpected(runner_.blame_position(one_, 0, Function::step));
     one_.time[0] = timeline.time_at(++particle.step);
     Result<field::Sampler::Grounded> grounded;
-    if (job_.field.vertical.surface_pressure) grounded = runner_.meet_ground(one_, 1);
+    if (job_.field.vertical.has_uneven_walls()) grounded = runner_.meet_ground(one_, 1);
     TW_TRY(grounded);
     particle.position = lane_of(one_.position, 0);
     particle.flags &= ParticleHeader::journey;

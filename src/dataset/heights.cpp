@@ -1,0 +1,261 @@
+#include "dataset/heights.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "dataset/cf/producers.hpp"
+#include "dataset/cf/units.hpp"
+#include "dataset/dataset.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using cf::Survey;
+
+bool contains(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
+
+// A face has the number of the layer that it begins, or else the middles lie between the faces.
+bool are_faces_of(const std::vector<double>& faces, const std::vector<double>& middles) {
+  if (faces.size() != middles.size() + 1) return false;
+  for (std::size_t k = 0; k < middles.size(); ++k) {
+    const auto [low, high] = std::minmax(faces[k], faces[k + 1]);
+    if (middles[k] == low ? high != low + 1 : !(middles[k] > low && middles[k] < high)) return false;
+  }
+  return true;
+}
+
+// A cut can leave as many faces as layers, and under the same numbers. Only a shared dimension then shows
+// that what a producer writes on faces has been moved to the middles.
+Result<bool> is_on_faces(const Survey& other, const Survey& wind) {
+  const cf::Coordinate &ours = wind.axes[2], &theirs = other.axes[2];
+  if (other.needs_heights && are_faces_of(theirs.points, ours.points)) return true;
+  const bool is_of_faces = std::ranges::any_of(cf::known_producers(), [&](const cf::Producer& producer) {
+    return contains(producer.heights.of_faces, other.name);
+  });
+  const bool may_be_of_faces = wind.levels_producer && contains(wind.levels_producer->upward, other.name);
+  const bool is_beside = other.path == wind.path ? theirs.name == ours.name : !may_be_of_faces;
+  if (other.needs_heights && theirs.points == ours.points && is_beside && !is_of_faces &&
+      !theirs.name.ends_with("_stag"))
+    return false;
+  return other.refuse(fmt::format(
+      R"(its {} levels along "{}" are neither the {} of "{}" along "{}", nor the {} half levels around those; )"
+      "supply it on either, in the same order",
+      theirs.points.size(), theirs.name, ours.points.size(), wind.name, ours.name, ours.points.size() + 1));
+}
+
+Result<double> metres_per_unit(const Survey& heights) {
+  if (heights.is_above_the_ground)
+    return heights.refuse("it is a height above the ground, which is not supported; add the ground's to it");
+  if (const auto factor = cf::conversion(heights.units == "gpm" ? "m" : heights.units, "m")) return *factor;
+  if (const auto factor = cf::conversion(heights.units, "m2 s-2"))
+    return *factor /
+           (heights.levels_producer ? heights.levels_producer->heights : cf::Producer::Heights()).gravity;
+  return heights.refuse(fmt::format(
+      R"(its units "{}" are neither a height's nor a geopotential's{}; name another variable, or give them under [field.units])",
+      heights.units,
+      cf::conversion(heights.units, "Pa") ? ", and levels that only a 3-D pressure gives are not supported"
+                                          : ""));
+}
+
+// In metres, and in the files' order. `share` picks it from along the slabs of a level.
+Result<std::vector<double>> read_column(platform::Objects& objects, const field::Description& field,
+                                        field::SlabKey key, double share) {
+  const Dataset dataset({std::shared_ptr<void>(), &field});
+  const field::Slabs slabs(field, key);
+  const field::Box last = slabs.box_in_file(slabs.count() - 1);
+  field::Box column{{}, {1, 1, 0}};
+  for (int a = 0; a < 2; ++a)
+    column.first[a] = static_cast<std::int32_t>(share * (last.first[a] + last.size[a]));
+  std::vector<field::SlabKey> keys;
+  for (key.slab = 0; key.slab < slabs.count(); ++key.slab) {
+    const field::Box box = slabs.box(key.slab);
+    const auto holds = [&](int a) {
+      return column.first[a] >= box.first[a] && column.first[a] < box.first[a] + box.size[a];
+    };
+    if (holds(0) && holds(1)) keys.push_back(key);
+  }
+  Pages pages;
+  const auto read = dataset.read(objects, keys, pages);
+  TW_TRY(read);
+  std::vector<double> metres;
+  for (const field::SharedSlab& slab : *read) {
+    column.first[2] = slab->box.first[2];
+    column.size[2] = slab->box.size[2];
+    std::vector<float> values(column.size[2]);
+    slab->cut(column, reinterpret_cast<std::byte*>(values.data()));
+    for (const float value : values) metres.push_back(value * field.variables[key.variable].to_grid_units);
+  }
+  return metres;
+}
+
+// It is turned to ascend, and levels under the ground are put just below the others. Says whether it was
+// turned; nothing if it is no sound column.
+std::optional<bool> put_upright(std::vector<double>& column) {
+  std::vector<double> known = column;
+  std::erase_if(known, [](double height) { return !std::isfinite(height); });
+  if (known.size() < 2) return std::nullopt;
+  const bool descends = known.front() > known.back();
+  if (descends) std::ranges::reverse(column);
+  for (std::size_t k = column.size() - known.size(); k-- > 0;) column[k] = 2 * column[k + 1] - column[k + 2];
+  const auto fails_to_rise = [](double a, double b) { return !(a < b) || std::isinf(b - a); };
+  return std::ranges::adjacent_find(column, fails_to_rise) == column.end() ? std::optional(descends)
+                                                                           : std::nullopt;
+}
+
+}  // namespace
+
+HeightNames name_heights(const Survey& wind, const Request& request, const std::vector<std::string>& seen) {
+  HeightNames names{request.level_heights, request.ground_height};
+  if (wind.levels_producer == nullptr) return names;
+  const cf::Producer::Heights& usual = wind.levels_producer->heights;
+  const auto is_seen = [&](std::string_view name) { return contains(seen, name); };
+  if (names.terms.empty() && usual.are_added && std::ranges::all_of(usual.of_faces, is_seen))
+    names.terms.assign(usual.of_faces.begin(), usual.of_faces.end());
+  for (const cf::Producer::Names* some : {&usual.of_faces, &usual.of_middles})
+    for (const std::string_view name : *some)
+      if (names.terms.empty() && !usual.are_added && is_seen(name)) names.terms.emplace_back(name);
+  for (const std::string_view name : usual.of_terrain)
+    if (names.terrain.empty() && is_seen(name)) names.terrain = name;
+  return names;
+}
+
+tl::unexpected<Error> refusal_without_heights(const Survey& wind) {
+  const cf::Producer& producer = *wind.levels_producer;
+  return wind.refuse(fmt::format(
+      R"("{}" only numbers {}'s model levels, which follow the ground, and no file has their heights; add the file )"
+      R"(that has {} to [field] files, or name them in [field] level_heights{})",
+      wind.axes[2].name, producer.name,
+      fmt::join(producer.heights.of_faces, producer.heights.are_added ? " and " : " or "),
+      wind.on_faces_across
+          ? ""
+          : R"(. To keep each particle on its level, with that number for z, name two winds and set )"
+            R"([field] levels = "as labelled")"));
+}
+
+Result<> stack_levels(const Request& request, std::span<std::optional<Survey>> surveys,
+                      field::Description& field) {
+  const Survey wind = *surveys[0];
+  if (wind.needs_heights &&
+      (field.vertical.surface_pressure || request.levels_are_hybrid || request.land_is_still == true ||
+       !request.level_one.empty() || request.z_positive == "down"))
+    return wind.refuse(
+        "its levels are given by their heights; leave out [field] surface_pressure, levels, half_levels, "
+        "level_one, z_positive and land");
+  if (!field.vertical.heights) {
+    for (const std::optional<Survey>& other : surveys)
+      if (other->needs_heights)
+        return other->refuse(fmt::format(
+            R"(it is on model levels, and "{}" is not; supply both on the same levels)", wind.name));
+    if (request.level_heights.empty() && request.ground_height.empty()) return {};
+    return wind.refuse(
+        "it is not on several levels whose heights are given for each point; leave out [field] level_heights "
+        "and ground_height");
+  }
+  field::Heights& heights = *field.vertical.heights;
+  std::size_t count = wind.axes[2].points.size();
+  for (std::size_t v = 0; v < surveys.size(); ++v) {
+    field.variables[v].on_faces_across = surveys[v]->on_faces_across;
+    if (v >= field.wind_components && surveys[v]->axes[2].points.size() == 1 && !contains(heights.terms, v))
+      continue;
+    const Result<bool> on_faces = is_on_faces(*surveys[v], wind);
+    TW_TRY(on_faces);
+    if (!*on_faces) continue;
+    if (v == 1 || surveys[v]->on_faces_across)
+      return surveys[v]->refuse(
+          fmt::format(R"(it has a level more than "{}"; supply both on the same levels)", wind.name));
+    field.variables[v].on_faces_across = 2;
+    count = wind.axes[2].points.size() + 1;
+  }
+  if (std::array{wind.on_faces_across, surveys[1]->on_faces_across} !=
+          std::array<std::optional<std::uint8_t>, 2>{0, 1} &&
+      (field.has_faces_across(0) || field.has_faces_across(1)))
+    return wind.refuse(
+        "only some of the variables are staggered as WRF's U and V are; name those two in [field] wind, in "
+        "that order");
+  heights.are_of_faces = field.variables[heights.terms[0]].on_faces_across == 2;
+  std::vector<std::string> names;
+  for (const std::uint32_t v : heights.variables()) {
+    field::Variable& variable = field.variables[v];
+    const Result<double> factor = metres_per_unit(*surveys[v]);
+    TW_TRY(factor);
+    variable.to_grid_units = *factor;
+    if (v == heights.terrain && !variable.on_surface)
+      return surveys[v]->refuse("it has levels; name another variable in [field] ground_height");
+    if (v == heights.terrain) continue;
+    if (surveys[v]->on_faces_across || (variable.on_faces_across == 2) != heights.are_of_faces)
+      return surveys[v]->refuse(
+          "it is not at the points of the other heights, over the cells' centres; correct [field] "
+          "level_heights");
+    names.push_back(variable.name);
+  }
+  if (const cf::Producer* producer = wind.levels_producer; producer && producer->heights.are_added) {
+    const cf::Producer::Names& terms = producer->heights.of_faces;
+    if (contains(terms, names[0]) && !std::ranges::is_permutation(terms, names))
+      return wind.refuse(fmt::format("its heights are the sum of {}; leave out [field] level_heights",
+                                     fmt::join(terms, " and ")));
+  }
+  for (std::optional<Survey>& survey : surveys) {
+    std::vector<double>& points = survey->axes[2].points;
+    if (points.size() == 1) continue;
+    points.resize(count);
+    std::iota(points.begin(), points.end(), 0);
+  }
+  const auto evidence = [&](bool is_usual, const std::string& key) {
+    return is_usual ? fmt::format("the names of {}", wind.levels_producer->name) : "[field] " + key;
+  };
+  field::add(field.decisions, {"heights of the levels",
+                               fmt::format("{}, at the {}", fmt::join(names, " + "),
+                                           heights.are_of_faces ? "half levels" : "full levels"),
+                               evidence(request.level_heights.empty(), "level_heights")});
+  if (heights.terrain)
+    field::add(field.decisions, {"ground", surveys[*heights.terrain]->name,
+                                 evidence(request.ground_height.empty(), "ground_height")});
+  else if (heights.are_of_faces)
+    field::add(field.decisions, {"ground", "the lowest half level", "the job, which names no ground_height"});
+  return {};
+}
+
+void fit_to_axes(field::Description& field) {
+  const bool has_faces = field.has_faces_across(2);
+  if (!has_faces && !field.has_faces_across(0)) return;
+  for (field::Variable& variable : field.variables) {
+    if (!variable.offsets) {
+      variable.offsets.emplace();
+      for (int a = 0; a < 3; ++a)
+        variable.offsets->lengths[a] = static_cast<std::int32_t>(field.axes[a].points.size());
+    }
+    if (has_faces) --variable.offsets->lengths[2];
+    if (variable.on_faces_across) ++variable.offsets->lengths[*variable.on_faces_across];
+  }
+}
+
+Result<> measure_levels(platform::Objects& objects, field::Description& field, std::uint32_t snapshot) {
+  if (!field.vertical.heights) return {};
+  const std::vector<std::uint32_t>& terms = field.vertical.heights->terms;
+  for (const double share : {0.5, 0.25, 0.75, 0.125, 0.875}) {
+    std::vector<double> column;
+    for (const std::uint32_t term : terms) {
+      const Result<std::vector<double>> part = read_column(objects, field, {0, snapshot, term}, share);
+      TW_TRY(part);
+      column.resize(part->size());
+      std::ranges::transform(column, *part, column.begin(), std::plus());
+    }
+    const std::optional<bool> descends = put_upright(column);
+    if (!descends) continue;
+    field::Axis& axis = field.axes[2];
+    if (column.size() < axis.points.size()) column.push_back(2 * column.back() - column.end()[-2]);
+    axis.points = std::move(column);
+    axis.reversed = *descends;
+    field::add(field.decisions,
+               {"level 1", *descends ? "at the top" : "at the ground", "the heights of a column"});
+    return {};
+  }
+  return cf::refusal(
+      field::Slabs(field, {0, snapshot, terms[0]}).file().path, field.variables[terms[0]].name,
+      "it neither rises nor falls throughout its levels; name their heights in [field] level_heights");
+}
+
+}  // namespace tidewright::dataset
