@@ -16,6 +16,7 @@ A cut can leave w with as many levels as u, and the same numbers; that is refuse
 
 **How we know.** A flow that is linear in longitude, latitude and height has a closed form. It is written over 2 km of relief, on a Lambert map that is turned by 28°, with levels that move in time.
 After two hours, WRF's layout is within 3 m across and 5 mm in height, and ICON's within 0.4 m and 0.4 mm.
+An independent review turned the air about a tilted axis, on Lambert, Mercator, both polar and rotated maps, and ended within 23 m. Real output over Tibet agreed with its own integrator within 11 m in 59 km.
 
 **A vertical speed on pressure levels** becomes −ρgw as a brick is filled, so the kernels do not change. That leaves out how the pressure changes at a fixed height.
 With `level_heights` nothing is left out, so the message offers that first.

@@ -250,6 +250,10 @@ Worst class first. Each entry names its test in full.
 | [science-34](bug-science-34-seed-file-rounds-whole-numbers.md) | a seed file's whole numbers above 2^53 are rounded | wrong answer | `system/test_going_on.py` | fixed |
 | [science-35](bug-science-35-grid-by-a-recorded-z.md) | a grid by a recorded `z` has the units of the field's levels | wrong answer | `system/test_export_safety.py` | fixed |
 | [science-37](bug-science-37-other-padding-is-misread.md) | going on misreads other padding and units of time | wrong answer | `system/test_going_on.py` | fixed |
+| [heights-01](bug-heights-01-a-temperature-without-levels.md) | a `temperature` without levels is read as if it had them, and a potential one as the air's | wrong answer | `system/test_heights_in_doubt.py` | fixed |
+| [heights-02](bug-heights-02-faces-that-were-cut-otherwise.md) | faces that were thinned, shifted or reversed pass for those around the centres | wrong answer | `system/test_heights_in_doubt.py` | fixed |
+| [heights-03](bug-heights-03-heights-that-are-not-above-the-sea.md) | heights above the ground, and depths, pass for altitudes | wrong answer | `system/test_heights_in_doubt.py` | fixed |
+| [heights-04](bug-heights-04-missing-heights-on-model-levels.md) | missing heights of the lowest model levels pass for the ground | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [science-38](bug-science-38-reshaped-variable-starts-again.md) | a variable of another shape starts again | wrong answer | `system/test_going_on.py` | fixed |
 | [science-39](bug-science-39-whole-numbers-beyond-64-bits.md) | a seed file's whole numbers beyond 64 bits are rounded | wrong answer | `system/test_going_on.py` | fixed |
 | [science-41](bug-science-41-inverted-levels-get-other-coefficients.md) | after `cdo invertlev`, model levels get the coefficients of the other end of the column | wrong answer | `system/test_levels.py` | fixed |

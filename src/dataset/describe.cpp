@@ -304,6 +304,8 @@ class Describer {
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
     if (v < 2 && !is_scalar) TW_TRY(cf::check_turned(found, request_));
+    if (field_.vertical.heights && std::ranges::count(field_.vertical.heights->variables(), v) > 0)
+      TW_TRY(check_above_the_sea(found));
     if (v == 0 && found.height_apart) field_.vertical.height_apart = found.height_apart;
     if (!firsts_[v]) firsts_[v] = found;
     if (!first_ && !found.steady) first_ = found;

@@ -18,25 +18,36 @@ using cf::Survey;
 bool contains(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
 
 // A face has the number of the layer that it begins, or else the middles lie between the faces.
-bool are_faces_of(const std::vector<double>& faces, const std::vector<double>& middles) {
+bool are_faces_of(const std::vector<double>& faces, const std::vector<double>& middles, bool are_numbered) {
   if (faces.size() != middles.size() + 1) return false;
   for (std::size_t k = 0; k < middles.size(); ++k) {
     const auto [low, high] = std::minmax(faces[k], faces[k + 1]);
+    if (are_numbered && high != low + 1) return false;  // some were left out
     if (middles[k] == low ? high != low + 1 : !(middles[k] > low && middles[k] < high)) return false;
   }
   return true;
 }
 
+// In GRIB, each variable has a dimension of its own, as in "hybrid of u".
+std::string kind_of_levels(const Survey& survey) {
+  const std::string& dimension = survey.axes[2].name;
+  return dimension.substr(0, dimension.rfind(" of " + survey.name));
+}
+
 // A cut can leave as many faces as layers, and under the same numbers. Only a shared dimension then shows
 // that what a producer writes on faces has been moved to the middles.
-Result<bool> is_on_faces(const Survey& other, const Survey& wind) {
+Result<bool> is_on_faces(const Survey& other, const Survey& wind, bool is_upward) {
   const cf::Coordinate &ours = wind.axes[2], &theirs = other.axes[2];
-  if (other.needs_heights && are_faces_of(theirs.points, ours.points)) return true;
+  if (other.needs_heights && are_faces_of(theirs.points, ours.points, wind.levels_producer != nullptr))
+    return true;
   const bool is_of_faces = std::ranges::any_of(cf::known_producers(), [&](const cf::Producer& producer) {
     return contains(producer.heights.of_faces, other.name);
   });
-  const bool may_be_of_faces = wind.levels_producer && contains(wind.levels_producer->upward, other.name);
-  const bool is_beside = other.path == wind.path ? theirs.name == ours.name : !may_be_of_faces;
+  // ICON's names for its dimensions differ from file to file.
+  const bool is_beside = other.path == wind.path || !wind.levels_producer
+                             ? kind_of_levels(other) == kind_of_levels(wind) ||
+                                   (wind.levels_cross_the_ground && other.levels_cross_the_ground)
+                             : !is_upward && !cf::is_any_of(other.name, {"w", "wz", "tke"});
   if (other.needs_heights && theirs.points == ours.points && is_beside && !is_of_faces &&
       !theirs.name.ends_with("_stag"))
     return false;
@@ -47,8 +58,6 @@ Result<bool> is_on_faces(const Survey& other, const Survey& wind) {
 }
 
 Result<double> metres_per_unit(const Survey& heights) {
-  if (heights.is_above_the_ground)
-    return heights.refuse("it is a height above the ground, which is not supported; add the ground's to it");
   if (const auto factor = cf::conversion(heights.units == "gpm" ? "m" : heights.units, "m")) return *factor;
   if (const auto factor = cf::conversion(heights.units, "m2 s-2"))
     return *factor /
@@ -60,35 +69,75 @@ Result<double> metres_per_unit(const Survey& heights) {
                                           : ""));
 }
 
-// In metres, and in the files' order. `share` picks it from along the slabs of a level.
-Result<std::vector<double>> read_column(platform::Objects& objects, const field::Description& field,
-                                        field::SlabKey key, double share) {
+// The sum of those variables, in metres, on the line through a point along one axis.
+Result<std::vector<double>> read_line(platform::Objects& objects, const field::Description& field,
+                                      std::uint32_t snapshot, const std::vector<std::uint32_t>& variables,
+                                      field::Index point, int axis) {
   const Dataset dataset({std::shared_ptr<void>(), &field});
-  const field::Slabs slabs(field, key);
-  const field::Box last = slabs.box_in_file(slabs.count() - 1);
-  field::Box column{{}, {1, 1, 0}};
-  for (int a = 0; a < 2; ++a)
-    column.first[a] = static_cast<std::int32_t>(share * (last.first[a] + last.size[a]));
-  std::vector<field::SlabKey> keys;
-  for (key.slab = 0; key.slab < slabs.count(); ++key.slab) {
-    const field::Box box = slabs.box(key.slab);
-    const auto holds = [&](int a) {
-      return column.first[a] >= box.first[a] && column.first[a] < box.first[a] + box.size[a];
-    };
-    if (holds(0) && holds(1)) keys.push_back(key);
-  }
-  Pages pages;
-  const auto read = dataset.read(objects, keys, pages);
-  TW_TRY(read);
   std::vector<double> metres;
-  for (const field::SharedSlab& slab : *read) {
-    column.first[2] = slab->box.first[2];
-    column.size[2] = slab->box.size[2];
-    std::vector<float> values(column.size[2]);
-    slab->cut(column, reinterpret_cast<std::byte*>(values.data()));
-    for (const float value : values) metres.push_back(value * field.variables[key.variable].to_grid_units);
+  for (const std::uint32_t variable : variables) {
+    const field::Slabs slabs(field, {0, snapshot, variable});
+    std::vector<field::SlabKey> keys;
+    for (std::uint32_t slab = 0; slab < slabs.count(); ++slab) {
+      const field::Box box = slabs.box(slab);
+      const auto holds = [&](int a) {
+        return a == axis || (point[a] >= box.first[a] && point[a] < box.first[a] + box.size[a]);
+      };
+      if (holds(0) && holds(1) && holds(2)) keys.push_back({0, snapshot, variable, slab});
+    }
+    Pages pages;
+    const auto read = dataset.read(objects, keys, pages);
+    TW_TRY(read);
+    for (const field::SharedSlab& slab : *read) {
+      field::Box part{point, {1, 1, 1}};
+      const std::size_t first = part.first[axis] = slab->box.first[axis];
+      std::vector<float> values(part.size[axis] = slab->box.size[axis]);
+      slab->cut(part, reinterpret_cast<std::byte*>(values.data()));
+      metres.resize(std::max(metres.size(), first + values.size()));
+      for (std::size_t n = 0; n < values.size(); ++n)
+        metres[first + n] += values[n] * field.variables[variable].to_grid_units;
+    }
   }
   return metres;
+}
+
+// A few points along the diagonal of the heights' first level.
+std::vector<field::Index> sample_points(const field::Description& field, std::uint32_t snapshot) {
+  const field::Slabs slabs(field, {0, snapshot, field.vertical.heights->terms[0]});
+  const field::Box last = slabs.box_in_file(slabs.count() - 1);
+  std::vector<field::Index> points;
+  for (const double share : {0.5, 0.25, 0.75, 0.125, 0.875}) {
+    const auto along = [&](int a) {
+      return static_cast<std::int32_t>(share * (last.first[a] + last.size[a]));
+    };
+    points.push_back({along(0), along(1), 0});
+  }
+  return points;
+}
+
+// Heights above the ground need not say so, but where levels follow the ground, they then lie under it.
+Result<> check_lowest_level(platform::Objects& objects, const field::Description& field,
+                            std::uint32_t snapshot, std::int32_t lowest) {
+  constexpr double slack_metres = 30;
+  const field::Heights& heights = *field.vertical.heights;
+  // On rings, the order of a slab's cells depends on how the variable is cut.
+  if (!heights.terrain || heights.cross_the_ground || field.rings) return {};
+  for (const field::Index& point : sample_points(field, snapshot)) {
+    const auto level = read_line(objects, field, snapshot, heights.terms, {0, point[1], lowest}, 0),
+               ground = read_line(objects, field, snapshot, {*heights.terrain}, point, 0);
+    TW_TRY(level);
+    TW_TRY(ground);
+    for (std::size_t n = 0; n < std::min(level->size(), ground->size()); ++n)
+      if ((*level)[n] < (*ground)[n] - slack_metres)
+        return cf::refusal(
+            field::Slabs(field, {0, snapshot, heights.terms[0]}).file().path,
+            field.variables[heights.terms[0]].name,
+            fmt::format(
+                R"(its lowest level is at {:.0f} m where "{}" is at {:.0f} m; if it is a height above )"
+                "the ground, add the ground's to it, and if the levels are pressures, give them their units",
+                (*level)[n], field.variables[*heights.terrain].name, (*ground)[n]));
+  }
+  return {};
 }
 
 // It is turned to ascend, and levels under the ground are put just below the others. Says whether it was
@@ -135,6 +184,17 @@ tl::unexpected<Error> refusal_without_heights(const Survey& wind) {
             R"([field] levels = "as labelled")"));
 }
 
+Result<> check_above_the_sea(const Survey& heights) {
+  if (heights.is_above_the_ground)
+    return heights.refuse(
+        "it is said to be a height above the ground, which is not supported; add the ground's to it, and "
+        "describe it as an altitude");
+  if (heights.is_depth)
+    return heights.refuse(
+        "it is said to be a depth, which is not supported; negate it, and describe it as an altitude");
+  return {};
+}
+
 Result<> stack_levels(const Request& request, std::span<std::optional<Survey>> surveys,
                       field::Description& field) {
   const Survey wind = *surveys[0];
@@ -155,12 +215,13 @@ Result<> stack_levels(const Request& request, std::span<std::optional<Survey>> s
         "and ground_height");
   }
   field::Heights& heights = *field.vertical.heights;
+  heights.cross_the_ground = wind.levels_cross_the_ground;
   std::size_t count = wind.axes[2].points.size();
   for (std::size_t v = 0; v < surveys.size(); ++v) {
     field.variables[v].on_faces_across = surveys[v]->on_faces_across;
     if (v >= field.wind_components && surveys[v]->axes[2].points.size() == 1 && !contains(heights.terms, v))
       continue;
-    const Result<bool> on_faces = is_on_faces(*surveys[v], wind);
+    const Result<bool> on_faces = is_on_faces(*surveys[v], wind, v == 2 && field.wind_components == 3);
     TW_TRY(on_faces);
     if (!*on_faces) continue;
     if (v == 1 || surveys[v]->on_faces_across)
@@ -235,16 +296,14 @@ void fit_to_axes(field::Description& field) {
 Result<> measure_levels(platform::Objects& objects, field::Description& field, std::uint32_t snapshot) {
   if (!field.vertical.heights) return {};
   const std::vector<std::uint32_t>& terms = field.vertical.heights->terms;
-  for (const double share : {0.5, 0.25, 0.75, 0.125, 0.875}) {
-    std::vector<double> column;
-    for (const std::uint32_t term : terms) {
-      const Result<std::vector<double>> part = read_column(objects, field, {0, snapshot, term}, share);
-      TW_TRY(part);
-      column.resize(part->size());
-      std::ranges::transform(column, *part, column.begin(), std::plus());
-    }
+  for (const field::Index& point : sample_points(field, snapshot)) {
+    Result<std::vector<double>> read = read_line(objects, field, snapshot, terms, point, 2);
+    TW_TRY(read);
+    std::vector<double>& column = *read;
     const std::optional<bool> descends = put_upright(column);
     if (!descends) continue;
+    TW_TRY(check_lowest_level(objects, field, snapshot,
+                              *descends ? static_cast<std::int32_t>(column.size()) - 1 : 0));
     field::Axis& axis = field.axes[2];
     if (column.size() < axis.points.size()) column.push_back(2 * column.back() - column.end()[-2]);
     axis.points = std::move(column);

@@ -17,6 +17,8 @@ struct HeightNames {
 HeightNames name_heights(const cf::Survey& wind, const Request& request,
                          const std::vector<std::string>& seen);
 tl::unexpected<Error> refusal_without_heights(const cf::Survey& wind);
+// Of the heights of the levels or of the ground, in any one file.
+Result<> check_above_the_sea(const cf::Survey& heights);
 
 // Finds which variables are on the faces between layers, and which in their middles. Afterwards all `surveys`
 // have the same z, which counts the field's levels. The field has its variables, and no axes yet.

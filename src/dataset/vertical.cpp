@@ -133,6 +133,10 @@ Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, f
   const cf::Survey& temperature = *surveys[*vertical.temperature];
   if (vertical.pascals_per_unit == 0)
     return wind.refuse("it is not on several levels of pressure; leave out [field] temperature");
+  if (field.variables[*vertical.temperature].on_surface &&
+      (vertical.has_altitudes() || vertical.w_to_metres_a_second))
+    return temperature.refuse(
+        "it has no levels; name the air's temperature on the wind's levels in [field] temperature");
   if (cf::is_any_of(temperature.units, {"k", "kelvin", "degk", "deg_k", "degrees_k", "degree_k"})) return {};
   return temperature.refuse(
       fmt::format("its units are \"{}\", but [field] temperature must be in K; name another "

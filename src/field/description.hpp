@@ -92,6 +92,7 @@ struct Heights {
   std::vector<std::uint32_t> terms;      // the variables whose sum they are
   bool are_of_faces = false;             // between the layers, or else of their middles
   std::optional<std::uint32_t> terrain;  // a variable; without it, the lowest of them is the bottom wall
+  bool cross_the_ground = false;         // as pressure levels do, and under it they may be missing
 
   std::vector<std::uint32_t> variables() const {
     std::vector<std::uint32_t> all = terms;
@@ -102,6 +103,7 @@ struct Heights {
     visit(1, terms);
     visit(2, are_of_faces);
     visit(3, terrain);
+    visit(4, cross_the_ground);
   }
 };
 

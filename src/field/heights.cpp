@@ -57,7 +57,7 @@ class Column {
   Walls ends() const {
     std::int32_t first = 0;
     double lowest = level(0);
-    while (std::isnan(lowest) && first < last_) lowest = level(++first);
+    while (std::isnan(lowest) && heights_.cross_the_ground && first < last_) lowest = level(++first);
     return {lowest, level(last_)};
   }
 

@@ -1,8 +1,28 @@
 #include "dataset/cf/ground.hpp"
 
+#include "dataset/cf/producers.hpp"
 #include "dataset/cf/survey.hpp"
 
 namespace tidewright::dataset::cf {
+namespace {
+
+bool is_above_the_ground(const Variable& variable) {
+  const Array& array = variable.array();
+  std::string said = array.name;
+  for (const char* attribute : {"standard_name", "long_name", "description", "comment"})
+    said += " " + array.text(attribute);
+  std::ranges::replace(said, '_', ' ');
+  for (const char* over : {"above ", "above the ", "over ", "over the "})
+    for (const char* ground : {"ground", "surface", "terrain", "orography", "topography"})
+      if (has_any_of(said, {(std::string(over) + ground).c_str()})) return true;
+  // ICON gives its geometric heights, which are above the sea, that standard name too.
+  const auto writes_it = [&](const Recognised& one) { return one->heights.include(array.name); };
+  return has_any_of(said, {"agl", "a.g.l"}) ||
+         (array.text("standard_name") == "height" &&
+          std::ranges::none_of(producers_of(variable.container(), array), writes_it));
+}
+
+}  // namespace
 
 std::vector<std::string> find_surface_pressures(const Container& container) {
   std::vector<std::string> plain, logarithms;
@@ -25,12 +45,14 @@ std::vector<std::string> find_surface_pressures(const Container& container) {
 Result<> read_ground(const Variable& variable, Survey& found) {
   const Array& array = variable.array();
   const std::string words = array.name + " " + array.text("long_name");
+  if (array.name == variable.request().temperature &&
+      has_any_of(words + " " + array.text("standard_name") + " " + array.text("description"),
+                 {"potential temperature", "potential_temperature"}))
+    return variable.refuse("it is a potential temperature; name the air's own in [field] temperature");
   found.is_named_as_ground = array.name == variable.request().surface_pressure;
-  // ICON gives its geometric heights, which are above the sea, that standard name too.
-  const std::string said = array.text("long_name") + " " + array.text("description");
-  found.is_above_the_ground =
-      (array.text("standard_name") == "height" && !has_any_of(said, {"geometric"})) ||
-      has_any_of(array.name + " " + said, {"agl", "above ground", "above the ground", "above_ground"});
+  found.is_above_the_ground = is_above_the_ground(variable);
+  found.is_depth =
+      has_any_of(array.text("positive"), {"down"}) || array.text("standard_name").starts_with("depth");
   found.is_logarithm =
       has_any_of(array.name, {"lnsp", "lnps"}) ||
       (has_any_of(words, {"logarithm", "log surface", "log of"}) && has_any_of(words, {"pressure"}));

@@ -250,6 +250,8 @@ bool take_by_heights(const Variable& variable, Survey& found) {
   if (axis.name.empty()) {
     axis.points.resize(along->length);
     std::iota(axis.points.begin(), axis.points.end(), 0);
+  } else if (!found.levels_producer && !has_formula(*variable.coordinate(z))) {
+    found.levels_cross_the_ground = is_pressure(axis.units) || is_length(axis.units) || axis.units == "K";
   }
   axis = {along->name, "m", axis.points, "up"};
   found.needs_heights = true;

@@ -96,7 +96,11 @@ std::vector<Producer> make_table() {
        .level_one = End::ground,
        .time = "XTIME",
        .is_always_curved = true,
-       .heights = {.of_faces = {"PH", "PHB"}, .of_terrain = {"HGT"}, .are_added = true, .gravity = 9.81}},
+       .heights = {.of_faces = {"PH", "PHB"},
+                   .of_terrain = {"HGT"},
+                   .witnesses = {"ZNU", "ZNW", "COSALPHA"},
+                   .are_added = true,
+                   .gravity = 9.81}},
 
       {.name = "ECMWF",
        .marks = centre("ecmf", {"European Centre for Medium", "European Center for Medium"},
@@ -166,7 +170,7 @@ std::string sight_of(const Mark& mark, const Container& container, const Array& 
 }  // namespace
 
 bool Producer::Heights::include(std::string_view variable) const {
-  return std::ranges::any_of(std::array{&of_faces, &of_middles, &of_terrain},
+  return std::ranges::any_of(std::array{&of_faces, &of_middles, &of_terrain, &witnesses},
                              [&](const Names* names) { return std::ranges::count(*names, variable) > 0; });
 }
 

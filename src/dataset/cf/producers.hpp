@@ -33,6 +33,7 @@ struct Producer {
   // The variables that give the heights of its model levels.
   struct Heights {
     Names of_faces = {}, of_middles = {}, of_terrain = {};
+    Names witnesses = {};     // which show whether faces and centres were cut alike
     bool are_added = false;   // those of the faces are terms, and no alternatives
     bool are_steady = false;  // even if they are written with a time
     double gravity = 9.80665;

@@ -12,6 +12,8 @@ namespace {
 
 using Point = std::array<double, 3>;
 
+double apart(const Point& a, const Point& b) { return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]); }
+
 // A few points of one column or row, on the unit sphere. None if the file does not have them.
 Result<std::vector<Point>> points_at(const Variable& variable, const std::string& ending,
                                      const std::string& dimension, std::uint64_t place) {
@@ -38,14 +40,56 @@ Result<bool> begin_together(const Variable& variable, const std::string& ending,
              second = points_at(variable, ending, centres + "_stag", 1),
              middle = points_at(variable, "", centres, 0);
   for (const auto* points : {&first, &second, &middle}) TW_TRY(*points);
-  const auto apart = [](const Point& a, const Point& b) {
-    return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
-  };
+  constexpr double rounding = 2e-6;  // WRF computes them in floats
   for (std::size_t n = 0; n < std::min({first->size(), second->size(), middle->size()}); ++n)
     if (std::max(apart((*middle)[n], (*first)[n]), apart((*middle)[n], (*second)[n])) >
-        apart((*first)[n], (*second)[n]))
+        0.65 * apart((*first)[n], (*second)[n]) + rounding)
       return false;
   return true;
+}
+
+// COSALPHA is the eastward part of x. Reversing both rows and columns would mirror nothing, but turn the
+// winds.
+Result<bool> is_turned_round(const Variable& variable) {
+  const Array *given = variable.container().find("COSALPHA"),
+              *longitudes = variable.container().find("XLONG");
+  if (given == nullptr || longitudes == nullptr || given->type == Type::other || !given->refusal.empty() ||
+      given->dimensions != longitudes->dimensions)
+    return false;
+  const auto first = points_at(variable, "", "west_east", 0),
+             second = points_at(variable, "", "west_east", 1);
+  for (const auto* points : {&first, &second}) TW_TRY(*points);
+  if (second->empty()) return false;
+  const auto along = std::ranges::find(given->dimensions, "west_east", &Dimension::name);
+  std::vector<double> cosines;
+  TW_TRY(variable.add_samples(*given, cosines, static_cast<int>(along - given->dimensions.begin())));
+  for (std::size_t n = 0; n < std::min({first->size(), second->size(), cosines.size()}); ++n) {
+    const Point &a = (*first)[n], &b = (*second)[n];
+    const double eastward = (a[0] * b[1] - a[1] * b[0]) / std::hypot(a[0], a[1]) / apart(a, b);
+    if (eastward * cosines[n] < -0.3) return true;
+  }
+  return false;
+}
+
+// ZNU and ZNW are the eta of the full and the half levels. Any even cut shows in the first layer.
+Result<bool> have_the_same_layers(const Variable& variable) {
+  std::array<std::vector<double>, 2> etas;
+  for (int n = 0; n < 2; ++n) {
+    const Array* array = variable.container().find(n == 0 ? "ZNU" : "ZNW");
+    if (array == nullptr || array->type == Type::other || !array->refusal.empty() ||
+        array->dimensions.empty() || array->dimensions.size() > 2 ||
+        array->dimensions.back().name != (n == 0 ? "bottom_top" : "bottom_top_stag"))
+      return true;
+    const int along = static_cast<int>(array->dimensions.size()) - 1;
+    for (std::uint64_t k = 0; k < std::min<std::uint64_t>(2, array->dimensions.back().length); ++k) {
+      std::vector<double> samples;
+      TW_TRY(variable.add_samples(*array, samples, along, k));
+      if (!samples.empty()) etas[n].push_back(samples[0]);
+    }
+  }
+  const auto& [full, half] = etas;
+  return full.empty() || half.size() < 2 ||
+         !(std::abs(full[0] - (half[0] + half[1]) / 2) > 0.02 * std::abs(half[0] - half[1]));
 }
 
 }  // namespace
@@ -62,7 +106,14 @@ Result<std::optional<Stagger>> find_stagger(const Variable& variable) {
     return variable.refuse(
         "it is staggered, but not as in WRF's own output, which is not supported; supply that output, or "
         "interpolate it to the cells' centres and remove its `stagger`");
-  if (along->name == "bottom_top_stag") return std::nullopt;
+  if (along->name == "bottom_top_stag") {
+    const Result<bool> are_same = have_the_same_layers(variable);
+    TW_TRY(are_same);
+    if (*are_same) return std::nullopt;
+    return variable.refuse(
+        R"(ZNU and ZNW show that its half levels are not those around the full levels; cut "bottom_top_stag" )"
+        R"(where "bottom_top" is cut, with one more at its end, and skip none)");
+  }
 
   along->name.erase(along->name.rfind('_'));
   --along->length;
@@ -75,8 +126,14 @@ Result<std::optional<Stagger>> find_stagger(const Variable& variable) {
   };
   if (!*are_together || std::ranges::any_of(variable.container().arrays(), has_other_centres))
     return variable.refuse(fmt::format(
-        R"(its faces are not those of the file's cells; cut "{0}_stag" where "{0}" is cut, with one more at its end)",
+        R"(its faces are not those of the file's cells; cut "{0}_stag" where "{0}" is cut, with one more at its end, and skip none)",
         along->name));
+  const Result<bool> is_turned = across == x ? is_turned_round(variable) : false;
+  TW_TRY(is_turned);
+  if (*is_turned)
+    return variable.refuse(
+        "COSALPHA shows that its columns are reversed; put the files' columns and rows back in the model's "
+        "own order");
   centred.attributes.erase("stagger");
   centred.attributes["coordinates"] =
       Attribute::of(boost::replace_all_copy(array.text("coordinates"), ending, ""));
