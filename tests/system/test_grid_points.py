@@ -169,7 +169,9 @@ def test_on_trust_unmarked_dimensions_in_the_other_order_equal_another_wind():
     other = box()
     other["u"] = (other.u * other.x / 5e5).assign_attrs(units="m/s")
     turned, sound = unmarked(field, "a", "b").transpose("a", "b"), unmarked(other, "b", "a")
-    assert bytes(turned[["a", "b", "u", "v"]].to_netcdf()) == bytes(sound[["a", "b", "u", "v"]].to_netcdf())
+    # HDF5 would hold the second at which each was written.
+    first, second = (bytes(one[["a", "b", "u", "v"]].to_netcdf(format="NETCDF3_64BIT")) for one in (turned, sound))
+    assert first == second
 
 
 def test_the_job_may_say_that_the_axes_of_moms_c_grid_are_true(tmp_path):
