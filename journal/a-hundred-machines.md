@@ -60,7 +60,7 @@ We kept the small tiles, though the even day prefers large ones. With those a pl
 
 ## 5. What are the figures of 3f83ca9, beside 0.8.0?
 
-[Performance](../docs/performance.md) has them. They are worse than those of the fourth cluster, which had other machines and wrote to disks of 1.5 GB/s.
+`member` took 31.0, 23.2 and 21.9 s, for 0.8.0's 180, and 27 s with a pause or a power loss. The even day took 11.0, 8.7 and 13.0, for 46.9, and thirty days 132. These are worse than those of the fourth cluster, which had other machines and wrote to disks of 1.5 GB/s.
 These disks wrote 180 to 360 MB/s. On the fast disks of the same machines, after thirty days had warmed them, `member` took 17.9 s.
 Five healthy machines were called slow in the first job, none in the next seven, and two in the thirty days.
 

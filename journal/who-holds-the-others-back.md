@@ -59,6 +59,18 @@ Leaving crowds in place lost, against our guess. Their bricks are then not shed,
 The third row took 42.5 s for 300 hours, and the first 41.2. We kept settings between the two, for the fewer hops. The even day took 8.7 s as the cluster's first job, then 6.9 and 5.7; with a lead of 5, 5.4 and 9.3.
 `member` took 19.7 s, in which a machine fell silent by itself, and 27.3 with the loss of a zone. Both include a second that `submit` then wasted.
 
+## 4. What are the figures of c99a0038, beside 0.8.0?
+
+[Performance](../docs/performance.md) has them, with checked answers. A pause added 3.3 s to the median of 16.6, a power loss 4.8, and a lost zone a fifth. Each is one run, and runs with no fault differ by 4.4 s.
+
+| `member`, a mean node | Used in 16.6 s | It would allow, at the rates of earlier clusters |
+|---|---|---|
+| Processor | 54 s of threads' time in steps, and about 35 besides | 11 s |
+| Link | 2.0 GB sent | 7 s at 290 MB/s; 15 s at 130 |
+| Disk | 2.2 GB | 7.4 s at 300 MB/s |
+
+On one quiet machine, `eighth` took 7.0 s with a lead of two, 7.9 with six and 8.2 with one. A lead of two for heavy wind, reading one window ahead, took the unequal ensemble from 11.4 to 10.7 s and did nothing for `slice --even`. We did not keep that, since real stores answer later.
+
 ## Waves of lost particles
 
 Surveys now tell originals from copies, and a home judges an original only by other originals. On 30 local nodes, of which three were killed, homes had found their losses over 14 s, in about ten waves. They now take 5 s, one leg after another.
@@ -76,5 +88,6 @@ That job took 36 s either way, since its processors were full. Two lost readers 
 
 ## Leads
 
+- A node of 16 threads keeps its loop 90% busy, and nine threads stepping.
 - A cluster's first job knows nothing of its starved machines.
 - A cut still costs a plume about half a second, while takers wait for wind. The owners of its middle send 250 to 400 MB/s.

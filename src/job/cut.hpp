@@ -9,7 +9,7 @@
 
 namespace tidewright::job {
 
-// Some of the nodes, by their ids. Node n is [n, n + 1), and a span may have a part of it.
+// Some of the nodes, by their seats. Seat n is [n, n + 1), and a span may have a part of it.
 struct NodeSpan {
   double from = 0, to = 0;
 
