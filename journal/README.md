@@ -106,6 +106,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The promise checks of 0.8.0](promise-checks-of-0.8.0.md)
 - [The promise checks of 0.9.0](promise-checks-of-0.9.0.md)
 - [The promise checks of 0.10.0](promise-checks-of-0.10.0.md)
+- [The promise checks of 0.11.0](promise-checks-of-0.11.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
