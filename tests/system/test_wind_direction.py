@@ -157,7 +157,7 @@ def test_on_trust_a_bare_w_runs_along_a_bare_z(tmp_path):
     for way in ("down", "up"):
         data = sea(levels="z", axis_way=way)
         del data.z.attrs["positive"]
-        files.append(bytes(data.to_netcdf()))
+        files.append(bytes(data.to_netcdf(format="NETCDF3_64BIT")))
     assert files[0] == files[1]
     assert last_z(tmp_path, field_of(tmp_path, data)) == pytest.approx(50 + RISE)
 
