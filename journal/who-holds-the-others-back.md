@@ -88,6 +88,8 @@ That job took 36 s either way, since its processors were full. Two lost readers 
 
 ## Leads
 
+- On a slower machine, two of three runs of `eighth --even` with c99a0038 read 12.4 and 14.2 GB, for 10.5, and took half as much processor time again. We could not repeat that.
+  Our guess is a first cut among the few nodes that had reported, which then kept all the tiles. Tiles are now dealt only if nine tenths of the nodes can step. That has not been timed.
 - A node of 16 threads keeps its loop 90% busy, and nine threads stepping.
 - A cluster's first job knows nothing of its starved machines.
 - A cut still costs a plume about half a second, while takers wait for wind. The owners of its middle send 250 to 400 MB/s.

@@ -16,6 +16,7 @@ constexpr double reading_share = 0.25, sending_share = 0.5;
 // A tile's new owner reads several snapshots again. So only this much of the wind may move.
 constexpr double movable_max = 0.08, movable_each_window = 0.002;
 constexpr std::uint32_t windows_worth_a_move = 10;
+constexpr double stepping_share_min = 0.9;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
 
@@ -109,6 +110,10 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
   const std::uint32_t windows_done = before.windows_left - std::min(before.windows_left, windows_left_);
   cut.windows_left = windows_left_;
   cut.movable = std::min(before.movable + movable_each_window * windows_done, movable_max);
+  // Tiles come back only slowly. So none is dealt while many nodes are slow, or have yet to report.
+  NodeId staying = 0;
+  for (NodeId node = 0; node < view_.members.size(); ++node) staying += view_.stays(node) ? 1 : 0;
+  if (static_cast<double>(shares_.size()) < stepping_share_min * staying) return;
   if (beginners.empty() && windows_left_ >= windows_worth_a_move)
     cut.movable = relieve_owners(bricks, shares_, unlisted, cut.movable);
   for (const auto& [member, span] : beginners)

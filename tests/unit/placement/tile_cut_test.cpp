@@ -184,10 +184,17 @@ TEST_F(SixteenTiles, ASlowOwnerGivesUpWholeTilesAndNoOthersMove) {
   for (int row = 0; row < 16; ++row) EXPECT_TRUE(before[row] == 1 || before[row] == after[row]);
 }
 
-TEST_F(SixteenTiles, ANodeThatIsPassedOverReadsNone) {
-  const job::Cut cut = first_cut(16);
+TEST_F(SixteenTiles, NoneIsDealtWhileManyNodesHaveYetToReport) {
   shares.erase(shares.begin() + 1);
-  EXPECT_EQ(std::ranges::count(owners_by(propose(1, cut).cut), 1), 0);
+  EXPECT_EQ(owners_by(first_cut(16)), fixed);
+}
+
+TEST_F(SixteenTiles, OneOfManyNodesThatIsPassedOverReadsNone) {
+  view.members.resize(16, view.members[0]);
+  shares.clear();
+  for (NodeId node = 1; node < 16; ++node) shares.push_back({node, 1});
+  for (field::BrickIndex brick = 0; brick < 8 * 16; ++brick) hold(brick / 8, brick, 1);
+  EXPECT_NE(owner_of(plan.grid, 0, {}, propose().cut.trees.at(0).owners, 16, [](NodeId) { return true; }), 0);
 }
 
 }  // namespace
