@@ -48,3 +48,7 @@ None is weaker.
 | The scale model | Its tests keep their options and their demands, though its costs changed. It no longer checks a stand-in's read, which cannot fail. |
 
 The new `test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns` first failed at 2 Mbit/s, and is in the suite at 8, with larger bricks. It passes at 2 with the usual bricks too, in 193 s.
+
+## On 638ef0e2
+
+Seed 111102 froze five of eight disks, and jobs waited that should have finished (P12 and P34). [promises-22](bugs/bug-promises-22-a-zone-of-useless-disks.md) and [promises-23](bugs/bug-promises-23-a-hung-disk-cache.md) are open.
