@@ -456,7 +456,7 @@ GRIB_FLAWS = {
     "lacks level 300": lambda messages, winds: messages[:33] + messages[34:],
     "twice": lambda messages, winds: messages + grib_messages(winds, forecast=False)[-3:],
     "lost its start": lambda messages, winds: [*messages[:9], b"GRIP" + messages[9][4:], *messages[10:]],
-    "rotated_ll": lambda messages, winds: grib_messages(winds, gridType="rotated_ll"),
+    "stretched_ll": lambda messages, winds: grib_messages(winds, gridType="stretched_ll"),
     "u@theta": lambda messages, winds: [grib_messages(winds, typeOfLevel=k)[0] for k in ("theta", "heightAboveSea")],
 }
 
