@@ -45,6 +45,13 @@ pid_t number_in(std::string_view text) {
   return number;
 }
 
+// The first thread shows as a zombie while the others still hold files and ports. A process that is being
+// reaped shows as dead, or with no threads and no signals.
+bool shows_end(std::string_view status) {
+  const std::string_view state = field_in(status, "State"), threads = field_in(status, "Threads");
+  return threads == "0" || (threads == "1" && (state.starts_with('Z') || state.starts_with('X')));
+}
+
 // Runs between fork and exec, so it may only make system calls.
 [[noreturn]] void become(char** arguments, char** environment, int log, bool ends_with_caller,
                          const char* folder) {
@@ -160,10 +167,8 @@ bool Process::exists() {
   if (pid_ == 0) return false;
   reap();
   const std::string status = proc_file(pid_, "status");
-  // The first thread shows as a zombie while the others still hold files and ports.
-  const bool is_zombie = field_in(status, "State").starts_with('Z') && field_in(status, "Threads") == "1";
   // The file cannot be read either while we are out of descriptors.
-  if (is_zombie || (status.empty() && ::kill(pid_, 0) != 0)) {
+  if (shows_end(status) || (status.empty() && ::kill(pid_, 0) != 0)) {
     reap();
     pid_ = 0;
   }
@@ -171,8 +176,8 @@ bool Process::exists() {
 }
 
 bool Process::running() {
-  if (!exists()) return false;
   const std::string status = proc_file(pid_, "status");
+  if (!exists()) return false;  // afterwards, since one that has just been reaped shows no signal
   const std::string_view digits = field_in(status, "ShdPnd");
   std::uint64_t pending = 0;
   std::from_chars(digits.begin(), digits.end(), pending, 16);

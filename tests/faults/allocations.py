@@ -4,9 +4,8 @@ import os
 import subprocess
 from pathlib import Path
 
-from machines import ETCD_STOPPED
 from product import BINARY, free_ports, tidewright
-from rig import Rig, kill, shell
+from rig import Rig, kill, note_start, shell, stopped_unasked
 
 
 class Allocations(Rig):
@@ -26,9 +25,8 @@ class Allocations(Rig):
     def pids(self, nodes):
         return [self.pid(node) for node in nodes]
 
-    def etcd_processes(self):
-        logs = {member: (self.folder / f"{member}.log").read_text() for member in self.members}
-        return {int(pid): member for member, log in logs.items() for pid in ETCD_STOPPED.findall(log)}
+    def crashed_members(self):
+        return stopped_unasked({member: (self.folder / f"{member}.log").read_text() for member in self.members})
 
     def _allocate(self, nodes):
         """Returns the option that names etcd's nodes."""
@@ -63,7 +61,7 @@ class Allocations(Rig):
             with open(self.folder / f"{node}.log", "a") as log:
                 line = [BINARY, *self.node_line(node)]
                 self.processes[node] = subprocess.Popen(line, stderr=log, env=self._environment(harm))
-            self._started[self.pid(node)] = node
+            note_start(self._started, self.pid(node), node)
         self.await_ready(nodes)
 
     def end_allocation(self):
@@ -74,7 +72,7 @@ class Allocations(Rig):
     def disown(self):
         """Returns the nodes' processes, which are now expected to end."""
         for node in self.processes:
-            del self._started[self.pid(node)]
+            del self._started[next(each for each in reversed(self._started) if each.pid == self.pid(node))]
             (self.folder / f"{node}.log").rename(self.folder / f"disowned-{node}.log")
         processes, self.processes = self.processes, {}
         return list(processes.values())

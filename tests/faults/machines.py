@@ -10,7 +10,6 @@ import functools
 import json
 import os
 import random
-import re
 import shutil
 import struct
 import subprocess
@@ -19,9 +18,8 @@ from pathlib import Path
 
 from clients import ANYWHERE, HUB
 from product import BINARY, tidewright, until
-from rig import Rig, frozen, is_running, kill, shell
+from rig import Rig, frozen, is_running, kill, note_start, shell, stopped_unasked
 
-ETCD_STOPPED = re.compile(r"etcd member, process (\d+), has stopped")
 PORT = 7000
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_LOG = 0x8004587D, 2
 
@@ -157,7 +155,7 @@ class Machines(Rig):
             with open(self.data(node).with_name("log"), "a") as log:
                 environment = os.environ | self.node_environment
                 self._processes[node] = subprocess.Popen(self.node_line(node), stdout=log, stderr=log, env=environment)
-            self._started[self.pid(node)] = node
+            note_start(self._started, self.pid(node), node)
 
     def pid(self, node):
         return self._processes[node].pid
@@ -172,14 +170,14 @@ class Machines(Rig):
                     pids.append(pid)
         return pids
 
-    def etcd_processes(self):
-        """The members that their nodes have seen stop, by pid. On a dead, full or rotten disk, etcd is right to."""
-        return {
-            int(pid): member
+    def crashed_members(self):
+        """On a dead, full or rotten disk, etcd is right to stop."""
+        logs = {
+            member: self.data(node).with_name("log").read_text()
             for member, node in enumerate(self.etcd_nodes)
             if not (node in self.disks and self.disks[node].was_harmed) and node not in self.rotten
-            for pid in ETCD_STOPPED.findall(self.data(node).with_name("log").read_text())
         }
+        return stopped_unasked(logs)
 
     def cut_power(self, nodes):
         """The machines stay off, with their disks as they will find them."""

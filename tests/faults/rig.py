@@ -14,11 +14,13 @@ import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from clients import HUB
 from product import BINARY, tidewright, until
 
-_told_to_end = set()  # pids that were running when a test ended them
+ETCD_STOPPED = re.compile(r"etcd member, process (\d+), has stopped")
+_told_to_end = set()  # the present rig's processes that were running when the test ended them
 
 
 def shell(*line, **options):
@@ -29,22 +31,52 @@ def shell(*line, **options):
 
 def send(pids, number):
     if number in (signal.SIGKILL, signal.SIGTERM):
-        _told_to_end.update(filter(is_running, pids))
+        _told_to_end.update(filter(Process.is_running, map(Process.of, pids)))
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
 
 
+class Process(NamedTuple):
+    """A pid alone does not name one: on a busy machine, pids come round within a test."""
+
+    pid: int
+    started: int | None  # in ticks since boot; None if it had ended when it was looked up
+
+    @classmethod
+    def of(cls, pid):
+        try:
+            stat = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        except OSError:
+            return cls(pid, None)
+        # The first thread is a zombie while the others still run. One that is being reaped shows X, or no threads.
+        has_ended = int(stat[17]) <= (1 if stat[0] in (b"Z", b"X") else 0)
+        return cls(pid, None if has_ended else int(stat[19]))
+
+    def is_running(self):
+        return self.started is not None and self == Process.of(self.pid)
+
+
 def is_running(pid):
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except OSError:
-        return False
-    return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
+    return Process.of(pid).started is not None
 
 
-def ended_unasked(names_by_pid):
-    return [name for pid, name in names_by_pid.items() if pid not in _told_to_end and not is_running(pid)]
+def note_start(names_by_process, pid, name):
+    """It may have been noted before, and may have ended by now."""
+    process = Process.of(pid)
+    if process.started is not None or all((old.pid, its) != (pid, name) for old, its in names_by_process.items()):
+        names_by_process[process] = name
+
+
+def ended_unasked(names_by_process):
+    return [name for each, name in names_by_process.items() if each not in _told_to_end and not each.is_running()]
+
+
+def stopped_unasked(logs_by_member):
+    """The members of etcd that their nodes have seen stop, once for each time that no test had ended them."""
+    asked = Counter(process.pid for process in set(_told_to_end))
+    stops = {member: Counter(map(int, ETCD_STOPPED.findall(log))) for member, log in logs_by_member.items()}
+    return [member for member, pids in stops.items() for _ in (pids - asked).elements()]
 
 
 def kill(pids):
@@ -108,7 +140,8 @@ class Rig:
         self.nodes = list(range(nodes))
         self.members = range(3)  # of etcd
         self.addresses = {}
-        self._started = {}  # every node process so far: its node, by pid
+        self._started = {}  # every node process so far, with its node
+        _told_to_end.clear()
         self.orders = folder / "tamper"
         self.orders.mkdir()
         shell("cc", "-O1", "-shared", "-fPIC", Path(__file__).with_name("tamper.c"), "-o", self.orders / "tamper.so")
@@ -159,7 +192,7 @@ class Rig:
 
         Recovery would hide them from the judge.
         """
-        return ended_unasked(self._started) + [f"etcd {member}" for member in ended_unasked(self.etcd_processes())]
+        return ended_unasked(self._started) + [f"etcd {member}" for member in self.crashed_members()]
 
     def status(self):
         """The cluster's status, with each entry's `node` added; None without an answer."""
@@ -236,23 +269,23 @@ class LocalRig(Rig):
         self.threads = threads
         self._etcd_started = {}
 
-    def etcd_processes(self):
-        """Members, by pid."""
-        return self._etcd_started
+    def crashed_members(self):
+        return ended_unasked(self._etcd_started)
 
     def up(self, nodes=None):
         """Starts whatever is not running."""
         self.nodes = list(range(nodes or len(self.nodes)))
         options = ("--nodes", len(self.nodes), "--threads", self.threads)
         tidewright("up", "--dir", self.folder, *options, env=self.node_environment)
-        self._etcd_started |= {pid: member for member, pid in enumerate(self.etcd_pids(range(3)))}
+        for member, pid in enumerate(self.etcd_pids(range(3))):
+            note_start(self._etcd_started, pid, member)
         for node in self.nodes:
-            self._started[self.pid(node)] = node
+            note_start(self._started, self.pid(node), node)
             line = Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")
             self.addresses[node] = line[line.index("--listen") + 1]
 
     def down(self):
-        _told_to_end.update(filter(is_running, self._started | self._etcd_started))
+        _told_to_end.update(filter(Process.is_running, self._started | self._etcd_started))
         if self.file.exists():
             tidewright("down", "--dir", self.folder)
 

@@ -2,13 +2,15 @@
 
 import os
 import signal
+import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 from clients import Clients
 from machines import Machines
 from product import until
-from rig import LocalRig, is_running, kill, repeating
+from rig import LocalRig, Process, ended_unasked, is_running, kill, repeating, stopped_unasked
 
 
 def test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again(begin, tmp_path):
@@ -39,6 +41,30 @@ def test_a_crash_of_etcd_is_noticed_though_its_node_starts_it_again(root, begin,
     until(lambda: not is_running(crashed), "it has gone")
     rig.await_etcd()
     assert rig.stopped_by_themselves() == ["etcd 1"]
+
+
+def test_a_process_does_not_run_again_while_it_is_reaped():
+    line = ["sh", "-c", "sleep 100 & echo $!; read nothing; wait"]
+    for _ in range(200):
+        with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+            os.kill(pid := int(parent.stdout.readline()), signal.SIGKILL)
+            while is_running(pid):
+                pass
+            parent.stdin.close()
+            while Path(f"/proc/{pid}").exists():
+                assert not is_running(pid)
+
+
+def test_a_crash_is_noticed_though_its_pid_serves_again(tmp_path):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as heir:
+        crashed = {Process(heir.pid, Process.of(heir.pid).started - 1): "node"}
+        assert ended_unasked(crashed) == ["node"]
+        kill([heir.pid])
+    assert ended_unasked(crashed) == ["node"]
+    stop = f"etcd member, process {heir.pid}, has stopped"
+    assert stopped_unasked({0: stop, 1: stop * 2}) == [1]
+    LocalRig(tmp_path, 2)
+    assert stopped_unasked({0: stop}) == [0]
 
 
 def test_a_reader_that_raises():
