@@ -76,3 +76,7 @@ RK4 is about 45% of a step, the user's loop 14%, Philox 6%, and boarding, record
 - Records, boarding and the hand-over are now a third of a step. `record` is called for one particle at a time, and the owner copies each particle three times.
 - A stage waits on its own chain: aim, load, blend. Two half batches in turn would overlap those. That could not be judged on a busy machine.
 - A one-particle step that reads the field after a random jump still reads alone.
+
+## Which form runs
+
+A physics is compiled for SSE2, AVX2 and AVX-512, and each node runs the widest form that it can. A physics goes without a wide form if that form would change the rounding mode, convert floating point to an unsigned integer with AVX-512, or be over 512 KiB. `reference` runs the SSE2 form.

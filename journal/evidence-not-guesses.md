@@ -48,3 +48,26 @@ since ocean models' output is often cut with CDO. After `cdo remapbil`, two GRIB
 - **A row beyond a pole** is kept as the far side of its cells. Dropping it would need an offset for files that begin with it.
 
 **What it cost.** Of 76 jobs on real files, the 49 that ran on 0.8.0 kept their bits under these changes. None newly needed a key.
+
+## The cases that ask for a key, in 0.11.0
+
+Each refusal says what to add, so the manual does not list them. These need `wind_along`:
+
+- CDO's files on a map or a rotated grid, or from GRIB on a curvilinear one.
+- Winds whose `GRIB_uvRelativeToGrid` is 1, or is missing, on a map or a rotated grid.
+- Iris's `x_wind` with a `GRIB_PARAM`.
+- A model's own winds whose `standard_name` goes against the model's convention.
+- NEMO's, POP's, ROMS's and WRF's own winds on axes of longitude and latitude, which those models never write.
+- MOM's and MITgcm's, and any with a `standard_name` such as `sea_water_x_velocity`, once CDO, NCO or xESMF has regridded them.
+
+A variable needs `coordinates` if it names two pairs of points, or if its axes may be nominal, as MOM's are. Axes are in doubt if the points that it names are in another file,
+if its file has other longitudes, if they are MOM6's or are called "nominal", or if they are MOM5's and pass 65° N. `projection = "ignore"` says that they are true.
+
+An axis with the `standard_name` "longitude" is true, even if regridding left a rotated pole in the file. If the wind still names that pole,
+or only the axis's name or units call it true, the job is refused, unless the pole moves nothing or the other axis is called rotated.
+
+These are refused outright:
+
+- What could be read in two ways: two dimensions of time, an epoch such as "2020-01-01 +12", negative depths, winds named in the wrong order.
+- A cell of 20° or more beside one a tenth as wide, as in a region that was cut across the seam and not rolled. It is legal if it begins a coarse part of the axis, or reaches a pole and is not the only wide one.
+- Winds along a grid that circles the globe along its first dimension, unless an `axis` says which is x, or it repeats its first row and has no fold.

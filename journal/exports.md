@@ -54,3 +54,8 @@ refused: two writers could leave `x` and `y` with prefixes of different lengths.
 
 Zarr readers take a missing chunk for padding, which would be a silent hole. So the client checks that every chunk is
 there and that the parts' digests add up to the job's, and only then writes the metadata and renames the folder.
+
+## Replacing a store
+
+On NFS and the like, replacing a store takes two renames. If the export dies between them, a child process puts the earlier store back.
+Failing that, the store is whole in `OUT.incomplete-<hex>/earlier`, and the next export restores it.

@@ -80,3 +80,7 @@ The lanes' corners (36 KB here, beside the kernel's own) do not fit the first-le
 - `mix_below` finds the ceiling's z for a quarter of the lanes at the cost of all, though most are far above it.
 - A C++ `record` runs whole for a grid. Pruning it needs a second compiled form.
 - A release by height, with a temperature, still reads whole bricks to seed. That matters only if it covers much of the globe.
+
+## Which columns are used
+
+Each column of the grid is integrated once for each snapshot, and a position's is interpolated from the four around it. Between the last row and a pole, the columns are that row's. Nodes hold the integrals as one more variable in `--field-memory`, in boxes of whole columns.

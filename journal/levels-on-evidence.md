@@ -53,3 +53,16 @@ With a list, slabs may straddle chunks of several levels, which are then decoded
 Of 76 jobs on real files from public test collections, 49 kept the bits of 0.8.0 and 27 are refused by both; none was newly refused.
 A real GFS forecast, with omega on 21 of 26 levels, gives the digest that 0.8.0 gives on a copy cut to those levels.
 ERA5 from the CDS names no centre, and was at first refused; the path of ECMWF's converter in its `history` now marks it.
+
+## The cases that ask for a key, in 0.11.0
+
+Each refusal says what to add, so the manual does not list them. These need `levels = "as labelled"`:
+
+- levels that are only numbered, even if `[field.units]` gives them units;
+- levels whose attributes call them hybrid, sigma or nominal, or that have `hybm` or the like along them;
+- levels with no standard name, if an array along them may be a coefficient, or if their Zarr store cannot be listed.
+
+Numbered levels take their coefficients from a table, so it must be known where level 1 is. A `b` or `sigma` along the levels shows that, and so does a known producer.
+`level_one` is needed if neither does, if the order of a table or `positive = "up"` contradicts them, if a table's rows are numbered backward, or if the `history` has `cdo invertlev`.
+
+A job is refused if a sample at its start has no pressure between 100 and 2000 hPa, unless its `radius` is another planet's.

@@ -37,3 +37,5 @@ That is 0.3.0's way: one read at a time, past our stores, pins and disk cache, a
 - We expected to refuse any junk between GRIB messages. Three of 21 real sample files have some. Now only an end mark without a start is damage.
 
 **What it cannot do.** A wrong value that no checksum covers stays wrong, and ecCodes may decode a damaged field to nonsense without complaint.
+
+**Since then.** A helper ends after ten idle seconds. GRIB fields in simple, complex or CCSDS packing with no missing values are unpacked by the node itself, which is faster and gives the same values.

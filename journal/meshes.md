@@ -59,3 +59,13 @@ In the example's islands, steps of 10 minutes err by a median 101 m in index spa
 
 **A wrong guess.** We first mixed eastward and northward currents at a cell's corners as they came, and all six cases passed. Solid rotation over the pole was
 306 km out, since east turns right round within a cell there. Beyond 85° each corner is now turned first, and the error is under 3 km.
+
+## The rules at coasts and edges, in 0.11.0
+
+`rk4`, `midpoint` and `euler` step in index space, and hold each stage
+a billionth of a cell inside a closed face. So particles slide along coasts and the sea floor, however long the step. Across a fold and within 5° of a pole, steps clear of land go east and north instead.
+
+A variable's own points must lie on the mesh's cell of the same index, or on an A-grid within a cell of it. An A-grid's fold may be its first row.
+
+`describe` counts the cells that are left out: those that are twisted, or have a corner that is missing or a placeholder (a value that fills a block, or is out of place among its neighbours).
+So is a cell many times longer than the next, if it spans over 20° or covers much smaller ones.

@@ -42,3 +42,14 @@ read 29% of the files. With bricks of 16 cells a side it is 23%.
 **Large pieces.** libdeflate needs a whole piece in memory, so a piece that does not fit goes through zlib or zstd as a stream, and only the wanted
 bytes are kept. It runs to the end even so, because the checksum is there. Blosc's blocks stand alone, and we hand the library one at a time. Spilling
 decoded pieces to disk would save decoding them again, and was not built.
+
+## What is read together, in 0.11.0
+
+| Stored as | What is read together |
+|---|---|
+| Plain values | A dozen rows or more, on each of a few levels; from `s3://`, 2 MiB |
+| Compressed chunks, or messages | Whole ones, joined with small neighbours |
+| Blosc chunks of over 16 MiB | 8 MiB of their blocks |
+
+A node has up to 128 requests in flight for each job from URLs, but only about two for each thread from files, or from a server that answers at once.
+A request to a web server is for a chunk, or the rows of one level that a node needs.

@@ -72,3 +72,8 @@ The greatest age is counted in a word that the atmosphere's State had to spare, 
 | Twelve towers through a year | 1 million | 4 s | 5.7 million | 10 s | 12 MB |
 
 The year's export first took 73 s. A leg's thousands of bins share 64 slices, and each bin fetched and decoded its slice again. Now the bins of a slice are written together.
+
+## What a query costs a node
+
+A node works on one query at a time for every four of its threads, with 4 MiB of records, and reads as many ahead. Clients take turns. It checks each slice as it reads it, and its answer has a checksum.
+A time is read from only the legs that have it, and a trajectory from only its slices. For `status`, an export also reads the legs in which a particle ended early.

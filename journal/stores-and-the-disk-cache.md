@@ -36,3 +36,7 @@ in which each miss throws out what is wanted next.
 **Fresh seeds reach new places.** Three repeats of `slice` with 200,000 parcels read 0.6, 0.7 and 3.6% from the source, and took 5 to 7 s for 9 to 13. In the archive's log of a fourth, with 1.9%, the nodes had read next to nothing twice.
 A lone parcel at the plume's edge takes a whole row of bricks, and `submit` reads 15 MB. A job that fills its box read nothing but what `submit` did.
 The first job could read a margin of one brick, but that is over a third more, to spare a few per cent. We did not build it.
+
+## What counts as absent
+
+`submit` takes something for absent only if its store says so for certain. It refuses a folder that cannot be listed, a dangling link, an index page that is cut short, and a redirect to another name.

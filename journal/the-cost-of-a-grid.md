@@ -29,3 +29,8 @@ A large grid now has a home on each node. What remains is nearly all in stepping
 
 **What is left.** [The figures](../docs/grids.md#cost) depend on how many particles share a cell. Where few do, most of the cost is in the node's own table,
 on the event loop. A height is still worked out for one particle at a time.
+
+## What is worked out at each step
+
+The recorded variables that a grid names are worked out after every step. `"atmosphere"` and Python physics skip the others, unless a grid names a coordinate.
+In C++ the whole of `record` runs, so keep it cheap. Heights, the air and scalars at the particle's own place are read for a whole batch at once.

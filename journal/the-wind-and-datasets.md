@@ -10,7 +10,7 @@ Python also had its own braces, detection of formats, fill values, valid ranges,
 
 ## The wind
 
-The rule is in [the manual](../docs/producers.md#which-variables-are-the-wind), and its code in `src/dataset/wind_choice.cpp`. The burden has changed sides: the third component's
+The rule is in [the manual](../docs/producers.md#which-variables-are-the-wind) and [below](#the-rules-in-full), and its code in `src/dataset/wind_choice.cpp`. The burden has changed sides: the third component's
 absence now needs evidence. A word list remains, but it can only stop a customary name from counting, or put a variable first in the question. If it misses, the job is refused.
 
 On 134 real files, each given alone and without `wind`:
@@ -58,3 +58,20 @@ it is also beyond the variable's limits, or if it is in a wind that has forgotte
 
 Five inputs equal sound ones in all that xarray keeps, and each has a test that shows it: files that are unpacked after their join, a changed join within its first file's dates, a later file's narrower limits after one that records its extremes, a mark after arithmetic, and an unusual
 fill value of Zarr 3 in a changed scalar ([clients-25](bugs/bug-clients-25-what-xarray-leaves-no-sign-of.md)).
+
+## The rules in full
+
+- **Of several pairs,** a customary one is taken beside a share of it, such as a mean over depth or the Stokes drift; beside the same fluid at the surface or under another name;
+  and, if it is a current, beside a wind of no customary name. Any other choice is yours, such as that between a wind and a current.
+- **The vertical wind** is known by its standard name, by a producer's name, or as `w`, `omega`, `W`, `OMEGA`, `wap`, `wa`, `wo`, `vovecrtz`, `WVEL`, `water_w` or `vertical_velocity`.
+  A customary name does not count if the variable is described as something else.
+- **A wind has two components** only if every other variable on its levels that may be a speed has a standard name, and every store lists its arrays.
+  One with a vertical wind's name must be shown to be none, by units of another kind or a standard name such as `wind_speed`.
+  A variable with neither units nor a description may be a speed, unless the job reads it as a scalar.
+
+| The Dataset | What happens |
+|---|---|
+| Has values beyond `valid_range`, `valid_min` or `valid_max` | They are missing if its file has them too, and refused if they only look like marks, such as -999. Limits that no longer describe the values are ignored: those that no value meets, those of packed values that were changed, and a wind's that only record its first file's extremes. Any other case is refused. |
+| Was joined from packed files | It remembers only the first. It is refused if that has a valid range or a fill value that xarray does not mask, or if it is still packed. Give the paths. Never join packed numbers and unpack them afterwards. |
+| Came from Zarr 3, and was changed | It has forgotten its fill value. A usual one, such as -9999, is refused. |
+| Has a variable that was both renamed and changed | A mark that unpacks to a round number, such as 0, counts as a value. |

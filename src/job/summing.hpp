@@ -1,5 +1,5 @@
-// What nodes and the coordinator tell each other about the sums of a job's grids. docs/grids.md has the
-// protocol.
+// What nodes and the coordinator tell each other about the sums of a job's grids.
+// journal/each-step-once.md has the protocol.
 #pragma once
 
 #include <vector>
