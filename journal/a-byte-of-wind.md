@@ -53,3 +53,8 @@ What is left at the edges is the bricks' own size. A halo of two rows or more ta
 - A client that pipelines its requests, and receives into the slab, would save most of the first row. libcurl does neither, and one of our own would serve only plain HTTP.
 - Reusing dead slabs before the cache is full would save 1 to 3% of a long job, by the figures above. But lost particles and later jobs find their wind there.
 - Reading ahead into slabs only, and making bricks later, would touch about a fifth less of the bricks' memory.
+
+## Finer rules, as of 0.11.0
+
+A slab is 128 to 256 KiB of a file, or 2 MiB from a bucket, in whole compressed pieces. A node asks for a row of bricks at a time.
+A reader holds back askers that run far ahead, but waits for none that has stood still for two seconds.

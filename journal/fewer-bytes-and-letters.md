@@ -80,3 +80,8 @@ Until they are sent, those results count as their node's occupancy. Otherwise a 
 - A checkpoint packs badly. With nine records to a leg, checkpoints are about a quarter of results' bytes.
 - Hops are not packed, though a third of a particle's header is the same for all.
 - The job's tail was not touched.
+
+## Finer rules, as of 0.11.0
+
+Chunks are stored unpacked. Those of 512 KiB or more are written past the page cache, where the file system allows it. Chunks that reach a disk during one sync share the next.
+When too much is on its way to the disks, complete legs wait unsealed, and in the end particles wait too.

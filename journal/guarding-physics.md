@@ -64,7 +64,7 @@ These were reasoned about, and not built:
   But a copy makes the library large, and hides the imports by which we know that steps may take turns. So `char`s stay on the node's heap.
 - `-fstack-protector` and checked indices. They would notice more, but physics with no mistake would pay.
 
-**Still not contained:** wild pointers, overruns of 1 MiB or more, and the rest of [the list](../docs/limits.md#physics). A short overrun of an array can
+**Still not contained:** wild pointers, overruns of 1 MiB or more, and the rest of the list that the manual then had. A short overrun of an array can
 silently spoil its own job's results. A cluster that many people share would still be safer with the child.
 
 **What went wrong.**

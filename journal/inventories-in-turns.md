@@ -45,3 +45,7 @@ A profile of the coordinator's callbacks alone, on 1,024 nodes, put nearly a qua
 That is one run of eight simulated seconds, and the changes were not timed apart. It is still without sockets and TLS, which would add about 0.02 by arithmetic. The longest callback took 120 ms.
 
 **Leads.** The job's end was not reached, and last legs are all told at once. Members are still surveyed together, and each node lists only 16 bricks at this size.
+
+## Finer rules, as of 0.11.0
+
+Of a job with over 32,768 shards, the coordinator hears of new legs up to eight heartbeats late, and a lost home repeats as much more. Losses and last legs are told at once.

@@ -46,3 +46,7 @@ With new seeds it read 3.8%, probably because they reach other wind at the plume
 **Adding a node still deals nearly all readers anew.** We modelled turns in which each new node takes every *n*th item of each old one, so that nothing else moves.
 Over four turns a node, the busiest had 1.8 times its share on 16 nodes and 3.9 on 100, where a hash gives 2.0 and 2.5. So it was dropped.
 A cure would keep the number of nodes for which a cache was filled, and hash a share of the tiles to later nodes.
+
+## Finer rules, as of 0.11.0
+
+A pool's members share its nodes both as owners and as homes. A member with fewer than two nodes keeps to itself. The spans move if one node has half as much work again as the mean.

@@ -31,7 +31,7 @@ No crash came from 2,500 job files with extreme numbers.
 - Five of 2,500 classic files with a damaged header crashed `submit` inside netCDF-C. `ncdump` crashes on them too.
 - Each beat walks every shard. With 1,900,000 on a busy machine the coordinator was replaced for being slow, and the job hardly moved.
 - A reader keeps a little for each leg, so a job with 500 million legs runs it out of memory.
-- The record of a deleted job is kept for good: see [the limits](../docs/control.md#limits).
+- The record of a deleted job is kept for good: see [the limits](../docs/limits.md#clusters).
 
 **Names.** Several words had come to mean two things. A *block* was a node's bricks and an export's rows, a *catalog* was three things, and a *round* two.
 Each now keeps the meaning in [architecture.md](../docs/architecture.md) in the folders that were changed (9b21796).

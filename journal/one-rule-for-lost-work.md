@@ -69,3 +69,8 @@ We also blamed the rule for losses that were real: on one set of machines, singl
 After a cut by a new coordinator, a small test job released 1% of its particles again with no fault. We have not found why.
 
 A lost home takes its open legs with it, and the particles of its shards are then stepped again from the last stored leg.
+
+## Finer rules, as of 0.11.0
+
+A home judges a particle lost only once it has all the results that reached its node before the news did, and it disregards copies of other particles.
+A node's word that it has a particle is disbelieved only after the whole job has stood still for two minutes, unpaused. That wait doubles each time.

@@ -85,3 +85,7 @@ The rival with one compact block for each owner; standing requests; halos only w
 - Members that ended at different times moved the spans again and again. They now [share pools](members-share-pools.md).
 - Caches grow to their limit before they reuse dead wind. First touches take a tenth of a short job.
 - Reports list 32,768 bricks in all, which is too few at 4,096 nodes. Each member needs its own survey there.
+
+## Finer rules, as of 0.11.0
+
+A crowd stays on its node while its steps cost three times as much as fetching its brick. A cut sheds the densest bricks of owners whose steps and wind together are above a level, and bisects them into blocks for the nodes below it.

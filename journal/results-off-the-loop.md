@@ -63,3 +63,7 @@ The homes' accounts would leave out repeated steps, but they stand still between
 - Large bundles could leave without a copy, as chunks do. On a hundred nodes they are too small for that to matter.
 - A chunk is freed on the loop, and the heap then gives pages back. A pool of chunks and rows would spare that, and about 3 ns of page faults.
 - The simulator charges these tasks nothing for their records.
+
+## Finer rules, as of 0.11.0
+
+A task has a home to itself while it runs, so nothing is locked. Waiting results count as particle memory. If they fill an eighth of it, stepping stops and the event loop runs those tasks itself.

@@ -64,3 +64,8 @@ The client now checks all rows in one pass, and fetches them again as it uploads
 The coordinator keeps a list of holders for each of 137,000 pieces. In `many_seeds_test.cpp`, on 1,000 nodes, its longest round takes 9 ms, and the third and fourth copies take 136 rounds of a second.
 
 The time still grows with the count, since all rows pass through the client and the coordinator, a piece and a sync at a time. To end that, homes would read the earlier job's last chunks themselves, and the checks would move to the nodes.
+
+## Finer rules, as of 0.11.0
+
+A disk that is over half full takes more copies of seeds than the job asks for only if it has room for 16 times the job's seeds.
+`submit` stops waiting for the extra copies once none is made for 30 seconds; or for 3, once four nodes and all of etcd's have each piece.

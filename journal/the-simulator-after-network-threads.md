@@ -69,3 +69,14 @@ tidewright-sim scale bench/member/job.toml --set "time.runtime='120h'" --coarse 
 The even day sent 90 GB for a measured 97, and read 72 for 75. **Five of six meet the aim.** Thirty days were not simulated.
 The model gains too little from fast disks. We guess that its slowest links bind: it draws them evenly, and with no regard to the processors, though tunnels use those.
 The agreement with faults is partly luck, since it puts their cost at 2 and 6 s, where it was 4 and 13.5. The real zone was killed, and the simulated one lost power.
+
+## What the model charges
+
+| It charges | To |
+|---|---|
+| Steps, visits and generated bricks | Stepping threads |
+| Frames | The event loop |
+| Bytes | The event loop; but with four threads or more, nine tenths go to the machine's other cores |
+| Tunnels, reading, and the sorting, sealing and writing of results | The machine's cores, with no queue of their own |
+
+A miniature sends too few frames and never fills a batch. Its bricks are mostly halo unless you give `--only-along-x`. Scheduling costs the event loop nothing, and there is no model of caches or memory bandwidth.

@@ -16,4 +16,4 @@ The machine was shared, and third copies were being made meanwhile. The two chan
 
 **Not done: forgetting deleted jobs.** Each leaves a record of about 300 bytes in etcd. The record is what tells a node that was away to erase the job, and what makes a late write
 of the same job fail. To drop it safely we would need to know that every disk has heard, also those that are away for months. Erasing whatever is unknown would destroy results
-if etcd were ever lost. So [the limit](../docs/control.md#limits) stands.
+if etcd were ever lost. So [the limit](../docs/limits.md#clusters) stands.

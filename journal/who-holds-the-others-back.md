@@ -93,3 +93,10 @@ That job took 36 s either way, since its processors were full. Two lost readers 
 - A node of 16 threads keeps its loop 90% busy, and nine threads stepping.
 - A cluster's first job knows nothing of its starved machines.
 - A cut still costs a plume about half a second, while takers wait for wind. The owners of its middle send 250 to 400 MB/s.
+
+## Finer rules, as of 0.11.0
+
+- A node that holds over 64 MiB of wind stays within six snapshots of the oldest particles that its neighbours have just told of, or within three above 256 MiB. Nodes that share cores stay within two. A few particles that are being redone hold nobody.
+- A node that waits for a laggard takes a little of its crowds in each window.
+- Evenly filled tiles are dealt in runs. A node with a third of the usual pace gives up all its tiles.
+- A machine whose tasks lately got far less of a processor than the others' gets fewer homes, and gives some up if it falls behind in a long job.

@@ -1,4 +1,4 @@
-// A status as JSON, as tables for people, and as Prometheus metrics. docs/control.md lists the keys.
+// A status as JSON, as tables for people, and as Prometheus metrics. docs/status.md lists the keys.
 #pragma once
 
 #include "control/status.hpp"

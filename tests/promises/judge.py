@@ -215,7 +215,7 @@ class Judge:
         state, reason = status["state"], status["reason"]
         event = event | {"err": f"{state}: {reason}"}
         self.counts["state " + state] += 1
-        hearsay = "no coordinator" in reason or "quorum" in reason  # control.md allows these to be old news
+        hearsay = "no coordinator" in reason or "quorum" in reason  # status.md allows these to be old news
         if state in ("paused", "repairing", "failed") and not reason:
             self.complain([47], "no reason is given", event)
         if status["priority"] != job.priority and not hearsay:
