@@ -81,6 +81,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Outliving an allocation](outliving-an-allocation.md)
 - [Second copies go half way round the ring, and slow is not the same as silent](second-copies.md)
 - [Zones, three copies and drains are one rule for counting](zones-and-drains.md)
+- [No job waits for a useless disk that it can do without](useless-disks.md)
 - [Seeds at `submit`, priorities, room on the disks, and seats](steering-a-cluster.md)
 - [A restarted node serves from an index, and counts only what it has reread](serving-before-checking.md)
 - [A chunk counts after a restart only if a mark says that it was synced](sync-marks.md)

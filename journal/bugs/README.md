@@ -455,5 +455,5 @@ Worst class first. Each entry names its test in full.
 | [operating-01](bug-operating-01-healthy-without-a-zone.md) | after a stop of all, a cluster that lacks one of its two zones is called healthy | other promise | `system/test_departures.py` | fixed |
 | [operating-02](bug-operating-02-safe-to-stop-beside-a-hung-member.md) | a member of etcd is called safe to stop just after another hangs | other promise | `system/test_departures.py` | fixed |
 | [promises-21](bug-promises-21-prefixes-at-the-first-hindrance.md) | `--partial` gives prefixes of a done job at the first hindrance | other promise | `system/test_departures.py` | fixed |
-| [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | open |
-| [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | open |
+| [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
+| [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |

@@ -89,9 +89,15 @@ Ring::Ring(const View& view) {
     nodes_.push_back(node);
     any_zone |= !view.members[node].zone.empty();
   }
-  if (!nodes_.empty()) spread_.hosts = count_distinct(view, nodes_, host_of);
+  std::vector<NodeId> useful = nodes_;
+  std::erase_if(useful, [&](NodeId node) { return view.members[node].has_useless_disk; });
+  const auto count = [&](auto part_of) {
+    return std::max(count_distinct(view, useful, part_of),
+                    std::min(count_distinct(view, nodes_, part_of), 2U));
+  };
+  if (!nodes_.empty()) spread_.hosts = count(host_of);
   if (!any_zone) return;
-  spread_.zones = count_distinct(view, nodes_, zone_of);
+  spread_.zones = count(zone_of);
   std::ranges::sort(nodes_, {}, by_zone(view));
 }
 

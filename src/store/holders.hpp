@@ -20,7 +20,8 @@ constexpr std::uint32_t copies_max = 3;
 struct Spread {
   std::uint32_t hosts = 1, zones = 1;
 
-  // Of the nodes that are alive and not draining.
+  // Of the nodes that are alive and not draining. A host or zone whose disks are all useless is not waited
+  // for as the third, but it is as the second: results are never left on one while another is alive.
   static Spread of(const membership::View& view);
   bool operator==(const Spread&) const = default;
   void serialize(auto& archive) { archive(hosts, zones); }

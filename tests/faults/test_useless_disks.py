@@ -2,7 +2,6 @@
 
 import jobs
 import machines
-import pytest
 from rig import shell
 
 
@@ -23,7 +22,6 @@ def demand_done_before(relieve, rig, job):
         raise TimeoutError("it waited for the useless disks")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="promises-22: a zone counts though no disk of it works")
 def test_three_copies_are_made_in_two_zones_if_the_third_is_full(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 4, True, lambda node: ["--threads=1", f"--zone=rack{node % 3}"])).rig
     rig.disks[2].fill()
@@ -31,19 +29,19 @@ def test_three_copies_are_made_in_two_zones_if_the_third_is_full(root, begin, tm
     demand_done_before(rig.disks[2].make_room, rig, job)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="promises-23: reads wait for the disk cache")
 def test_wind_is_read_though_some_cache_disks_hang(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 5, True, lambda _: ["--threads=1", "--cache-disk=64MiB"])).rig
-    hung = [rig.data(node) for node in rig.nodes if node not in rig.etcd_nodes]
+    hung = []
     file = jobs.on_files(tmp_path, "winds", 5, members=5, leg_s=0.01, crawl=False).file
 
     def thaw():
         while hung:
             shell("fsfreeze", "--unfreeze", hung.pop())
 
-    for folder in hung:
-        shell("fsfreeze", "--freeze", folder)
     try:
+        for folder in [rig.data(node) for node in rig.nodes if node not in rig.etcd_nodes]:
+            shell("fsfreeze", "--freeze", folder)
+            hung.append(folder)
         demand_done_before(thaw, rig, submit(rig, file))
     finally:
         thaw()

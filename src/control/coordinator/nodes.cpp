@@ -16,6 +16,8 @@ using membership::Standing;
 
 constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
+// A disk at its quota seems sound between one refused chunk and the next.
+constexpr Duration useless_after = 3s, useful_after = 5s;
 constexpr std::size_t load_samples_max = 400;
 
 double total(const job::TimeSpent& time) { return time.busy() + time.idle; }
@@ -60,6 +62,28 @@ void Nodes::unseat(NodeId node) {
   membership::Member member = view().members[node];
   member.is_unseated = true;
   post(node, std::move(member));
+}
+
+void Nodes::judge_disk(NodeId node, bool is_faulty) {
+  const Duration now = watch_.now();
+  Line& line = lines_[node];
+  std::optional<Duration>& since = line.disk_faulty_since;
+  bool is_useless = view().members[node].has_useless_disk;
+  if (is_faulty) {
+    line.disk_faulty_at = now;
+    if (!since) since = now;
+    is_useless |= now - *since >= useless_after;
+  } else if (!since || now - line.disk_faulty_at >= useful_after) {
+    since.reset();
+    is_useless = false;
+  }
+  if (is_useless == view().members[node].has_useless_disk) return;
+  membership::Member member = view().members[node];
+  member.has_useless_disk = is_useless;
+  platform_.log.info("node {} ({}) takes {}", node, member.address,
+                     is_useless ? "no copies" : "copies again");
+  post(node, std::move(member));
+  recount();
 }
 
 void Nodes::recount() {
@@ -156,6 +180,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   status.time_spent = report.time_spent;
   status.control_messages = report.control_messages;
   status.disk = report.disk;
+  judge_disk(node, !report.disk.fault.empty());
   status.etcd_fault = report.etcd_fault;
   status.homes = 0;
   for (const job::Activity& activity : report.activities) status.homes += activity.shards.size();

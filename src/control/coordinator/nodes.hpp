@@ -73,6 +73,8 @@ class Nodes {
     NodeId relay = no_node;  // by which its last report came
     Duration checking_since{}, reported_at{};
     std::optional<Duration> absent_since;
+    std::optional<Duration> disk_faulty_since;
+    Duration disk_faulty_at{};
     std::uint64_t serial = 0, inventory = 0;
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round
@@ -82,6 +84,7 @@ class Nodes {
   };
   void post(NodeId node, membership::Member member);
   void unseat(NodeId node);
+  void judge_disk(NodeId node, bool is_faulty);
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
   std::uint64_t base_of(NodeId node) const;

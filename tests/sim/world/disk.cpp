@@ -16,7 +16,8 @@ Duration Disk::occupy(Duration time) {
 }
 
 void Disk::list(Done<std::vector<File>> done) {
-  loop_.after(time_for(conditions_.latency, 0), [this, done = std::move(done)] {
+  const Duration time = std::max(time_for(conditions_.latency, 0), thaws_at_ - scheduler_.now());
+  loop_.after(time, [this, done = std::move(done)] {
     std::vector<File> files;
     for (const auto& [name, file] : drive_.files()) files.push_back({name, file.bytes.size()});
     dice_.shuffle(files);

@@ -27,6 +27,8 @@ class Disk : public platform::Disk {
   void slow_down(double factor) { slowdown_ = factor; }
   // Takes the drive for this long, after whatever has it already. Returns how soon that is over.
   Duration occupy(Duration time);
+  // Like a frozen file system: changes wait, and the listings behind them, but reads do not.
+  void freeze(Duration time) { thaws_at_ = scheduler_.now() + occupy(time); }
 
  private:
   struct Change {
@@ -51,7 +53,7 @@ class Disk : public platform::Disk {
   std::deque<Change> changes_;
   std::map<std::string, std::uint64_t> sizes_;  // as this process has made them
   double slowdown_ = 1;
-  Duration free_at_{};
+  Duration free_at_{}, thaws_at_{};
 };
 
 }  // namespace tidewright::sim

@@ -1,11 +1,15 @@
 #include "platform/real/objects/disk_cache.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <random>
 
+#include "platform/real/files.hpp"
 #include "unit/platform/support.hpp"
 
 namespace tidewright::platform {
@@ -29,10 +33,11 @@ struct MadeUp final : Objects {
 struct DiskCacheTest : testing::Test {
   static constexpr std::size_t piece = 100 * KiB, piece_on_disk = 104 * KiB;
 
-  void restart(std::size_t pieces, std::uint64_t free_bytes_min = 0) {
+  void restart(std::size_t pieces, std::uint64_t free_bytes_min = 0,
+               std::chrono::milliseconds patience = std::chrono::minutes(10)) {
     cache.reset();
     cache.emplace(std::make_unique<MadeUp>(), folder.path / "cache",
-                  DiskCache::Limits{pieces * piece_on_disk, free_bytes_min});
+                  DiskCache::Limits{pieces * piece_on_disk, free_bytes_min}, patience);
   }
   // Returns the bytes that came from the source.
   std::size_t read(const Object& object, std::uint64_t offset, std::size_t size) {
@@ -157,6 +162,44 @@ TEST_F(DiskCacheTest, ForgetsAnObjectThatMadeNoSense) {
   cache->distrust(a);
   EXPECT_EQ(scan(a, 0, 3), 3U);
   EXPECT_EQ(scan(b, 0, 3), 0U);
+}
+
+TEST_F(DiskCacheTest, ADiskThatHangsIsPassedOverUntilItAnswers) {
+  restart(10);
+  scan(a, 0, 1);
+  const fs::path hanging = files().at(0);
+  scan(b, 0, 3);
+  restart(10, 0, std::chrono::milliseconds(400));
+  EventLoop loop;
+  const auto is_served = [&] { return scan(a, 0, 1) == 0; };
+  ASSERT_TRUE(run_until(loop, is_served));
+
+  // Opening a pipe waits for its other end.
+  fs::remove(hanging);
+  ASSERT_EQ(::mkfifo(hanging.c_str(), 0600), 0);
+  EXPECT_EQ(scan(a, 0, 1), 1U);
+  EXPECT_EQ(scan(b, 0, 3), 3U);
+  cache->distrust(b);
+
+  const Descriptor other_end(::open(hanging.c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_TRUE(run_until(loop, is_served));
+  EXPECT_EQ(scan(b, 0, 3), 3U);
+}
+
+TEST(DiskCalls, WorkThatWasGivenUpOutlivesItsCallerAndCannotTouchItsMemory) {
+  std::promise<void> thaw;
+  const auto was_lent = std::make_shared<std::promise<bool>>();
+  std::future<bool> answer = was_lent->get_future();
+  {
+    DiskCalls calls(std::chrono::milliseconds(40));
+    EXPECT_FALSE(calls.run([thawed = thaw.get_future().share(), was_lent](Loan& loan) {
+      thawed.wait();
+      was_lent->set_value(loan.use([] { ADD_FAILURE(); }));
+    }));
+    EXPECT_FALSE(calls.run([](Loan&) { ADD_FAILURE(); }));
+  }
+  thaw.set_value();
+  EXPECT_FALSE(answer.get());
 }
 
 TEST_F(DiskCacheTest, RemovesOnlyWhatItMade) {

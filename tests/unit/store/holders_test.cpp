@@ -125,6 +125,20 @@ TEST(Holders, ThreeCopiesNeedAllTheZonesThatThereAreUpToThree) {
   EXPECT_EQ(count_copies(view, Nodes{0, 1, 3}, Spread::of(view)), 3);
 }
 
+TEST(Holders, UselessDisksExcuseAThirdZoneOrHostButNoSecondAndNoDisk) {
+  for (membership::View view : {in_zones(9, [](std::size_t node) { return node / 3; }), make_view(9, 3)}) {
+    for (const NodeId node : {6, 7}) view.members[node].has_useless_disk = true;
+    EXPECT_EQ(count_copies(view, Nodes{0, 1, 3}, Spread::of(view)), 2);
+    for (const NodeId node : {8, 5, 4, 3, 2, 1, 0}) {
+      view.members[node].has_useless_disk = true;
+      EXPECT_EQ(count_copies(view, Nodes{0, 1, 3}, Spread::of(view)), 3);
+      EXPECT_EQ(count_copies(view, Nodes{0, 3, 6}, Spread::of(view)), 3);
+      EXPECT_EQ(count_copies(view, Nodes{0, 3}, Spread::of(view)), 2);
+      EXPECT_EQ(count_copies(view, Nodes{0, 1, 2}, Spread::of(view)), 1);
+    }
+  }
+}
+
 TEST(Holders, ZonesThatShareAHostDoNotStandInForTwoHosts) {
   membership::View view = make_view(3, 2);
   view.members[0].zone = view.members[2].zone = "a";
