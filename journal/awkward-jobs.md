@@ -1,5 +1,7 @@
 # Awkward jobs
 
+*These runs are older than [owners and shedding](owners-and-shedding.md), which replaced their placement for wind files.*
+
 ## The problem
 
 [Blocks that follow the work](blocks-follow-the-work.md) were tuned on the fleet job and the synthetic flows alone. So we wrote fifteen small jobs,

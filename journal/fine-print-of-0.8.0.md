@@ -1,5 +1,7 @@
 # The timers and recovery rules of 0.8.0
 
+*Partly replaced: readers by [owners and shedding](owners-and-shedding.md), seeds in etcd by [seeds in the store](outliving-an-allocation.md#seeds), and the rules for copies by [zones and drains](zones-and-drains.md). [Limits](../docs/limits.md#a-nodes-buffers) has today's bounds.*
+
 **Problem.** The manual had grown to 42,000 words, much of it thresholds that only someone who changes the protocols needs. An independent review could not follow them.
 **Choice.** The manual now keeps what a user or operator can see or must do. The inner rules, with their numbers and reasons, stand here as they were in 0.8.0. Where the code has changed since, the code is right.
 We did not move them into comments, since most span several files.

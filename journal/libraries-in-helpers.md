@@ -1,5 +1,7 @@
 # HDF5 and ecCodes run in helper processes
 
+*The usual GRIB fields are now [unpacked in the node](compressed-archives.md). Other uses of these libraries still run in helper processes.*
+
 **The problem.** An independent review flipped one bit of a chunk's filter mask. HDF5 1.10.8 then copied a megabyte out of a block of a kilobyte, and the
 node's heap became wind. Three of 3,100 other flips crashed or hung the client. The library also serves one thread at a time, so a slow server would hold up all reads.
 

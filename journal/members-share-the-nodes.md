@@ -1,5 +1,7 @@
 # Members share the nodes by the work that they have left
 
+*For wind files, [owners and shedding](owners-and-shedding.md) and [pools](members-share-pools.md) have replaced this division of the nodes, and its choice of readers.*
+
 ## The problem
 
 0.3.0 gave each member an equal team for good. In `bench/run unequal` two members of eight outlive the others, and the nodes stepped for a fifth of 78 s.

@@ -1,5 +1,7 @@
 # Bounds that the fault tests could not find
 
+*Seeds are no longer in etcd, so their bound here is gone. [Limits](../docs/limits.md) has today's.*
+
 **The problem.** The simulator and the fault suite vary what goes wrong, but their jobs are small and sane. An independent review
 read the code as a newcomer, asked of each queue and count what bounds it, and then tried the largest job that `submit` would take.
 

@@ -1,6 +1,6 @@
 # One-particle physics is answered from a batch
 
-*Turns were removed in 0.4.0: see [physics is a guest](physics-is-a-guest.md). The guesses remain.*
+*Turns were removed in 0.4.0: see [physics is a guest](physics-is-a-guest.md). The guesses remain, and turns have since [come back in another form](steps-in-turns.md).*
 
 **The problem.** Most users will write `step` for one particle, and that must take at most three times the built-in's time. But one
 particle's four samples each wait for the one before. Our first code for it took 365 ns a step, against 30.

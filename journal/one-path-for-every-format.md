@@ -1,5 +1,7 @@
 # One path for every format, and the size of a slab
 
+*The sizes of slabs have changed: see [a byte of wind](a-byte-of-wind.md). The one path holds.*
+
 **The problem.** Version 0.3.0 read NetCDF alone, through its library, under one lock, and opened the file for each read: 0.25 GB/s a node on compressed files.
 CF's rules were written against that library.
 

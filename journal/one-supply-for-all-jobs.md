@@ -1,5 +1,7 @@
 # One supply for all jobs
 
+*A hash no longer chooses a slab's reader: see [owners and shedding](owners-and-shedding.md), and [a byte of wind](a-byte-of-wind.md) for today's slabs. Jobs still share one supply.*
+
 This replaces most of [reading each wind file once](reading-files-once.md). In 0.3.0 a node had one read in flight, its caches were keyed by job, and wind
 shared the exchange's credit. An independent review saw three jobs read the same files 4 to 15 times: the job with the lowest id took the credit, and
 the others shunned healthy readers. On 102 machines, readers were shunned 50 times with no fault.

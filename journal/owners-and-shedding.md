@@ -1,5 +1,7 @@
 # Tiles have owners, and crowds are shed
 
+*Members now [share pools](members-share-pools.md), and [whole tiles can move](who-holds-the-others-back.md) between owners. The rest of the design holds.*
+
 **The problem.** On its 102 machines a true member took 156 s for five uneven days, and 52 s for an even one. No node had any place's wind: a hash chose each slab's reader,
 so every brick came from dozens of nodes. Cuts weighed steps alone. Slabs from URLs were 2 MiB, and readers changed with each cut, so `slice` read 39 to 44 GB of an 18 GB field.
 

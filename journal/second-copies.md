@@ -1,5 +1,7 @@
 # Second copies go half way round the ring, and slow is not the same as silent
 
+*Partners now also follow [zones and drains](zones-and-drains.md), and large chunks go to three partners, [avoiding a slow one](packing-by-the-bit.md#a-slow-partner).*
+
 All of this rests on reasoning and on tests in simulation. The other options were not built.
 
 **Where.** A second copy must leave the machine, though consecutive ids share one. It must also cost few sockets, and few pairs of

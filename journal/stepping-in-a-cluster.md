@@ -1,5 +1,7 @@
 # Stepping in a cluster: a sixth off, from four small things
 
+*These figures are of the kernel that 0.9.0 replaced: see [a step in vectors](a-step-in-vectors.md).*
+
 **The problem.** On one core a step of the jet took 25-30 ns. In a cluster of 32 it took over 50, and the kernel was half of all processor time.
 A profile put 58% of the kernel in loading cells. A count showed why the benchmark flattered us: a visit has 69 particles on average, not 1,000.
 Of 83 million rounds, 33 million had lanes empty and 8.5 million had one particle.

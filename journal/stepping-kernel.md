@@ -1,5 +1,7 @@
 # The stepping kernel: batches of 32 that keep their cells
 
+*This kernel and its arithmetic were replaced in 0.9.0: see [a step in vectors](a-step-in-vectors.md).*
+
 **The problem.** Stepping is most of the main job's time. The yardstick takes about 100 ns for an RK4 step, and the aim was 20-25.
 Every result must also have the same bits whatever the brick, the batch or the processor.
 

@@ -1,5 +1,7 @@
 # A chunk counts after a restart only if a mark says that it was synced
 
+*The marks hold, but the price has changed: a restarted node now [serves from an index](serving-before-checking.md) while it rereads.*
+
 **The problem.** After a failed `fsync`, Linux may keep the data readable and report the next `fsync` as a success. If the process
 then restarts, the chunk passes every checksum, and a power loss still takes it. Counting it could make a job "done" on one real copy.
 

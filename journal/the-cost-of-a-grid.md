@@ -1,5 +1,7 @@
 # A grid's cells are found in vectors, and its weight is picked from the record
 
+*These figures are older than [heights and mixing](heights-and-mixing.md) and [the present kernel](a-step-in-vectors.md).*
+
 **The problem.** A daily grid of 1° and 20 layers may add a quarter to the fleet job. It added 23 to 32%, and 60% with a weight.
 A profile gave two causes. One step in five or so changes cell, and each such lane was looked up and hashed alone. And a weight
 wrote a whole record at every step, through virtual calls, only for one value to be read back.

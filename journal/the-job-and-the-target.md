@@ -2,7 +2,7 @@
 
 *The aims have since tightened, and the benchmark is now `bench/member`: see [the target](../docs/performance.md#the-target).*
 
-**Problem.** The brief asks for many things. One number had to lead.
+**Problem.** The project has many aims. One number had to lead.
 
 **Evidence** (`journal/research/users.md` and `literature.md`).
 - Users' three commonest complaints are fields that exhaust memory, lopsided parallel runs, and runs that cannot resume.

@@ -1,5 +1,7 @@
 # Thirty nodes to a core
 
+*[A later entry](a-thousand-local-nodes.md) has newer rules and figures.*
+
 **The problem.** On 1,000 local nodes and 32 cores, at `43035d1`, the vortices took 124 s, 2.64 times the yardstick, and loaded the field 42 times.
 The jet did not finish in 150 s. Three rules took a node's idle time for free, and its clock for a measure of work. Neither holds on a shared core.
 

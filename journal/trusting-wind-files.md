@@ -1,5 +1,7 @@
 # How far to trust wind files
 
+*What a file means is now [accepted on evidence](evidence-not-guesses.md), and no longer judged by lists of bad signs.*
+
 These choices rest on reasoning and on tests, not on timings.
 
 **A file is pinned by its size and modification time.** A hash would be surer, but `submit` would have to read 120 TB, and

@@ -1,5 +1,7 @@
 # When wind is the work
 
+*These runs are older than [owners and shedding](owners-and-shedding.md), which replaced their placement and their hashed readers.*
+
 The fleet job has 15,000 particles in a brick. Many jobs have a few thousand, or cheap physics, and then getting a brick costs about as much as stepping in it.
 Two benchmarks showed that the new design was poor there.
 
