@@ -51,7 +51,7 @@ class Answer:
 class Job:
     def __init__(self, event):
         self.kind, self.tuning, self.born = event["kind"], event["tuning"], event["began"]
-        self.copies, self.priority = event["copies"], event["priority"]
+        self.copies, self.priority = event.get("copies", 2), event.get("priority")  # older histories have neither
         self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
         self.stored, self.unfinished_at, self.size = None, self.born, None
         self.forgotten = False  # with all of etcd's disks, before it was done
@@ -218,7 +218,7 @@ class Judge:
         hearsay = "no coordinator" in reason or "quorum" in reason  # status.md allows these to be old news
         if state in ("paused", "repairing", "failed") and not reason:
             self.complain([47], "no reason is given", event)
-        if status["priority"] != job.priority and not hearsay:
+        if job.priority is not None and status["priority"] != job.priority and not hearsay:
             self.complain([180], f"the priority is {status['priority']}, not {job.priority}", event)
         if state == "failed":
             self.note_failure(event, job, reason)
@@ -368,8 +368,13 @@ class Judge:
 
     # The disks.
 
+    def is_spread(self, job, shards):
+        """Whether each chunk is in as many zones as its job has copies, or in all."""
+        zones = [len({self.hosts[node] for node in leg["on"]}) if leg else 0 for shard in shards for leg in shard["legs"]]
+        return min(zones, default=0) >= min(job.copies, len(set(self.hosts)))
+
     def on_census(self, event, job):
-        """`after` is "power", with all machines off, or "verify" or "drain", which has just succeeded."""
+        """`after` is "power", with all machines off, or "verify", "drain" or a calm "wait", which has just succeeded."""
         answer, shards = self.answers[job.kind], event["shards"]
         if event["differing"]:
             self.complain([2, 36], f"copies of chunks differ: {event['differing'][:5]}", event)
@@ -381,6 +386,8 @@ class Judge:
             return  # no protocol can know of damage that nobody has read
         elif event["after"] == "drain":
             legs, promises = None, [173]
+        elif event["after"] == "wait":
+            legs, promises = None, [171]
         elif job.done < NEVER and (self.loss_at < job.born or self.loss_known_at < job.unfinished_at):
             legs, promises = None, [3]
         elif job.stored and "leg_steps" in job.tuning and (self.loss_at < job.born or self.loss_known_at < job.stored["began"]):
@@ -409,6 +416,8 @@ class Judge:
         untroubled = self.troubles[-2:-1] < [job.born - 10] and event["after"] == "power"
         if untroubled and any(len({self.hosts[node] for node in copies["on"]}) < 2 for *_, copies in chunks):
             self.complain([3, 35], "both copies of a chunk are on one host", event)
+        if event["after"] == "wait" and not self.is_spread(job, shards):
+            self.complain([171] + [172] * (job.copies == 3), "some chunks of a done job are in too few zones", event)
         if whole and sum(shard["legs"][-1]["finished"] for shard in shards) != answer.trajectories:
             self.complain(promises, f"after {event['after']}, the last legs are on no disk", event)
         if whole and job.size is not None and job.size != (size := sum(copies["bytes"] for *_, copies in chunks)):

@@ -11,18 +11,22 @@ import workload
 from judge import NEVER, NEWS_SPREADS
 from lab import PORT, shell
 
-# For each round: its weight, the kinds of job that it needs, and whether etcd must have a member to spare.
+DISK_TRUSTED_AFTER = 5  # seconds since it was mended
+MEMBER, NODE, ZONE = "a spare member of etcd", "more nodes than copies", "a spare zone"
+PLAIN_NODE = "a fourth node that runs no etcd"
+# For each round: its weight, and which of those and which kinds of job it needs.
 STORIES = {
-    "damaged_member": (1.5, [], True),
-    "wrong_folder": (1, [], True),
-    "etcd_lost": (1, [], False),
-    "lost_at_submit": (1, ["listed"], True),
-    "files_away": (0.7, ["archived"], False),
-    "store_away": (0.5, ["served"], False),
-    "shared_file": (0.7, workload.SHARERS, False),
-    "left_behind": (0.7, ["members"], True),
-    "cancelled_and_kept": (0.5, ["members"], True),
-    "retired": (1.5, [], False),
+    "damaged_member": (1.5, [MEMBER]),
+    "wrong_folder": (1, [MEMBER, NODE]),
+    "etcd_lost": (1, []),
+    "lost_at_submit": (1, ["listed", MEMBER]),
+    "files_away": (0.7, ["archived"]),
+    "store_away": (0.5, ["served"]),
+    "shared_file": (0.7, workload.SHARERS),
+    "left_behind": (0.7, ["members", MEMBER, NODE]),
+    "cancelled_and_kept": (0.5, ["members", MEMBER]),
+    "retired": (1.5, [PLAIN_NODE]),
+    "zone_lost": (3, ["archived", ZONE]),
 }
 
 
@@ -185,13 +189,13 @@ class Stories:
 
     # Machines that leave.
 
+    def plain_nodes(self):
+        return self.lab.nodes[max(3, len(self.lab.etcd)) :]
+
     def retired(self):
         """Nodes are drained through a fault, destroyed as soon as that is called safe, and forgotten. New ones take their addresses."""
         self.recover(True)
-        lab, client, dice = self.lab, self.client, self.dice
-        spare = lab.nodes[max(3, len(lab.etcd)) :]
-        if not spare:
-            return
+        lab, client, dice, spare = self.lab, self.client, self.dice, self.plain_nodes()
         leaving, job = dice.sample(spare, dice.randint(1, len(spare))), self.traced("tiny")
         order = lambda verb, *more: client.run(verb, [lab.binary, verb, *(f"{node.ip}:{PORT}" for node in leaving), *more])
         done = [id for id, each in list(self.jobs.items()) if each.done < NEVER and each.delete_tried == NEVER]
@@ -213,6 +217,32 @@ class Stories:
         self.drain([173], "after nodes were forgotten", requests_too=False)
         self.hand_over(job)
         self.recover(True)
+
+    def zone_lost(self):
+        """A zone's machines, links or disks fail for good, just after a job that cannot be traced again is done."""
+        self.recover(True)
+        time.sleep(DISK_TRUSTED_AFTER)
+        lab, faults, wind = self.lab, self.faults, self.lab.folder / "jobs/archived.nc"
+        if not (before := self.traced("archived")):
+            return
+        self.history.add("census", job=before, after="wait", **observe.census(lab.nodes, before))
+        away = wind.rename(wind.with_name("away-" + wind.name))
+        # Of two living zones, each must take a copy.
+        of_disks = ["full_disk", "dead_disk", "frozen_disk"] * (len({node.zone for node in lab.nodes}) > 2)
+        zone, how = self.dice.choice(faults.spare_zones()), self.dice.choice(["wipe", "power", "pause", "split", *of_disks])
+        faults.note("zone " + how, zone, harm="loss" if how in ("wipe", "dead_disk") else None)
+        lab.cut(lab.across(zone)) if how == "split" else getattr(faults, "strike_" + how)(zone)  # no client is cut off with it
+        promises, when, during = [34 if how in of_disks else 15, 171], f"without a zone ({how})", None
+        self.insist([171], f"a done job cannot be read {when}", lambda: self.client.read(before, self.dice), job=before)
+        if self.drain(promises, when, requests_too=False):
+            self.demand(before, promises, when)
+            during = self.traced("tiny", promises, when)
+        away.rename(wind)
+        self.recover(True)
+        for job in filter(None, (before, during)):
+            is_spread = lambda: self.history.judge.is_spread(self.jobs[job], observe.census(lab.nodes, job)["shards"])
+            self.insist([171, 184], "copies do not spread to a zone that is back", is_spread, job=job)
+        self.hand_over(before, during)
 
     # Results and winds.
 
