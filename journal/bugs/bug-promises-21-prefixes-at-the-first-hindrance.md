@@ -13,3 +13,5 @@ The manual says that it waits for up to a minute while a repair may still succee
 **Fix.** The chunks must also have been missing for a minute.
 
 **Cost.** In the first minute after a real loss, or after a change of coordinator, `--partial` waits for the rest of that minute.
+
+**A second reading** found the fix sound: it can only delay `--partial`. The minute is the job's, and not the hindrance's. So a repair that has run for over a minute is still given up at its first hindrance, with true prefixes that say so.
