@@ -11,6 +11,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Tiles have owners, and crowds are shed](owners-and-shedding.md)
 - [What a hundred machines wait for](a-hundred-machines.md)
 - [Who holds the others back?](who-holds-the-others-back.md)
+- [Costly physics is put down to its bricks, and not to their nodes](costly-zones.md)
 - [Members share pools of nodes](members-share-pools.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
 - [What a byte of wind costs, and slabs that follow the bricks](a-byte-of-wind.md)

@@ -65,11 +65,13 @@ std::map<std::uint32_t, Balancer::Totals> Balancer::totals(const membership::Vie
     if (!view.alive(id)) continue;
     for (const auto& [member, work] : node.workload.members) {
       Totals& sum = totals[member];
+      const double spent_before_s = sum.spent_s;
       for (const job::MemberWork::Brick& brick : work.bricks) {
         sum.left_s += sane(brick.left_s) * node.speed;
         sum.spent_s += sane(brick.spent_s) * node.speed;
       }
       sum.spent_s += sane(work.rest.spent_s) * node.speed;
+      if (work.steps > 0) sum.timed_s += sum.spent_s - spent_before_s;
       sum.particles += sane(work.particles);
       sum.steps += sane(work.steps);
       sum.hops += sane(work.hops);
@@ -91,11 +93,14 @@ void Balancer::learn_speeds(const membership::View& view) {
     double usual_s = 0;
     for (const auto& [member, work] : node.workload.members) {
       const Totals& all = members.at(member);
-      if (all.steps > 0) usual_s += sane(work.steps) * all.spent_s / all.steps;
+      if (all.steps > 0) usual_s += sane(work.steps) * all.timed_s / all.steps;
     }
     const double spent_s = spent_s_of(node.workload);
-    if (spent_s < speed_evidence_s || spent_s / threads_of(id) < busy_share_min * busiest_s || usual_s == 0)
+    if (spent_s < speed_evidence_s || spent_s / threads_of(id) < busy_share_min * busiest_s) continue;
+    if (usual_s == 0) {  // it cannot be timed, and may have been timed wrongly before it knew that
+      node.speed = 1;
       continue;
+    }
     const double learning = std::max(speed_learning, 2.0 / (++node.timings + 1));
     node.speed *= std::pow(std::clamp(usual_s / spent_s, speed_min, speed_max) / node.speed, learning);
   }

@@ -42,6 +42,7 @@ class Balancer {
   };
   struct Totals {
     double left_s = 0, spent_s = 0, particles = 0, steps = 0, hops = 0;
+    double timed_s = 0;  // of `spent_s`, on nodes that report their steps
   };
 
   std::map<std::uint32_t, Totals> totals(const membership::View& view) const;

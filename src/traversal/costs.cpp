@@ -12,6 +12,12 @@ constexpr double kept_each_beat = 0.7, spent_ns_min = 1000;
 constexpr double member_memory_ns = 2e9, brick_memory_ns = 50e6;
 constexpr double particles_assumed = 64;  // at the member's usual cost, since a few say little of a brick
 constexpr float chance_ratio = 3;
+// Only costly physics makes a long visit's steps this dear. But any one visit may have stalled.
+constexpr double telling_steps_min = 200, costly_visit_ns_min = 500e3, costly_step_ns_min = 500;
+constexpr double costly_over_cheapest_min = 16;
+constexpr std::uint32_t costly_visits_proven = 8;
+constexpr double cheapest_rise = 1.002;  // at each visit that is dearer
+constexpr double costly_share_min = 0.25;
 constexpr std::size_t bricks_remembered = 4096;  // beyond these, only the ones that were stepped in lately
 constexpr float visit_ns_min = 20;
 
@@ -67,6 +73,10 @@ Costs::Cost Costs::measured(std::uint32_t member, field::BrickIndex brick) const
 
 Costs::Cost Costs::of(std::uint32_t member, field::BrickIndex brick) const {
   if (const Cost cost = measured(member, brick); cost.visit_ns > 0) return cost;
+  return mean_of(member);
+}
+
+Costs::Cost Costs::mean_of(std::uint32_t member) const {
   const auto found = members_.find(member);
   return found == members_.end() ? Member{}.usual : found->second.usual;
 }
@@ -83,18 +93,19 @@ Costs::Cost Costs::Totals::cost() const {
 
 float Costs::usual_step_ns(std::uint32_t member) const {
   const auto all = members_.find(member);
-  return all == members_.end() ? Member{}.usual.step_ns : all->second.usual.step_ns;
+  return all == members_.end() ? Member{}.plain_step_ns : all->second.plain_step_ns;
 }
 
 float Costs::proven_step_ns(std::uint32_t member, field::BrickIndex brick) const {
   const float usual = usual_step_ns(member);
   const auto found = bricks_.find(key_of(member, brick));
-  const bool is_proven = found != bricks_.end() && found->second.all_ns >= 4 * brick_memory_ns;
+  const bool is_proven = found != bricks_.end() && (found->second.all_ns >= 4 * brick_memory_ns ||
+                                                    found->second.costly_visits >= costly_visits_proven);
   return is_proven && found->second.cost.step_ns > chance_ratio * usual ? found->second.cost.step_ns : usual;
 }
 
 float Costs::lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const {
-  const float usual = usual_step_ns(member);
+  const float usual = mean_of(member).step_ns;
   const float own = of(member, brick).step_ns;
   return own > chance_ratio * usual || usual > chance_ratio * own ? own : usual;
 }
@@ -117,6 +128,31 @@ void Costs::note_visit(std::uint32_t member, field::BrickIndex brick, double par
   known.all_ns += ns;
   known.lasting.add({ns, steps, particles}, brick_memory_ns);
   known.cost = known.lasting.cost();
+
+  if (steps >= telling_steps_min) {
+    all.cheapest_step_ns = std::min(all.cheapest_step_ns * cheapest_rise, std::max(ns / steps, 1.0));
+    const double costly_step_ns =
+        std::max(costly_over_cheapest_min * all.cheapest_step_ns, costly_step_ns_min);
+    if (ns >= costly_visit_ns_min && ns / steps > costly_step_ns) {
+      ++known.costly_visits;
+      return;
+    }
+    // The first visits were costly, when there was nothing to compare them with.
+    if (all.plain_step_ns > costly_step_ns && all.plain.steps >= telling_steps_min) all.plain = {};
+  }
+  all.plain.add({ns, steps, particles}, member_memory_ns);
+  all.plain_step_ns = all.plain.cost().step_ns;
+}
+
+bool Costs::is_busy_with_costly_bricks() const {
+  double all_ns = 0, costly_ns = 0;
+  for (const auto& [key, brick] : bricks_) {
+    all_ns += brick.lately_ns;
+    if (brick.costly_visits >= costly_visits_proven &&
+        brick.cost.step_ns > chance_ratio * usual_step_ns(key >> 32))
+      costly_ns += brick.lately_ns;
+  }
+  return costly_ns > costly_share_min * all_ns;
 }
 
 void Costs::Totals::add(const Totals& more, double memory_ns) {

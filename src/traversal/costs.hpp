@@ -19,9 +19,12 @@ class Costs {
   Cost of(std::uint32_t member, field::BrickIndex brick) const;
   // For the long run. A brick counts as usual unless it differs by more than chance would explain.
   float lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const;
+  // It leaves out visits in which the physics was costly, so that nodes agree on it whatever their bricks.
   float usual_step_ns(std::uint32_t member) const;
   // The same, unless long experience shows the brick to be far dearer. A few stragglers are always dear.
   float proven_step_ns(std::uint32_t member, field::BrickIndex brick) const;
+  // Lately, so that its time for a step says nothing of the machine.
+  bool is_busy_with_costly_bricks() const;
   // Zeros, if it has none of its own.
   Cost measured(std::uint32_t member, field::BrickIndex brick) const;
   // Another node's measure serves until this one has its own.
@@ -54,12 +57,17 @@ class Costs {
     Cost cost;  // as last known
     Totals lasting;
     double lately_ns = 0, all_ns = 0;
+    std::uint32_t costly_visits = 0;
   };
   struct Member {
     Cost usual{20'000, 50};  // the first guess is high, since a short first task is harmless
-    Totals lasting;
+    Totals lasting, plain;   // the second without the costly visits
+    float plain_step_ns = usual.step_ns;
+    double cheapest_step_ns = 1e30;
     double lately_steps = 0, hops = 0;
   };
+
+  Cost mean_of(std::uint32_t member) const;
 
   static std::uint64_t key_of(std::uint32_t member, field::BrickIndex brick) {
     return std::uint64_t{member} << 32 | brick;

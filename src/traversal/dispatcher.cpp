@@ -365,7 +365,7 @@ job::Workload Dispatcher::workload() const {
                     std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
   }
   // The system lets idle nodes go first, so they would seem fast. A node that reports no steps is not timed.
-  if (scheduler_.generates_on_shared_core())
+  if (scheduler_.generates_on_shared_core() || (kit_.from_files() && costs_.is_busy_with_costly_bricks()))
     for (auto& [member, work] : workload.members) work.steps = 0;
   return workload;
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace tidewright::placement {
 namespace {
 
@@ -78,6 +80,17 @@ TEST_F(FourNodes, ANodeOfAThirdOfTheSpeedGetsAThirdOfTheWork) {
   std::vector<Share> owners;
   find_owners({.counts = {4, 1, 1}}, balancer.cut().trees.at(0), 0, owners);
   EXPECT_NEAR(owners.at(0).size, 0.4, 0.02);  // a tenth of four bricks
+}
+
+TEST_F(FourNodes, ANodeThatCanNoLongerBeTimedCountsAsUsual) {
+  run(2, [&](NodeId node) { report(node, 10, 0, node == 0 ? 1e-5F : 1e-7F); });
+  run(40, [&](NodeId node) { report(node, 10, 0, node == 0 ? INFINITY : 1e-7F); });
+  view.members[3].standing = Standing::absent;
+  ASSERT_NE(balancer.review(view, true), nullptr);
+  std::vector<Share> owners;
+  find_owners({.counts = {4, 1, 1}}, balancer.cut().trees.at(0), 0, owners);
+  EXPECT_EQ(owners.at(0).node, 0);
+  EXPECT_NEAR(owners.at(0).size, 1, 0.02);
 }
 
 TEST_F(FourNodes, TheLastMemberGetsEveryNode) {
