@@ -111,6 +111,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The promise checks of 0.11.0](promise-checks-of-0.11.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
+- [A newcomer on a fresh machine: the set-up, the tutorial and a toy format](a-newcomer-on-a-fresh-machine.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
 - [A node's defaults come from its machine](defaults-by-the-machine.md)
 
