@@ -1,5 +1,5 @@
-// Lossless packing of fixed-width items for a link. Each word of 32 bits goes as its difference from a like
-// one, in as few bits as that word needs in a block of 32 items. Nothing is stored in this form.
+// Lossless packing of fixed-width items. Each word of 32 bits goes as its difference from a like
+// one, in as few bits as that word needs in a block of 32 items. Results are stored in this form.
 //
 // The packed form is four streams of bits, interleaved by words, which always take fields of the same width.
 // So one vector holds a field of each. It is a row of pieces, each with a head, some plain bytes, and blocks.

@@ -51,7 +51,8 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   return failure(fmt::format(
       "the job cannot fit on the nodes' disks: {} copies of its results{} take at least {} ({} if no "
       "particle "
-      "stops early), and the disks have room for {}{}. Record less, delete jobs or add nodes; or set "
+      "stops early) before packing, and the disks have room for {}{}. Record less, delete jobs or add nodes; "
+      "or set "
       "overcommit = true, and it will pause when they are full",
       job.copies, seeds > 0 ? " and seeds" : "", all_copies(seeds + least), all_copies(seeds + most),
       all_copies(usable),

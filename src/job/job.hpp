@@ -167,6 +167,7 @@ struct Plan {
   std::uint32_t sum_legs = 0, recount_legs = 0;
   std::uint32_t recount_shards = 0;  // whose copies one node has room for at once, for all members together
   std::uint32_t round_legs = 0;      // unless 0, shards take turns, and stop after so many legs for the sums
+  bool packs_slices = false;         // versions before 0.11.0 cannot read those
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -178,6 +179,7 @@ struct Plan {
     visit(7, sum_legs);
     visit(8, recount_legs);
     visit(9, recount_shards);
+    visit(10, packs_slices);
     visit(100, round_legs);
   }
 };

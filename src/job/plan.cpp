@@ -222,6 +222,7 @@ std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes) {
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   Plan& plan = job.plan;
   if (plan.teams == 0) plan.teams = choose_teams(job, cluster);
+  plan.packs_slices = true;
   plan.bricks = choose_bricks(job, cluster);
   if (plan.leg_steps == 0) plan.leg_steps = choose_leg_steps(job, cluster);
   plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));

@@ -1,4 +1,5 @@
-// How much room one copy of a job's results will take. Only the physics knows when particles stop.
+// How much room one copy of a job's results needs, before packing. Only the physics knows when particles
+// stop.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Unpacks and checks the chunks that other nodes send, the large ones away from the event loop.
+// Checks the chunks that other nodes send, the large ones away from the event loop.
 #pragma once
 
 #include <set>
@@ -15,8 +15,7 @@ class Checker {
       : background_(background), bytes_max_(bytes_max) {}
 
   // Calls `intact` with the chunk, at once or later, if it is the ticket's and every byte of it is right.
-  // What was sent is packed if it is shorter than the ticket says.
-  void check(const Ticket& ticket, const SharedView& sent, std::function<void(SharedView)> intact);
+  void check(const Ticket& ticket, const SharedView& chunk, std::function<void(SharedView)> intact);
   bool has(ChunkKey key) const { return keys_.contains(key); }
 
  private:

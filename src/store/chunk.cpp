@@ -21,6 +21,14 @@ constexpr std::uint8_t new_shape = 1;          // a Shape and its steps follow; 
 constexpr std::uint8_t position_recorded = 2;  // the position is how the last record begins
 constexpr std::uint8_t skipped = 128;          // the other bits count trajectories with no part in the leg
 
+// A packed slice has this for its first tag, as no other can: it skips nothing. Then come its rows and one
+// spare byte, as DeltaPacker gives them.
+struct [[gnu::packed]] PackedHead {
+  std::uint8_t tag = skipped;
+  std::uint32_t unpacked_bytes = 0;
+};
+constexpr std::size_t packed_slice_bytes_min = 256;
+
 // What most trajectories have in common with their neighbours, along with the steps of their records.
 struct [[gnu::packed]] Shape {
   Step step = 0;
@@ -76,9 +84,20 @@ std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<c
   return sum;
 }
 
-// False unless the slice is exactly `count` trajectories.
-bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, auto&& visit) {
-  ByteView rest = slice.subspan(checksum_bytes);
+// A slice's rows, where they lie or in a new room. Empty if they cannot be unpacked.
+ByteView rows_of(ByteView slice, Rooms& rooms) {
+  const ByteView rows = slice.subspan(checksum_bytes);
+  if (rows.size() < sizeof(PackedHead) || rows[0] != std::byte{skipped}) return rows;
+  const ByteView packed = rows.subspan(sizeof(PackedHead));
+  const std::size_t bytes = load<PackedHead>(rows.data()).unpacked_bytes;
+  if (bytes == 0 || bytes > std::min<std::size_t>(unpacked_bytes_max(packed), job::chunk_bytes_max))
+    return {};
+  const std::span room(rooms.emplace_back(std::make_unique_for_overwrite<std::byte[]>(bytes)).get(), bytes);
+  return unpack_deltas(packed, room) ? ByteView(room).first(bytes - 1) : ByteView();
+}
+
+// False unless `rest` is exactly `count` trajectories.
+bool read_rows(ByteView rest, const SliceFormat& format, std::size_t count, auto&& visit) {
   const auto take = [&rest](ByteView& into, std::uint64_t size) {
     if (size > rest.size()) return false;
     into = rest.first(size);
@@ -115,29 +134,19 @@ bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, aut
   return rest.empty();
 }
 
-// Calls visit(row, first of its slice) with every row of a checked chunk. False if they are malformed.
-bool for_each_row(ByteView chunk, auto&& visit) {
-  const auto header = load<ChunkHeader>(chunk.data());
-  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
-  for (std::uint32_t i = 0; i < header.slices; ++i) {
-    const std::uint32_t first = i * header.format.trajectories;
-    const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
-    if (!read_rows(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), header.format, count,
-                   [&](const Row& row) { visit(row, first); }))
-      return false;
-  }
-  return true;
-}
-
 // Every row of a checked chunk, or nothing if they are malformed.
-std::optional<std::vector<Row>> all_rows(ByteView chunk) {
+std::optional<std::vector<Row>> all_rows(ByteView chunk, Rooms& rooms) {
   const auto header = load<ChunkHeader>(chunk.data());
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   std::vector<Row> rows;
   if (header.format.holds_sums()) return rows;
-  if (!for_each_row(chunk,
-                    [&](const Row& row, std::uint32_t first) { rows.emplace_back(row).index += first; }))
-    return std::nullopt;
+  for (std::uint32_t i = 0; i < header.slices; ++i) {
+    const std::uint32_t first = i * header.format.trajectories;
+    const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
+    if (!read_rows(rows_of(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), rooms), header.format,
+                   count, [&](const Row& row) { rows.emplace_back(row).index += first; }))
+      return std::nullopt;
+  }
   const std::uint64_t alive = std::ranges::count_if(rows, &Row::is_alive);
   const std::size_t link_bytes = outcome_before(chunk) == 0 ? 0 : sizeof(Link);
   if (chunk.size() - offsets.back() != alive * header.format.state_bytes + link_bytes) return std::nullopt;
@@ -150,10 +159,6 @@ class RowPacker {
   RowPacker(DeltaPacker& packer, std::size_t record_bytes) : packer_(packer), record_bytes_(record_bytes) {}
 
   void add(const Row& row) {
-    // Rows are found one after another, and packed by columns, so the processor would not read ahead by
-    // itself.
-    for (std::size_t at = 0; at < std::min(stride_, KiB); at += 64)
-      __builtin_prefetch(row.values.data() + slice_bytes_wanted + at);
     const bool has_position = row.position.data() == row.values.data() + row.values.size();
     const std::size_t stride = row.values.size() + (has_position ? row.position.size() : 0) + 1;
     if (stride != stride_ || row.values.size() != first_.size() ||
@@ -197,6 +202,7 @@ SharedBytes finished(ChunkHeader header, Bytes chunk, std::span<const std::uint3
   header.checksum = header_checksum(header);
   std::memcpy(chunk.data(), &header, sizeof header);
   std::memcpy(chunk.data() + sizeof header, offsets.data() + 1, header.slices * sizeof(std::uint32_t));
+  if (chunk.capacity() > chunk.size() + chunk.size() / 2) chunk.shrink_to_fit();
   return std::make_shared<const Bytes>(std::move(chunk));
 }
 
@@ -213,7 +219,7 @@ SliceFormat SliceFormat::of(const job::Job& job) {
 
 ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles,
                            std::size_t records_expected)
-    : particles_(particles), rest_(particles) {
+    : packs_(job.plan.packs_slices), particles_(particles), rest_(particles) {
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
   TW_CHECK(particles.size() % job.particle_bytes() == 0);
   header_.key = key;
@@ -285,7 +291,26 @@ void ChunkBuilder::write_row(std::span<const Step> steps, ByteView values) {
   rest_ = rest_.subspan(sizeof(job::ParticleHeader) + header_.format.state_bytes);
 }
 
+// While it is still in the processor's cache. One that would hardly shrink stays as it is.
+void ChunkBuilder::pack_slice() {
+  put(bytes_of(std::byte{0}));
+  const ByteView whole = ByteView(slice_).first(slice_bytes_--).subspan(checksum_bytes);
+  packed_.resize(slice_.size());
+  DeltaPacker packer(whole, packed_.data());
+  RowPacker rows(packer, header_.format.record_bytes);
+  const std::size_t count = rows_ - (offsets_.size() - 1) * header_.format.trajectories;
+  TW_CHECK(read_rows(whole.first(whole.size() - 1), header_.format, count,
+                     [&](const Row& row) { rows.add(row); }));
+  rows.flush();
+  const std::optional<ByteView> packed = packer.finish();
+  if (!packed) return;
+  slice_bytes_ = checksum_bytes;
+  put(bytes_of(PackedHead{.unpacked_bytes = static_cast<std::uint32_t>(whole.size())}));
+  put(*packed);
+}
+
 void ChunkBuilder::end_slice() {
+  if (packs_ && header_.format.record_bytes > 0 && slice_bytes_ >= packed_slice_bytes_min) pack_slice();
   const ByteView slice(slice_.data(), std::exchange(slice_bytes_, 0));
   const std::uint64_t checksum =
       slice_checksum(header_.key, static_cast<std::uint32_t>(offsets_.size() - 1), slice);
@@ -308,23 +333,6 @@ SharedBytes ChunkBuilder::seal(const Tally& tally, std::uint64_t before) && {
   TW_CHECK(chunk_.size() + sizeof(Link) <= job::chunk_bytes_max);
 
   return finished(header_, std::move(chunk_), offsets_, tally, before);
-}
-
-SharedView packed_for_link(const SharedView& chunk) {
-  const ByteView whole = chunk.view();
-  const SliceFormat format = load<ChunkHeader>(whole.data()).format;
-  if (format.record_bytes == 0) return chunk;
-  auto room = std::make_shared_for_overwrite<std::byte[]>(chunk.size());
-  DeltaPacker packer(whole, room.get());
-  RowPacker rows(packer, format.record_bytes);
-  for_each_row(whole, [&](const Row& row, std::uint32_t) { rows.add(row); });
-  const ByteView states = whole.subspan(slice_offsets(whole).back());
-  if (!states.empty()) rows.flush();
-  // The last row has taken one byte of the first State.
-  if (format.state_bytes > 0 && states.size() > format.state_bytes)
-    packer.pack(states.subspan(format.state_bytes), format.state_bytes);
-  const std::optional<ByteView> packed = packer.finish();
-  return packed ? SharedView(std::move(room), *packed) : chunk;
 }
 
 std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally) {
@@ -414,7 +422,9 @@ bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice) {
 
 bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceFormat& format,
                 std::span<job::Track> tracks) {
-  return check_slice(key, number, slice) && read_rows(slice, format, tracks.size(), [&](const Row& row) {
+  Rooms rooms;
+  return check_slice(key, number, slice) &&
+         read_rows(rows_of(slice, rooms), format, tracks.size(), [&](const Row& row) {
            job::Track& track = tracks[row.index];
            track.ending = row.shape.ending;
            for (std::size_t at = 0; at < row.steps.size(); at += sizeof(Step)) {
@@ -424,15 +434,17 @@ bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceF
          });
 }
 
-bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows) {
-  return read_rows(slice, format, count, [&](const Row& row) {
+bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows,
+              Rooms& rooms) {
+  return read_rows(rows_of(slice, rooms), format, count, [&](const Row& row) {
     rows.push_back({row.index, row.shape.ending, row.steps, row.values});
   });
 }
 
 Result<Checkpoint> read_checkpoint(ByteView chunk) {
   const std::optional<ChunkHeader> header = check_chunk(chunk);
-  const auto rows = header ? all_rows(chunk) : std::nullopt;
+  Rooms rooms;
+  const auto rows = header ? all_rows(chunk, rooms) : std::nullopt;
   if (!rows) return unavailable("the chunk is damaged");
 
   Checkpoint checkpoint{.tally = header->tally};
@@ -452,7 +464,8 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
 std::string describe_difference(ByteView one, ByteView other) {
   const auto header = load<ChunkHeader>(one.data());
   if (header.format.holds_sums()) return "the sums of the grids";
-  const auto ours = all_rows(one), theirs = all_rows(other);
+  Rooms rooms;
+  const auto ours = all_rows(one, rooms), theirs = all_rows(other, rooms);
   for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
     const Row &a = (*ours)[i], &b = (*theirs)[i];
     if (a.index == b.index && a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&

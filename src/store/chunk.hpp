@@ -113,12 +113,14 @@ class ChunkBuilder {
   void add_row(std::span<const Step> steps = {}, ByteView values = {});
   void write_row(std::span<const Step> steps, ByteView values);
   void put(ByteView bytes);
+  void pack_slice();
   void end_slice();
   bool takes_part(std::uint32_t row) const;
 
+  const bool packs_;
   ChunkHeader header_;
   ByteView particles_, rest_;  // the latter have no row yet
-  Bytes chunk_;
+  Bytes chunk_, packed_;
   Bytes slice_;                              // room in which small pieces gather before they join the chunk
   std::size_t slice_bytes_ = 0;              // of that
   std::vector<std::uint32_t> offsets_;       // of the slices begun
@@ -127,9 +129,6 @@ class ChunkBuilder {
   std::optional<job::ParticleView> before_;  // of the slice's last row
   std::vector<Step> steps_before_;           // likewise
 };
-
-// A checked chunk with its records packed, for unpack_deltas, if that is smaller. Otherwise the chunk itself.
-SharedView packed_for_link(const SharedView& chunk);
 
 // A sum shard's chunk has no trajectories, and its slices hold these bytes. Null if it would be too large.
 SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally,
@@ -159,8 +158,11 @@ struct SliceRow {
   job::Ending ending = job::Ending::not_yet;
   ByteView steps, values;
 };
+// Rows of packed slices lie in these.
+using Rooms = std::vector<std::unique_ptr<std::byte[]>>;
 // Appends the rows of a checked slice. False unless it is exactly `count` trajectories.
-bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows);
+bool add_rows(ByteView slice, const SliceFormat& format, std::size_t count, std::vector<SliceRow>& rows,
+              Rooms& rooms);
 Result<Checkpoint> read_checkpoint(ByteView chunk);
 // For two checked chunks under one key: the first particle and step at which they part, in words.
 std::string describe_difference(ByteView one, ByteView other);

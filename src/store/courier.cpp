@@ -14,7 +14,6 @@ constexpr std::uint32_t shunned_question_ticks = 5;
 constexpr std::uint32_t shunned_unasked_ticks_max = 50;
 constexpr std::size_t few_refusers = 8, refusers_counted_max = 64, rest_ticks_each_refuser = 5;
 constexpr std::size_t queued_bytes_max = 4 * MiB;
-constexpr std::size_t packed_bytes_min = 128 * KiB;  // a smaller chunk is not worth waking a thread for
 
 // No job has this key, so the answer speaks only of the disk.
 constexpr ChunkKey no_chunk = {0, ~0u, ~0u};
@@ -176,29 +175,7 @@ void Courier::put(Delivery& delivery) {
   // Behind a long queue goes only a question, and the chunk follows its answer.
   if (platform_.network.queued_on(peer_of(ticket.to), platform::Channel::store) > queued_bytes_max)
     return ask(ticket);
-  // If it is asked for while it waits to be packed, the threads are held up, and it goes as it is.
-  if (!std::exchange(delivery.is_packing, false) && !delivery.packed && ticket.bytes >= packed_bytes_min)
-    return pack(delivery);
-  send_chunk(platform_.network, peer_of(ticket.to), ticket,
-             std::exchange(delivery.packed, {}).value_or(SharedView(delivery.chunk)));
-}
-
-void Courier::pack(Delivery& delivery) {
-  delivery.is_packing = true;
-  const auto packed = std::make_shared<SharedView>();
-  const std::weak_ptr<const Bytes> chunk = delivery.chunk;
-  platform_.background.run(
-      [packed, chunk] {
-        if (const SharedBytes wanted = chunk.lock()) *packed = packed_for_link(SharedView(wanted));
-      },
-      [this, packed, chunk, destination = Destination(delivery.ticket.to, delivery.ticket.key)] {
-        const auto found = deliveries_.find(destination);
-        if (found == deliveries_.end() || found->second.chunk != chunk.lock() ||
-            !std::exchange(found->second.is_packing, false))
-          return;
-        found->second.packed = std::move(*packed);
-        put(found->second);
-      });
+  send_chunk(platform_.network, peer_of(ticket.to), ticket, SharedView(delivery.chunk));
 }
 
 void Courier::answer_self(const Ticket& ticket, Verdict verdict) {

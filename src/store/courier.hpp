@@ -45,8 +45,6 @@ class Courier {
     Ticket ticket;
     SharedBytes chunk;
     std::uint32_t ticks = 0;
-    bool is_packing = false;
-    std::optional<SharedView> packed;  // until it is sent
   };
   struct Shunning {
     std::string why;
@@ -57,7 +55,6 @@ class Courier {
   void tick();
   void ask(const Ticket& ticket);
   void put(Delivery& delivery);
-  void pack(Delivery& delivery);
   void answer_self(const Ticket& ticket, Verdict verdict);
   void shun(NodeId node, const std::string& why);
   void give_up(Destination destination, const std::string& why);

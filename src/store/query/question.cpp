@@ -9,6 +9,7 @@ namespace tidewright::store::query {
 namespace {
 
 constexpr std::chrono::milliseconds turn{100};  // of processor time; then others' queries come first
+constexpr std::size_t fed_bytes_max = 8 * MiB;  // so that records which pack well give no larger an answer
 constexpr std::size_t rows_at_once = 512;
 constexpr std::uint32_t unchosen = ~0U;
 
@@ -45,9 +46,11 @@ class Feeder {
     for (const std::uint32_t size : leg.sizes) {
       const std::size_t count = std::min<std::size_t>(format_.trajectories, places_.size() - first);
       std::size_t kept = rows_.size();
-      if (!add_rows(rest.first(size), format_, count, rows_)) return malformed();
+      const bool is_wanted = std::ranges::min(std::span(places_).subspan(first, count)) != unchosen;
+      if (is_wanted && !add_rows(rest.first(size), format_, count, rows_, rooms_)) return malformed();
       for (SliceRow& row : std::span(rows_).subspan(kept)) {
         row.index = places_[first + row.index];
+        fed_bytes_ += row.values.size();
         if (row.index != unchosen) rows_[kept++] = row;
       }
       rows_.resize(kept);
@@ -56,14 +59,18 @@ class Feeder {
       if (kept < rows_at_once && first < places_.size()) continue;
       TW_TRY(pass.take(rows_));
       rows_.clear();
+      rooms_.clear();
     }
     return {};
   }
+  std::size_t fed_bytes() const { return fed_bytes_; }
 
  private:
   const SliceFormat format_;
   std::vector<std::uint32_t> places_;
   std::vector<SliceRow> rows_;
+  Rooms rooms_;
+  std::size_t fed_bytes_ = 0;
 };
 
 Result<> work_out(const Query& query, std::span<const Slices::Leg> legs, Finding& finding) {
@@ -78,7 +85,7 @@ Result<> work_out(const Query& query, std::span<const Slices::Leg> legs, Finding
   for (const Slices::Leg& leg : legs) {
     TW_TRY(feeder.feed(leg, **pass));
     finding.legs.push_back({leg.before, leg.outcome});
-    if (!leg.sizes.empty() && processor_time() - began > turn) break;
+    if (!leg.sizes.empty() && (processor_time() - began > turn || feeder.fed_bytes() > fed_bytes_max)) break;
   }
   (*pass)->finish(finding);
   return {};

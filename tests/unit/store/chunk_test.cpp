@@ -5,7 +5,6 @@
 #include <numeric>
 #include <random>
 
-#include "base/delta_packing.hpp"
 #include "unit/store/sample.hpp"
 
 namespace tidewright::store {
@@ -44,6 +43,7 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     job::Job job = sample::make_job(1 + random() % 300, 300);
     job.physics.state_bytes = round % 10 == 0 ? 9000 : 8 * (random() % 4);
     job.physics.columns.resize(random() % 6);
+    job.plan.packs_slices = round % 2 == 0;
     Checkpoint checkpoint{.tally = {{random(), random()}, random(), random()}};
     std::vector<job::Track> tracks(job.seeding.count);
     std::size_t bound = 4 * KiB;
@@ -78,7 +78,7 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
   }
 }
 
-TEST(Chunk, ComesBackFromItsPackedFormWhateverTheShapesOfItsRows) {
+TEST(Chunk, ReadsTheSameWhenPackedWhateverTheShapesOfItsRows) {
   std::mt19937_64 random(2);
   int packed_count = 0;
   for (int round = 0; round < 300; ++round) {
@@ -97,6 +97,8 @@ TEST(Chunk, ComesBackFromItsPackedFormWhateverTheShapesOfItsRows) {
       particles.resize(particles.size() + job.physics.state_bytes, std::byte(random() % 2));
     }
     ChunkBuilder builder(job, key, particles);
+    job.plan.packs_slices = true;
+    ChunkBuilder packer(job, key, particles);
     for (const auto& [trajectory, count] : records) {
       std::vector<Step> steps(count);
       std::iota(steps.begin(), steps.end(), 31);
@@ -104,18 +106,28 @@ TEST(Chunk, ComesBackFromItsPackedFormWhateverTheShapesOfItsRows) {
       for (std::size_t at = 0; at + job.record_bytes() < values.size(); at += 8)
         values[at] = std::byte(random());
       builder.add(trajectory, steps, values);
+      packer.add(trajectory, steps, values);
     }
     const SharedBytes chunk = std::move(builder).seal({}, round % 2);
-    const SharedView packed = packed_for_link(SharedView(Bytes(*chunk)));
-    Bytes back(packed.view().begin(), packed.view().end());
-    if (packed.size() < chunk->size()) {
-      ++packed_count;
-      back.resize(chunk->size());
-      ASSERT_TRUE(unpack_deltas(packed.view(), back)) << round;
-    }
-    ASSERT_EQ(back, *chunk) << round;
+    const SharedBytes packed = std::move(packer).seal({}, round % 2);
+    ASSERT_LE(packed->size(), chunk->size());
+    packed_count += packed->size() < chunk->size() ? 1 : 0;
+    ASSERT_EQ(tracks_in(*packed), tracks_in(*chunk)) << round;
+    ASSERT_EQ(read_checkpoint(*packed)->particles, read_checkpoint(*chunk)->particles) << round;
   }
   EXPECT_GT(packed_count, 150);
+}
+
+// Stored results are in this form. Another needs a tag of its own.
+TEST(Chunk, PacksAsItAlwaysDid) {
+  job::Job job = sample::make_job(3000, 3000);
+  job.plan.packs_slices = true;
+  const SharedBytes chunk = sample::chunk(job, key);
+  EXPECT_LT(chunk->size(), 3000 * 3 * 24 / 2);
+  EXPECT_EQ(check_chunk(*chunk)->fingerprint, 4215701226899309039U);
+  const ChunkKey first{sample::id, 0, 0};
+  EXPECT_EQ(describe_difference(*sample::chunk(job, first), *sample::chunk(job, first, 1)),
+            "trajectory 5 by step 20");
 }
 
 TEST(Chunk, TrajectoriesWithNoPartInTheLegCostAlmostNothing) {

@@ -57,14 +57,16 @@ TEST(Keep, ALargeChunkIsCheckedBeforeItIsStored) {
   EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
 }
 
-TEST(Keep, ALargeChunkTravelsPackedAndIsStoredAsItWasMade) {
+TEST(Keep, ALargeChunkTravelsAndIsStoredPacked) {
   Cluster cluster(2);
   cluster.job = sample::make_job(2000, 2000);
   cluster.job.timeline.record_every = 2;
+  const std::size_t plain_bytes = sample::chunk(cluster.job, first)->size();
+  cluster.job.plan.packs_slices = true;
   const SharedBytes chunk = sample::chunk(cluster.job, first);
   const Ticket ticket = {1, first, read_header(*chunk)->fingerprint, std::uint32_t(chunk->size())};
   platform::Network& network = cluster.machine(0).running()->network;
-  const SharedView packed = packed_for_link(SharedView(chunk));
+  const SharedView packed(chunk);
   for (const std::size_t at : {std::size_t{0}, std::size_t{5}, packed.size() / 2, packed.size() - 1}) {
     Bytes damaged(packed.view().begin(), packed.view().end());
     damaged[at] ^= std::byte{1};
@@ -77,10 +79,11 @@ TEST(Keep, ALargeChunkTravelsPackedAndIsStoredAsItWasMade) {
   const std::uint64_t sent_before = network.bytes_sent();
   ASSERT_TRUE(cluster.keep(0, first, 1s));
   EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
-  EXPECT_LT(network.bytes_sent() - sent_before, chunk->size() / 2);
+  EXPECT_LT(network.bytes_sent() - sent_before, plain_bytes / 2);
+  EXPECT_LT(cluster.drive(1).used_bytes(), plain_bytes / 2);
 }
 
-TEST(Keep, GoesRoundAPartnerThatIsLostWhileItsChunkIsPacked) {
+TEST(Keep, GoesRoundAPartnerThatIsLostWhileItsChunkIsOnItsWay) {
   Cluster cluster(3);
   cluster.job = sample::make_job(5000, 5000);
   for (const NodeId lost : {1, 2}) {
