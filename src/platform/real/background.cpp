@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/threads.hpp"
 #include "platform/real/lifetime.hpp"
@@ -31,8 +32,10 @@ class ThreadPool final : public Background {
     std::unique_lock lock(mutex_);
     const std::deque<Item> dropped = std::exchange(queue_, {});
     unfinished_ -= dropped.size();
-    is_left_behind_ = !finished_.wait_for(lock, patience, [this] { return unfinished_ == 0; });
-    return !is_left_behind_;
+    if (finished_.wait_for(lock, patience, [this] { return unfinished_ == 0; })) return true;
+    const std::lock_guard no_posts(posting_);
+    is_left_behind_ = true;
+    return false;
   }
 
   void run(std::function<void()> work, std::function<void()> done) override {
@@ -94,8 +97,11 @@ class ThreadPool final : public Background {
       item.work = nullptr;  // what it owns is released before anyone hears that it has ended
       lock.lock();
       --unfinished_;
-      if (is_left_behind_) return;
       if (stop.stop_requested()) finished_.notify_one();
+      // The loop may wake on this core, and would then wait in `run` for a thread that it has displaced.
+      lock.unlock();
+      const std::shared_lock posts(posting_);
+      if (is_left_behind_) return;
       loop_.post(std::move(item.done));
     }
   }
@@ -108,6 +114,7 @@ class ThreadPool final : public Background {
   std::condition_variable finished_;
   std::deque<Item> queue_;
   std::size_t unfinished_ = 0;
+  std::shared_mutex posting_;  // for the next
   bool is_left_behind_ = false;
   bool is_waking_ = false;  // the loop wakes one thread for a burst of work, and that one wakes others
   bool has_any_ended_ = false;
