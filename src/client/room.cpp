@@ -13,6 +13,14 @@ std::string size_text(double bytes) {
   return bytes < 10.0 * GiB ? fmt::format("{:.0f} MiB", bytes / MiB) : fmt::format("{:.1f} GiB", bytes / GiB);
 }
 
+// A sample reads much wind for few steps, and could take longer than the job itself.
+std::chrono::duration<double> sampling_time(const job::Job& job) {
+  constexpr double steps_for_each_second = 1e10;
+  if (job.field.flow != field::Flow::files) return 20s;
+  const double steps = static_cast<double>(job.trajectories()) * job.timeline.steps;
+  return 1s * std::clamp(steps / steps_for_each_second, 1.0, 20.0);
+}
+
 }  // namespace
 
 Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
@@ -36,7 +44,7 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
   if (seeds + most <= usable) return {};
-  const auto [least, is_whole] = physics::sample_result_bytes(submission, usable - seeds, 20s);
+  const auto [least, is_whole] = physics::sample_result_bytes(submission, usable - seeds, sampling_time(job));
   const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
   if (seeds + least <= usable) {
     if (!is_whole)
