@@ -37,8 +37,10 @@ class Sieve {
 
   // Says whether the records differ from the last row's.
   bool move_to(const SliceRow& row) {
-    if (row.steps.data() == steps_.data() && row.steps.size() == steps_.size()) return false;
-    steps_ = row.steps;
+    if (row.steps.size() == steps_.size() &&
+        (steps_.empty() || std::memcmp(row.steps.data(), steps_.data(), steps_.size()) == 0))
+      return false;
+    steps_.assign(row.steps.begin(), row.steps.end());
     records_.clear();
     for (std::uint32_t record = 0; record < records_in(row); ++record)
       if (job::includes(periods_, step_of(row, record))) records_.push_back(record);
@@ -48,7 +50,7 @@ class Sieve {
 
  private:
   const job::Periods& periods_;
-  ByteView steps_;
+  Bytes steps_;  // a copy, since the next slice may be unpacked where the last one was
   std::vector<std::uint32_t> records_;
 };
 
