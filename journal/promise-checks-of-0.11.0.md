@@ -52,3 +52,28 @@ The new `test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns` first fa
 ## On 638ef0e2
 
 Seed 111102 froze five of eight disks, and jobs waited that should have finished (P12 and P34). [promises-22](bugs/bug-promises-22-a-zone-of-useless-disks.md) and [promises-23](bugs/bug-promises-23-a-hung-disk-cache.md) are open.
+
+## A second review
+
+It came after those two were fixed, and slices began to be stored packed. P184 to P189 are new.
+
+**The check had no fault of a whole zone,** and found promises-22 only by chance. The round `zone_lost` finds it on 3346c32b at its first frozen zone.
+Its first draft could cut the asking client off with the zone, and so blamed the product wrongly (seed 121003). With `--zones`, old seeds now draw other rounds.
+
+| Commit | Seed | Options | Faults | Jobs (done) | Broken |
+|---|---|---|---|---|---|
+| 3346c32b | 121001 | `--minutes 11 --nodes 7 --zones 3 --owners 2`, before the new round | 60 | 317 (299) | None |
+| 3346c32b | 121002 | `--minutes 4 --nodes 3 --copies 3 --owners 1`, seven kinds of round | 32 | 113 (102) | None |
+| 3346c32b | 121004 | `--minutes 4 --nodes 6 --zones 2 --copies 3 --owners 1`, only `zone_lost` | 12 | 146 (139) | None |
+| 172efa0d | 121006 | `--minutes 10 --nodes 8 --zones 3 --copies 3 --owners 2`, only zones and disks | 23 | 386 (366) | None |
+
+The last twice froze five disks that included a whole zone's. Jobs went on after 60 to 80 seconds.
+
+**Two promises came under pressure.**
+
+- P172 and P34 contradicted each other for a living zone with no working disk. The older one won, so P172 is narrower than in 0.10.0. P184 bounds the exception.
+- Packing breaks P181. A job whose twenty columns depend only on time takes 239 MiB in two copies, and is refused room of 437 MiB, since it has 1,334 before packing. Packing a sample did not help: it said 966, because a sample has no neighbours. The promise keeps its words, and this is listed as known to fail.
+
+Forty random shapes of record, with up to 1,000 columns, NaN, early stops, late releases and killed nodes, read back from packed slices as the reference printed them.
+
+**No changed test is weaker.** The fault rig now tells processes apart by their start as well as their pid, so it excuses fewer crashes. The tests of useless disks lost their expected failures, and keep their limits.
