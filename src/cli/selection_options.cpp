@@ -116,7 +116,7 @@ Result<job::Periods> periods_in(const std::vector<std::string>& texts, const job
     if (*period) periods.push_back(**period);
     if (!*period || ((*period)->last < timeline.steps &&
                      (*period)->last / timeline.record_every * timeline.record_every < (*period)->first))
-      fmt::print(stderr, "note: --time {} falls between the times at which the job records\n", text);
+      fmt::print(stderr, "tidewright: warning: {} falls between the times at which the job records\n", text);
   }
   periods = job::joined(std::move(periods));
   if (periods.size() <= job::Selection::periods_max) return periods;

@@ -88,6 +88,14 @@ def test_python_selects_on_the_nodes_with_a_readers_file(cluster, jobs, tmp_path
     xr.testing.assert_equal(tw.open_dataset(out), whole.isel(trajectory=slice(1001, 2000, 7), obs=[0, 1]))
 
 
+def test_python_warns_of_a_time_between_records(cluster, jobs, recwarn):
+    job = tw.Cluster(cluster.file).job(jobs["backward"])
+    job.dataset(trajectory=7, time=1.0).load()
+    assert not [each for each in recwarn if "falls between" in str(each.message)]
+    with pytest.warns(UserWarning, match="1.05 falls between the times at which the job records"):
+        assert job.dataset(trajectory=7, time=1.05).time.isnull().all()
+
+
 def test_a_selection_of_a_running_job_is_of_true_prefixes(cluster, tmp_path):
     gated = GatedJob(tmp_path)
     job_id = gated.start(cluster)
