@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+#include <utility>
 
 #include "job/table.hpp"
 #include "job/times.hpp"
@@ -34,7 +36,7 @@ class Rows {
     // A column that was ignored might be meant for the time or the height.
     for (const std::string& heading : table.names()) {
       const std::string role = role_of(heading, field);
-      if (heading.empty()) continue;  // as over the numbers of a data frame's rows
+      if (heading.empty()) continue;
       if (std::ranges::count(roles, role) == 0 || has(role))
         table.refuse(
             fmt::format("the column `{}` is unknown, or given twice; remove it, or call it one of {}",
@@ -48,6 +50,19 @@ class Rows {
     }
     if (has("from") != has("until") || (has("from") && has("time")))
       table.refuse("give either a column time, or both from and until");
+  }
+
+  // The only column that may lack a heading is the first, if it numbers the rows as a data frame's does.
+  bool next() {
+    if (!table.next_row()) return false;
+    for (std::size_t column = 0; column < table.names().size(); ++column) {
+      if (!table.names()[column].empty() || table.cell(column).empty()) continue;
+      const double value = number_in(table.cell(column)).value_or(-1);
+      if (column == 0 && value == std::floor(value) && value > std::exchange(row_number_, value)) continue;
+      table.refuse(fmt::format("column {} has no heading; remove it, or call it one of {}", column + 1,
+                               fmt::join(roles, ", ")));
+    }
+    return true;
   }
 
   toml::table keys() const {
@@ -85,6 +100,7 @@ class Rows {
 
   const field::Description& field_;
   std::map<std::string, std::size_t> columns_;  // by role
+  double row_number_ = -1;
 };
 
 }  // namespace
@@ -95,7 +111,7 @@ void for_each_row(const Section& section, const std::filesystem::path& folder,
   const std::filesystem::path path = folder / section.text("file", "\"receptors.csv\"");
   Rows rows(path, field);
   std::size_t count = 0;
-  for (; rows.table.next_row(); ++count) {
+  for (; rows.next(); ++count) {
     toml::table keys = rows.keys();
     keys.insert("name", fmt::format("{} {}", path.stem().string(), count));  // unless it has one
     for (const std::string& key : section.keys())

@@ -49,6 +49,9 @@ def test_a_row_is_like_a_release_of_its_own(spec, tmp_path):
         ("lon,lat,z,count\n1,2,700,5", "gives it too"),
         ("lon,lat,z\n1,,700", "lat is ''"),
         ("lon,lat,z\n", "no rows"),
+        ("lon,lat,z,\n1,2,700,\n1,2,700,5", "line 3.*column 4 has no heading"),
+        (",lon,lat,z\n2020-01-02,1,2,700", "column 1 has no heading"),
+        (",lon,lat,z\n5,1,2,700\n5,3,4,700", "column 1 has no heading"),
         ("east,north\n1,2", "no columns lon and lat"),
     ],
 )
