@@ -3,6 +3,7 @@
 import base64
 import itertools
 import os
+import re
 import shutil
 import time
 
@@ -243,7 +244,9 @@ def test_small_seed_files_need_no_room_in_the_log(root, begin, tmp_path):
     while (answer := rig.call("submit", job)).returncode == 0:
         taken.append(answer.stdout.strip())
     assert [len(list(rig.data(node).glob("etcd/data/member/wal/*.wal"))) for node in rig.etcd_nodes] == [1, 1, 1]
-    assert len(taken) > 40 and "disks" in answer.stderr  # more than a file of the log holds
+    assert len(taken) > 40  # more than a file of the log holds
+    refusal = r"2 copies of the job's seeds take \d+ MiB more, and the nodes' disks have room for \d+ MiB"
+    assert answer.returncode == 1 and re.search(refusal, answer.stderr), answer.stderr
     small = rig.call("submit", write_job(tmp_path, particles={"count": 50}))
     assert small.returncode == 0, small.stderr
     assert rig.call("wait", small.stdout.strip()).returncode == 0
