@@ -57,6 +57,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Results travel packed and gathered, and pass the page cache by](fewer-bytes-and-letters.md)
 - [Results and hops are packed by the bit, and second copies avoid a slow partner](packing-by-the-bit.md)
 - [Slices are stored packed](packed-slices.md)
+- [Small gains in grids and Python, which were not taken](small-gains-in-grids-and-python.md)
 - [A node's `new` is jemalloc's, and nothing else is](the-heap.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [A grid's cells are found in vectors, and its weight is picked from the record](the-cost-of-a-grid.md)
