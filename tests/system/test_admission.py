@@ -87,3 +87,25 @@ def test_run_says_at_once_that_etcd_has_too_little_address_space(tmp_path):
     line = ["prlimit", f"--as={4 << 30}", BINARY, "run", write_job(tmp_path), "-o", tmp_path / "out.nc"]
     answer = subprocess.run(line, capture_output=True, text=True, check=False, timeout=30)
     assert answer.returncode == 1 and "`ulimit -v` allows 4096 MiB" in answer.stderr, answer.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="P181: `submit` counts records before packing")
+def test_a_job_that_fits_only_when_packed_is_taken(start_cluster, tmp_path):
+    code = LADEN.replace("p.stop()", "{}").replace("[40]", "[1]").replace("% 40", "% 1")
+    time = {"end": 1.0, "step": 0.005, "record_every": 0.005}
+    job = write_job(tmp_path, code=code, time=time, particles={"count": 20_000}, tuning={"leg_steps": 20})
+    cluster = start_cluster(2)
+    cluster.down()
+    data = cluster.node_folder(1) / "data"
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "tmpfs", data], check=False).returncode != 0:
+        pytest.skip("cannot mount a tmpfs")
+    try:
+        cluster.up()
+        assert cluster.status(cluster.trace(job, "--set", "overcommit=true"))["stored_bytes"] < 16 * 2**20
+        line = [BINARY, "submit", job, "--cluster", cluster.file]
+        answer = subprocess.run(line, capture_output=True, text=True, check=False)
+        if "cannot fit" in answer.stderr:
+            pytest.fail(answer.stderr)
+        assert answer.returncode == 0, answer.stderr
+    finally:
+        subprocess.run(["umount", "--lazy", data], check=True)
