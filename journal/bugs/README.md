@@ -457,3 +457,4 @@ Worst class first. Each entry names its test in full.
 | [promises-21](bug-promises-21-prefixes-at-the-first-hindrance.md) | `--partial` gives prefixes of a done job at the first hindrance | other promise | `system/test_departures.py` | fixed |
 | [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
 | [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |
+| [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `system/test_stalling_seeds.py` | open |
