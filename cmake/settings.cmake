@@ -18,6 +18,12 @@ endif()
 
 # Contraction would let the compiler, and not the source, decide how a result is rounded.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# With these passes, g++ 12 miscompiles sound code (journal/passes-that-miscompile.md). Users' physics goes without
+# them too. Our own vector code is written with intrinsics, and needs none of them.
+set(TIDEWRIGHT_SOUND_PASSES -fno-tree-vectorize -fno-tree-loop-distribution -fno-tree-loop-distribute-patterns
+                            -ftrapping-math)
+add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:${TIDEWRIGHT_SOUND_PASSES}>"
+                    "$<$<COMPILE_LANG_AND_ID:C,GNU>:${TIDEWRIGHT_SOUND_PASSES}>")
 add_compile_definitions(TIDEWRIGHT_VERSION="${PROJECT_VERSION}")
 set(TIDEWRIGHT_OPTIMISE_FULLY -O3)  # for the kernels
 if(TIDEWRIGHT_SANITIZE)

@@ -7,6 +7,3 @@ loaded_library(ECCODES grib/eccodes_tasks.cpp eccodes)
 loaded_library(PROJ mesh/projection.cpp proj)
 find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 target_include_directories(tw_dataset SYSTEM PRIVATE ${HDF5_HEADERS})
-
-set_source_files_properties(cf/packing.cpp grib/unpack.cpp pieces/codecs.cpp PROPERTIES COMPILE_OPTIONS
-                            $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)

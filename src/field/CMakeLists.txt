@@ -16,7 +16,7 @@ foreach(form IN ITEMS scalar avx2 avx512)
   set_source_files_properties(maths/${form}.cpp PROPERTIES HEADER_FILE_ONLY ON)
   add_custom_command(
     OUTPUT ${object}
-    COMMAND g++ -std=c++20 -O2 -fno-tree-vectorize -DNDEBUG -ffp-contract=off -fno-math-errno -fPIC -fvisibility=hidden
+    COMMAND g++ -std=c++20 -O2 ${TIDEWRIGHT_SOUND_PASSES} -DNDEBUG -ffp-contract=off -fno-math-errno -fPIC -fvisibility=hidden
             -fno-gnu-unique -ffunction-sections -fdata-sections -Wall -Wextra -Werror ${${form}_options}
             -I${PROJECT_SOURCE_DIR}/include -I${PROJECT_SOURCE_DIR}/src -MD -MF ${object}.d
             -c ${CMAKE_CURRENT_SOURCE_DIR}/maths/${form}.cpp -o ${object}
@@ -32,19 +32,14 @@ add_custom_command(
   VERBATIM)
 target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/formulas.o)
 
-# A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
-set_source_files_properties(sampler.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
-
-set_source_files_properties(slab.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
-
 # kernels.cpp chooses among these at run time. GCC 12 takes its own intrinsics for uninitialised.
-set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx2;-mfma;-mbmi;-mbmi2")
+set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-mavx2;-mfma;-mbmi;-mbmi2")
 set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
-  "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
+  "${TIDEWRIGHT_OPTIMISE_FULLY};-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
 
-# So that loops with square roots and choices are vectorised. Neither option changes a result.
+# So that a square root is one instruction. That changes no result.
 set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/c_kernels.cpp grids/c_step.cpp grids/curvilinear.cpp
                             grids/locator.cpp grids/locator_tables.cpp heights.cpp polar.cpp
-                            PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
-set_source_files_properties(rings/spread.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-trapping-math")
-set_source_files_properties(air.cpp air_column.cpp air_lanes.cpp altitudes.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
+                            PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno")
+set_source_files_properties(rings/spread.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY}")
+set_source_files_properties(air.cpp air_column.cpp air_lanes.cpp altitudes.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno")

@@ -1,12 +1,9 @@
 tidewright_library(physics tw_sums ${CMAKE_DL_LIBS})
-target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 # The arrays of a batch would be copied by `rep movs`, which is slow to start.
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
-# A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
-set_source_files_properties(view/field_view.cpp visits/batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
-# The interpreter's loops over lanes must each become a few vector instructions, and never a call to memcpy.
+# So that a square root is one instruction.
 set_source_files_properties(program/machine.cpp program/functions.cpp visits/grid_adder.cpp view/field_mixing.cpp builtin/atmosphere.cpp PROPERTIES COMPILE_OPTIONS
-  "-fno-math-errno;-fno-trapping-math;-mprefer-vector-width=512;$<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>")
+  -fno-math-errno)
 if(TIDEWRIGHT_SANITIZE)
   # In a signal's handler, a sanitizer would open a file, which a worker may not.
   set_source_files_properties(calls/progress.cpp view/turns.cpp worker/confinement.cpp PROPERTIES
@@ -42,6 +39,8 @@ add_custom_command(
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 string(JOIN " " exact_names ${exact} ${exact_float} ${exact_long})
 set_source_files_properties(compile/sharing.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_EXACT_FUNCTIONS=\"${exact_names}\"")
+string(JOIN " " sound_passes ${TIDEWRIGHT_SOUND_PASSES})
+set_source_files_properties(compile/compiler.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_SOUND_PASSES=\"${sound_passes}\"")
 set_source_files_properties(compile/kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""

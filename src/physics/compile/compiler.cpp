@@ -83,16 +83,14 @@ constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos",
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
-      "-std=c++20 -O2 -ftree-vectorize -fvect-cost-model=dynamic "
-      "-pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+      "-std=c++20 -O2 " TIDEWRIGHT_SOUND_PASSES
+      " -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
       // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
       "-mstringop-strategy=libcall "
-      // A loop over a batch reads and writes many arrays, which only a test at run time can tell apart.
-      "--param=vect-max-version-for-alias-checks=50 "
-      // It is vectorised only if all that it calls is inlined.
+      // So that a loop over a batch makes no calls.
       "--param=max-inline-insns-single=400 --param=max-inline-insns-auto=80 "
       // The same bits everywhere.
-      "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
+      "-march=x86-64 -ffp-contract=off -fno-math-errno "
       // A mistake must show itself as a fault, and not be optimised into something else.
       "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
       "-fPIC -fvisibility=hidden -fno-gnu-unique",
