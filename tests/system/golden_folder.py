@@ -3,6 +3,7 @@
     build/venv/bin/python tests/system/golden_folder.py
 
 and commit the archive. Beyond what golden.py keeps, it has etcd's own files, a grid, seed files and an unfinished job.
+From 0.11.0 on, it also has packed results, a job with three copies, a cancelled job and a deleted one.
 etcd's folders are bound to the cluster's keys, so those are kept too. They are no secret: open it only in a network of its own.
 """
 
@@ -42,18 +43,24 @@ def make(archive: Path, folder: Path) -> None:
     wind_files.write(folder / "winds.nc", winds)
     gated = GatedJob(folder)
     with_seed_file(gated.file, 200, time={"start": 0.0, "end": 2.0, "step": 0.0005, "record_every": 0.25})
-    cluster = Cluster(folder / "cluster").up(2, 1)
+    cluster = Cluster(folder / "cluster").up(3, 1)
     try:
-        with_grid = cluster.trace(with_seed_file(write_job(folder), 20, grid=[GRID]))
+        with_grid = cluster.trace(with_seed_file(write_job(folder), 20, grid=[GRID], copies=3))
         cluster.trace(wind_files.write_job(folder, winds))
+        deleted = cluster.trace(write_job(folder, name="deleted"))
+        cluster("delete", deleted)
         done = golden.told(cluster)
         grid = {"job": with_grid, "values": grid_of(cluster, with_grid, folder)}
+        stopped = gated.start(cluster)
+        cluster("cancel", stopped)
+        cancelled = {"job": stopped, "prefixes": cluster.read(stopped)}
         begun = gated.start(cluster)
         unfinished = {"job": begun, "prefixes": cluster.read(begun)}
     finally:
         cluster.down()
     unfinished["whole"] = gated.reference().csv
-    (folder / "contents.json").write_text(json.dumps({"done": done, "grid": grid, "unfinished": unfinished}))
+    contents = {"done": done, "grid": grid, "unfinished": unfinished, "cancelled": cancelled, "deleted": deleted}
+    (folder / "contents.json").write_text(json.dumps(contents))
     left_out = [f"--exclude={pattern}" for pattern in LEFT_OUT]
     subprocess.run(["tar", *left_out, "-cJf", archive, "-C", folder, "contents.json", "cluster"], check=True)
 

@@ -17,7 +17,18 @@ def check_unfinished(cluster, kept, version):
     if version != tidewright("--version").stdout.strip():
         until(lambda: f"begun by Tidewright {version}" in cluster.status(job_id)["reason"], "it says why it waits")
         assert cluster.status(job_id)["state"] == "paused"
-    before, now, whole = tracks(kept["prefixes"]), tracks(cluster.read(job_id)), tracks(kept["whole"])
+    check_prefixes(cluster, kept, kept["whole"])
+
+
+def check_ended(cluster, kept):
+    assert cluster.status(kept["cancelled"]["job"])["state"] == "cancelled"
+    check_prefixes(cluster, kept["cancelled"], kept["unfinished"]["whole"])
+    assert kept["deleted"] not in [job["id"] for job in cluster.status()["jobs"]]
+    cluster("read", kept["deleted"], expect=2)
+
+
+def check_prefixes(cluster, kept, whole_csv):
+    before, now, whole = tracks(kept["prefixes"]), tracks(cluster.read(kept["job"])), tracks(whole_csv)
     assert before.keys() == now.keys() == whole.keys()
     for each, records in now.items():
         assert 2 <= len(before[each]) <= len(records) < len(whole[each])
@@ -40,6 +51,8 @@ def check(archive, folder):
             new = write_job(folder)
             assert cluster.status(cluster.trace(new))["digest"] == Reference(new).digest
             check_unfinished(cluster, kept["unfinished"], archive.name.removesuffix(".tar.xz"))
+            if "cancelled" in kept:
+                check_ended(cluster, kept)
             cluster.down()
     finally:
         cluster.down()
