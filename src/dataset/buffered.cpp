@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dataset/parallel.hpp"
+
 namespace tidewright::dataset {
 namespace {
 
@@ -17,6 +19,11 @@ Buffered::~Buffered() {
 }
 
 Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) {
+  const Version version{object.path, object.bytes, object.stamp};
+  {
+    const std::lock_guard lock(mutex_);
+    read_.insert(version);
+  }
   const bool is_remote = platform::is_url(object.path);
   std::uint64_t block_bytes = is_remote ? remote_block_bytes_ : file_block_bytes_;
   if (to.size() > block_bytes || offset > object.bytes || to.size() > object.bytes - offset)
@@ -32,7 +39,7 @@ Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, st
       TW_TRY(store_.read(object, first, *block));
       return block;
     };
-    const auto block = blocks_.get({object.path, first + block_bytes}, fetch,
+    const auto block = blocks_.get({version, first + block_bytes}, fetch,
                                    [](const Bytes& made) { return made.size() + 256; });
     TW_TRY(block);
     if (offset - first >= (*block)->size()) return unavailable(object.path + " changed while it was read");
@@ -43,6 +50,22 @@ Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, st
     offset += size;
   }
   return {};
+}
+
+Result<> Buffered::check_unchanged() {
+  constexpr std::size_t threads_max = 16;
+  const std::lock_guard lock(mutex_);
+  const std::vector all(read_.begin(), read_.end());
+  if (all.empty()) return {};
+  const auto check = [&](std::size_t i) -> Result<> {
+    const auto& [path, bytes, stamp] = all[i];
+    const auto now = store_.stat(path);
+    TW_TRY(now);
+    if (*now && (*now)->bytes == bytes && (*now)->stamp == stamp) return {};
+    return unavailable(path + (*now ? " has changed" : " has gone") +
+                       " since it was read a moment ago; submit again once the store is final");
+  };
+  return try_in_parallel(all.size(), threads_max, check, platform::is_url(std::get<0>(all[0])) ? 4 : 256);
 }
 
 }  // namespace tidewright::dataset

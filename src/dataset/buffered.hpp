@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "dataset/recent.hpp"
 #include "platform/objects.hpp"
@@ -37,6 +38,10 @@ class Buffered final : public platform::Objects {
   Result<platform::Globbed> glob(const std::string& pattern) override { return store_.glob(pattern); }
 
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override;
+  void allow_for(const Error& error) override { store_.allow_for(error); }
+
+  // Looks again at every object that has been read. `unavailable` if one is no longer the same.
+  Result<> check_unchanged();
 
  private:
   platform::Objects& store_;
@@ -44,7 +49,10 @@ class Buffered final : public platform::Objects {
   HeadBytes* series_ = nullptr;
   std::uint64_t head_bytes_ = 0;
   HeadBytes needed_ = 0;
-  Recent<std::pair<std::string, std::uint64_t>, Bytes> blocks_{2 * MiB};  // by path, and where they may end
+  using Version = std::tuple<std::string, std::uint64_t, std::int64_t>;  // a path, size and stamp
+  Recent<std::pair<Version, std::uint64_t>, Bytes> blocks_{2 * MiB};     // by object, and where they may end
+  std::mutex mutex_;
+  std::set<Version> read_;
 };
 
 }  // namespace tidewright::dataset

@@ -88,6 +88,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_in_bucket(path));
     variable = {std::move(*found), layout};
   }
+  // Its coordinates are objects of their own, which no pin covers.
+  if (request.format == field::Format::zarr) TW_TRY(buffered.check_unchanged());
   if (!contents.file.pins.empty()) {
     const Bytes pins = wire::encode(contents.file.pins);
     contents.file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));

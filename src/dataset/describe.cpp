@@ -19,6 +19,7 @@
 #include "dataset/shared_levels.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
+#include "dataset/watched.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -44,7 +45,7 @@ void merge_editions(std::vector<field::File>& files) {
   if (files.size() <= 32'768) return;
   std::uint32_t all = 0;
   for (const field::File& file : files) all = 31 * all + file.object.edition;
-  for (field::File& file : files) file.object.edition = all;
+  for (field::File& file : files) file.object.set_edition(all);
 }
 
 class Describer {
@@ -507,12 +508,10 @@ class Describer {
   field::Description field_;
 };
 
-}  // namespace
-
-Result<field::Description> describe(platform::Objects& objects, Request request) {
+Result<field::Description> describe_files(platform::Objects& objects, Request request) {
   TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
   const Result<Matches> matches = match_patterns(objects, request);
-  if (!matches) return bad_input(matches.error().message);
+  TW_TRY(matches);
   request.model_levels = find_levels_without_ground(objects, request, matches->front().files);
   Describer alone(objects, request);
   Result<field::Description> field = alone.run(*matches);
@@ -520,9 +519,18 @@ Result<field::Description> describe(platform::Objects& objects, Request request)
   // But a file with "100u" seems to have nothing of "u".
   const bool may_be_split = field ? alone.has_windless_file() && field->axes[2].units == "m"
                                   : field.error().kind == Error::Kind::bad_input;
-  if (may_be_split && request.format == field::Format::grib)
-    if (const auto joined = join_levels(objects, request, *matches))
-      field = Describer(objects, request).run(*joined);
+  if (!may_be_split || request.format != field::Format::grib) return field;
+  const Result<Matches> joined = join_levels(objects, request, *matches);
+  if (field) TW_TRY(joined);
+  if (!joined || *joined == *matches) return field;
+  return Describer(objects, request).run(*joined);
+}
+
+}  // namespace
+
+Result<field::Description> describe(platform::Objects& objects, Request request) {
+  Watched watched(objects);
+  Result<field::Description> field = watched.vouch_for(describe_files(watched, std::move(request)));
   if (!field) return bad_input(field.error().message);
   return field;
 }

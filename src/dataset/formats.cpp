@@ -58,8 +58,10 @@ Result<field::File> find_file(platform::Objects& objects, Format format, const s
     if (*is_store) return field::File{{bare}};
   }
   const auto object = objects.stat(path);
-  if (format != Format::zarr && (!object || !*object) && zarr::is_store(objects, bare).value_or(false))
+  if (format != Format::zarr && (!object || !*object) && zarr::is_store(objects, bare).value_or(false)) {
+    if (!object) objects.allow_for(object.error());  // a server may answer anything about a folder
     return wrong_format(path, "a Zarr store", "zarr");
+  }
   TW_TRY(object);
   if (!*object) TW_TRY(refuse_references(objects, bare));
   if (!*object)

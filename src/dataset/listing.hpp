@@ -12,9 +12,13 @@ struct Listing {
     std::string units;  // the job's, or else its own
     bool has_levels = false;
     std::vector<cf::Recognised> producers;
+    std::map<std::string, double> grib_levels;  // one of each kind that it is on
+
+    void add_grib_level(const std::string& kind, double level);
   };
   std::map<std::string, Variable> variables;  // those that may be fields, each as its first file has it
   bool is_whole = true;                       // if not, a store would not list its arrays
+  bool may_be_stale = false;                  // a store's only list is its consolidated metadata
 
   void add(const Listing& later);
 };

@@ -75,6 +75,7 @@ Result<> check_double_stars(platform::Objects& objects, const Request& request, 
     for (int depth = 0; depth <= depth_max; ++depth, levels += "*/") {
       if (depth == 1) continue;
       const auto found = glob(objects, request, std::string(pattern).replace(at, 3, levels));
+      if (!found) objects.allow_for(found.error());  // it lies outside the pattern
       if (found && !found->paths.empty()) return refuse("misses " + found->paths.front());
     }
   }
@@ -117,7 +118,7 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
   return matches;
 }
 
-std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {
+Result<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {
   std::vector<std::string> variables = request.wind;
   variables.insert(variables.end(), request.scalars.begin(), request.scalars.end());
   variables.push_back(request.temperature);
@@ -125,10 +126,10 @@ std::optional<Matches> join_levels(platform::Objects& objects, const Request& re
   for (Match& match : matches) {
     Result<std::vector<Paths>> joined =
         match.files.size() == 1 ? match.files : join(objects, variables, match.files);
-    if (!joined) return std::nullopt;
+    TW_TRY(joined);
     match.files = std::move(*joined);
   }
-  return matches == alone ? std::nullopt : std::optional(std::move(matches));
+  return matches;
 }
 
 }  // namespace tidewright::dataset

@@ -25,8 +25,8 @@ Result<platform::Globbed> expand(platform::Objects& objects, const Request& requ
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request);
 
 // Puts GRIB files together that hold other levels of the same parameter, member and time. It reads the
-// headers of all. Nothing if there are no such files, or some cannot be read.
-std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone);
+// headers of all.
+Result<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone);
 
 // As in a message.
 std::string shown(const Request& request, const std::string& pattern);

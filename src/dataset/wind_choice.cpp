@@ -185,7 +185,7 @@ class Chooser {
       if (evidence != flow->evidence) choice.decision.evidence += ", and for the third by " + evidence;
     } else if (!vertical.empty()) {
       return ask_for_vertical(*flow, vertical);
-    } else if (!listing_.is_whole) {
+    } else if (!listing_.is_whole || (listing_.may_be_stale && flow->u->has_levels)) {
       return ask();
     } else if (flow->u->has_levels) {
       if (const Names doubtful = unexplained(*flow, true); !doubtful.empty())
@@ -270,6 +270,7 @@ class Chooser {
     const std::string said = variable.text("long_name");
     if (!said.empty() && flow.u->has("units") && !speaks_of_the_vertical(variable.name + " " + said))
       return false;
+    if (!variable.refusal.empty() && variable.grib_levels.empty()) return !contains(scalars_, variable.name);
     return variable.dimensions.size() >= flow.u->dimensions.size() &&
            (is_real(variable.type) || variable.has("scale_factor")) && !contains(scalars_, variable.name);
   }
@@ -285,7 +286,10 @@ class Chooser {
     }
     Names found;
     for (const auto& [name, variable] : listing_.variables) {
-      if (explained.contains(name) || (only_on_levels && !variable.has_levels)) continue;
+      // All but one of its messages may be lost.
+      const bool has_lost_levels = flow.u->grib_levels.contains(variable.text("GRIB_typeOfLevel")) &&
+                                   may_be_a_mislabelled_vertical(variable);
+      if (explained.contains(name) || (only_on_levels && !variable.has_levels && !has_lost_levels)) continue;
       if (!variable.units.empty() && !contains(scalars_, name) && may_be_a_mislabelled_vertical(variable)) {
         found.push_back(name);
         continue;
@@ -313,12 +317,12 @@ class Chooser {
     }
     if (lines.empty()) lines.push_back(line_for({"u", "v"}));
     for (const auto& [name, variable] : listing_.variables) all.push_back(name);
-    return bad_input(
-        fmt::format("field.wind: say which variables are the wind or the current, with the vertical one if "
-                    "there is one, as "
-                    "in {}{}{}{}",
-                    fmt::join(lines, " or "), all.empty() ? "" : ", from among ", fmt::join(all, ", "),
-                    listing_.is_whole ? "" : "; a store does not list all that it has"));
+    return bad_input(fmt::format(
+        "field.wind: say which variables are the wind or the current, with the vertical one if "
+        "there is one, as "
+        "in {}{}{}{}",
+        fmt::join(lines, " or "), all.empty() ? "" : ", from among ", fmt::join(all, ", "),
+        listing_.is_whole && !listing_.may_be_stale ? "" : "; a store does not list all that it has"));
   }
 
   static tl::unexpected<Error> ask_for_vertical(const Flow& flow, const Names& doubtful) {

@@ -135,7 +135,7 @@ Result<std::vector<std::string>> zarr_labels(Means means, const std::string& sto
   TW_TRY(document);
   const std::optional<Strings> strings = read_as_bytes(array.name, *document, is_version_3);
   if (!strings) return {};
-  const auto& [stored, storage] = strings->metadata;
+  const auto& [stored, storage, unknown] = strings->metadata;
   const Shape shape = stored.shape();
   if (!stored.refusal.empty() || shape != array.shape() || shape.size() > 2 ||
       (shape.size() == 2 &&

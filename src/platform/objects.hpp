@@ -6,10 +6,12 @@
 // or being restored. `failure` means that the object is no longer the one that was pinned. Both name it.
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
@@ -25,6 +27,10 @@ struct Object {
   // pin, since it may differ from machine to machine. But nothing that was read of one edition serves
   // another. If a server gives no stamp, each finding is a new edition.
   std::uint32_t edition = 0;
+  // A web server's edition tells in its lowest bits how the object was found.
+  static constexpr std::uint32_t by_etag = 1, under_another_name = 2;
+
+  void set_edition(std::uint32_t hash);  // but for those bits
 
   bool operator==(const Object&) const = default;
   void fields(auto& visit) {
@@ -48,6 +54,11 @@ inline bool is_url(std::string_view path) {
   return path.starts_with("http://") || path.starts_with("https://") || is_in_bucket(path);
 }
 
+inline void Object::set_edition(std::uint32_t hash) {
+  const std::uint32_t kept = is_url(path) ? by_etag | under_another_name : 0;
+  edition = (hash & ~kept) | (edition & kept);
+}
+
 // It begins as a URL does, though perhaps as none that is read.
 inline bool has_scheme(std::string_view path) {
   return path.find("://") != path.npos && path.find("://") + 1 == path.find_first_of("/{");
@@ -57,6 +68,13 @@ inline bool has_scheme(std::string_view path) {
 constexpr std::string_view denial_of_an_object = "access is denied (HTTP 403 AccessDenied)";
 inline bool is_denial(const Error& error) {
   return error.message.find(denial_of_an_object) != std::string::npos;
+}
+
+// Of any store: this reader may not look there, which waiting does not mend.
+inline bool is_barred(const Error& error) {
+  return error.message.find("access is denied (") != std::string::npos ||
+         error.message.ends_with(std::generic_category().message(EACCES)) ||
+         error.message.ends_with(std::generic_category().message(ELOOP));
 }
 
 class Objects {
@@ -89,6 +107,8 @@ class Objects {
   virtual Result<Object> as_it_is_here(const Object& object) { return object; }
   // What was read of the object makes no sense, so a cache must not serve it again.
   virtual void distrust(const Object&) {}
+  // The caller goes on without what this error hides, and has made sure that no wrong answer can follow.
+  virtual void allow_for(const Error&) {}
 };
 
 }  // namespace tidewright::platform

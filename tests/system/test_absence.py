@@ -526,13 +526,13 @@ def test_coefficients_are_asked_for_by_name_if_a_store_has_no_index(tmp_path, na
     assert ('"hybm", which looks like' if name == "hybm" else "cannot be listed") in message
 
 
-@pytest.mark.parametrize("has_index", [True, False])
-def test_stale_metadata_on_a_web_server_hides_no_coefficients(tmp_path, has_index):
-    job = with_coefficient(tmp_path, "hybm")
+@pytest.mark.parametrize(("has_index", "name"), [(True, "hybm"), (False, "hybm"), (False, "my_hybm")])
+def test_stale_metadata_on_a_web_server_hides_no_coefficients(tmp_path, has_index, name):
+    job = with_coefficient(tmp_path, name)
     shutil.copy(tmp_path / "old.zarr/.zmetadata", tmp_path / "w.zarr")
     with stores.unreliable(tmp_path) as server:
         server.intercept = index_page if has_index else lambda request: request.path.endswith("/") and request.reply(404, b"")
-        assert ("hybm" if has_index else "cannot be listed") in run(job, f"{server.url}/w.zarr", expect=2).stderr
+        assert ("hybm" if name == "hybm" else "cannot be listed") in run(job, f"{server.url}/w.zarr", expect=2).stderr
 
 
 @pytest.mark.parametrize("version", [2, 3])

@@ -58,6 +58,8 @@ bool is_in_true_degrees(const Variable& variable, const Array& other) {
 // blank.
 bool differs_from_axis(const Variable& variable, const Array& sheet, bool may_be_regridded) {
   const auto axis = variable.values_of(*variable.coordinate(x)), own = variable.values_of(sheet);
+  // What cannot be read is not known to agree. Whoever reads the mesh then says what is wrong with it.
+  if (!own && (own.error().kind != Error::Kind::bad_input || !sheet.refusal.empty())) return true;
   if (!axis || !own || axis->empty()) return !may_be_regridded;
   const std::size_t stride = sheet.dimensions[1] == *variable.dimension(x) ? 1 : sheet.dimensions[1].length;
   const double cell = std::abs(axis->back() - axis->front()) / static_cast<double>(axis->size());

@@ -17,6 +17,7 @@ namespace tidewright::dataset::grib {
 namespace {
 
 constexpr std::size_t files_at_once = 16;
+constexpr double surface_m = 10;
 
 struct Entry {
   double member, time, level;
@@ -40,6 +41,20 @@ std::map<std::string, Attribute> texts(std::initializer_list<std::pair<const cha
   std::map<std::string, Attribute> attributes;
   for (const auto& [name, text] : all)
     if (!text.empty() && text != "unknown") attributes[name] = Attribute::of(text);
+  return attributes;
+}
+
+std::map<std::string, Attribute> attributes_of(const Group& group) {
+  const Label& label = group.label;
+  auto attributes = texts({{"units", label.units},
+                           {"standard_name", label.standard_name},
+                           {"long_name", label.long_name},
+                           {"GRIB_centre", label.centre},
+                           {"GRIB_typeOfLevel", label.level_kind},
+                           {level_of, label.level > surface_m ? label.name_at_other_heights : ""}});
+  const auto [least, greatest] = std::ranges::minmax(group.entries, {}, &Entry::level);
+  attributes[std::string(levels_on) + label.level_kind] = {{}, {least.level, greatest.level}, Type::f64};
+  if (group.height_apart) attributes["GRIB_height_apart"] = {{}, {*group.height_apart}, Type::f64};
   return attributes;
 }
 
@@ -128,7 +143,6 @@ void add_heights_between(double above_m, double up_to_m, Group& group, const std
 // serve every z, so it is joined by all except the surface's own, as "10u" and "2t". Once it has several
 // levels, those are joined too.
 void add_named_heights(Group& group, const std::vector<const Group*>& named, const Grids& grids) {
-  constexpr double surface_m = 10;
   const auto [lowest, highest] = std::ranges::minmax(group.entries, {}, &Entry::level);
   const bool is_single = lowest.level == highest.level;
   const std::size_t own = group.entries.size();
@@ -229,7 +243,10 @@ class Messages final : public Container {
         meant.push_back(kind);
     }
     if (meant.size() == 1) return add_array(name, kinds.at(meant[0]), grids);
+    std::map<std::string, Attribute> attributes;
+    for (const auto& [kind, group] : kinds) attributes.merge(attributes_of(group));
     add({.name = name,
+         .attributes = std::move(attributes),
          .refusal =
              fmt::format("it is on several kinds of level; name one of: {}", fmt::join(full_names, ", "))});
   }
@@ -280,7 +297,9 @@ class Messages final : public Container {
   void add_array(const std::string& name, Group group, const Grids& grids) {
     const Label& label = group.label;
     const Grid& grid = grids.at(*group.grids.begin());
-    const auto refuse = [&](std::string why) { add({.name = name, .refusal = std::move(why)}); };
+    const auto refuse = [&](std::string why) {
+      add({.name = name, .attributes = attributes_of(group), .refusal = std::move(why)});
+    };
     if (!grid.refusal.empty()) return refuse(grid.refusal);
     const auto differs = [&](const auto& key) {
       Grid other = grids.at(key);
@@ -314,12 +333,7 @@ class Messages final : public Container {
     if (std::string why = find_flaw(group.entries, members, times, levels); !why.empty()) return refuse(why);
 
     Array array{.name = name, .type = Type::f32, .access = Access::whole};
-    array.attributes = texts({{"units", label.units},
-                              {"standard_name", label.standard_name},
-                              {"long_name", label.long_name},
-                              {"GRIB_centre", label.centre},
-                              {"GRIB_typeOfLevel", label.level_kind}});
-    if (group.height_apart) array.attributes["GRIB_height_apart"] = {{}, {*group.height_apart}, Type::f64};
+    array.attributes = attributes_of(group);
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
     add_dimension(array, "time", times, time_attributes(group.entries, times), false);

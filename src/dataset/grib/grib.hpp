@@ -7,6 +7,11 @@
 
 namespace tidewright::dataset::grib {
 
+// Attributes that a parameter has even if it cannot be read. The first is followed by a kind of level, and
+// gives the least and the greatest. The second is "u" for "100u".
+constexpr std::string_view levels_on = "GRIB levels on ";
+constexpr char level_of[] = "GRIB level of";
+
 // Several files are read as if they were one.
 OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose);
 

@@ -69,6 +69,26 @@ Type type_named(const std::string& name) {
   return Type::other;
 }
 
+// NumPy's dates and durations are counts of a unit, and the dates begin in 1970.
+void describe_as_time(bool is_date, const std::string& unit, Metadata& metadata) {
+  static const std::map<std::string, std::string> words{
+      {"D", "days"},          {"h", "hours"},         {"m", "minutes"},     {"s", "seconds"},
+      {"ms", "milliseconds"}, {"us", "microseconds"}, {"ns", "nanoseconds"}};
+  Array& array = metadata.array;
+  if (!words.contains(unit)) {
+    array.refusal = metadata.unknown = fmt::format("it counts time in \"{}\"; write it in seconds", unit);
+    return;
+  }
+  array.attributes["units"] = Attribute::of(words.at(unit) + (is_date ? " since 1970-01-01" : ""));
+  if (is_date) array.attributes["calendar"] = Attribute::of("proleptic_gregorian");
+}
+
+// Unlike text, it may be a coordinate.
+void refuse_half_floats(Metadata& metadata) {
+  metadata.array.refusal = metadata.unknown =
+      "it holds numbers of 16 bits, which we cannot read; write it as float32";
+}
+
 void add_codec(std::string name, const Json& configuration, Type type, Codecs& codecs) {
   static const std::map<std::string, Codec> known{
       {"blosc", Codec::blosc},   {"zstd", Codec::zstd},
@@ -203,7 +223,8 @@ Metadata assemble(const std::string& name, Type type, const Json& lengths, Shape
   const bool named = names.is_array() && names.size() == shape.size() &&
                      std::ranges::all_of(names, std::mem_fn(&Json::is_string));
   if (!named && !shape.empty() && type != Type::other)
-    array.refusal = "its dimensions have no names; write it with xarray, or give it dimension_names";
+    array.refusal = metadata.unknown =
+        "its dimensions have no names; write it with xarray, or give it dimension_names";
   const Shape object_chunks = storage.object_chunks;
   for (std::size_t d = 0; d < shape.size(); ++d) {
     const std::size_t given = storage.order[d];
@@ -264,7 +285,8 @@ Json parse_json(std::string_view text) {
 
 Metadata read_version_2(const std::string& name, const Json& array, const Json& attributes) {
   const std::string code = array.at("dtype").is_string() ? array["dtype"] : "?";
-  const Type type = type_named(code.substr(1));
+  const bool is_time = code.substr(1).starts_with("M8[") || code.substr(1).starts_with("m8[");
+  const Type type = is_time ? Type::i64 : type_named(code.substr(1));
   const auto read_storage = [&](Metadata& metadata, const Shape&) {
     Storage& storage = metadata.storage;
     demand(code[0] == '<' || code[0] == '>' || size_of(type) == 1, "its bytes have no order");
@@ -283,6 +305,15 @@ Metadata read_version_2(const std::string& name, const Json& array, const Json& 
   const std::optional<double> fill = metadata.storage.fill;
   if (fill && (*fill != 0 || metadata.array.dimensions.size() > 1))
     metadata.array.attributes.try_emplace("_FillValue", Attribute{{}, {*fill}, type});
+  if (is_time) describe_as_time(code[1] == 'M', code.substr(4, code.size() - 5), metadata);
+  if (code.substr(1) == "f2") refuse_half_floats(metadata);
+  // A scalar needs no names of dimensions, so only this tells its attributes from a server's excuse.
+  if (metadata.array.dimensions.empty() &&
+      std::ranges::none_of(std::array{"_ARRAY_DIMENSIONS", "units", "standard_name", "long_name",
+                                      "grid_mapping_name", "crs_wkt", "cf_role"},
+                           [&](const char* key) { return metadata.array.has(key); }))
+    metadata.unknown =
+        "its .zattrs has gone, or holds something else; restore it, or give it _ARRAY_DIMENSIONS";
   return metadata;
 }
 
@@ -300,12 +331,17 @@ std::string unknown_extension(const Json& node) {
 }
 
 Metadata read_version_3(const std::string& name, const Json& array) {
-  if (std::string why = unknown_extension(array); !why.empty())
-    return {{.name = name, .refusal = std::move(why)}};
-  const Type type = array.at("data_type").is_string() ? type_named(array["data_type"]) : Type::other;
+  const auto unknown = [&](const std::string& why) {
+    return Metadata{{.name = name, .refusal = why}, {}, why};
+  };
+  if (const std::string why = unknown_extension(array); !why.empty()) return unknown(why);
+  const Json& data_type = array.at("data_type");
+  const std::string kind = data_type.is_string() || data_type.contains("name") ? name_of(data_type) : "";
+  const bool is_date = kind == "numpy.datetime64", is_time = is_date || kind == "numpy.timedelta64";
+  const Type type = is_time ? Type::i64 : type_named(kind);
   const Json& grid = array.at("chunk_grid");
   if (name_of(grid) != "regular")
-    return {{.name = name, .refusal = "its chunks are not regular; write it with chunks of one size"}};
+    return unknown("its chunks are not regular; write it with chunks of one size");
   const auto read_storage = [&](Metadata& metadata, Shape& chunk) {
     Storage& storage = metadata.storage;
     const Json& keys = array.at("chunk_key_encoding");
@@ -321,6 +357,12 @@ Metadata read_version_3(const std::string& name, const Json& array) {
       name, type, array.at("shape"), shape_in(configuration_of(grid).at("chunk_shape"), 0),
       array.value("dimension_names", Json()), array.value("attributes", Json::object()), read_storage);
   decode_fill_attribute(metadata.array);
+  if (kind == "float16" || kind == "bfloat16") refuse_half_floats(metadata);
+  if (is_time) {
+    const Json scale = configuration_of(data_type).value("scale_factor", Json(1));
+    describe_as_time(
+        is_date, (scale == 1 ? "" : scale.dump()) + configuration_of(data_type).value("unit", ""), metadata);
+  }
   return metadata;
 }
 

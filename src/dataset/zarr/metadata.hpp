@@ -29,6 +29,7 @@ struct Storage {
 struct Metadata {
   Array array;
   Storage storage;
+  std::string unknown;  // why the header does not tell what the array is, and the remedy
 };
 
 // These throw a std::exception that says what is wrong. What is sound but unknown becomes Array::refusal.

@@ -20,7 +20,7 @@ namespace tidewright::dataset::zarr {
 namespace {
 
 constexpr std::uint64_t document_bytes_max = 64 * MiB, shards_bytes_max = 4 * MiB;
-constexpr std::size_t arrays_max = 4096, threads_max = 16;
+constexpr std::size_t arrays_max = 16'384, arrays_at_once = 256, threads_max = 16;
 
 // Arrays that bear on what a wind means though no attribute names them. They are asked for by name if a store
 // cannot be listed. They include the names of coefficients in cf/levels.cpp.
@@ -34,8 +34,13 @@ constexpr std::string_view telling_names =
     "P0 p0 ps PS sp aps PSFC lnsp "
     "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
 
+// These count even if the wind does not name them.
+constexpr std::array usual_names{"time", "valid_time", "step", "forecast_period", "forecast_reference_time",
+                                 "lon",  "longitude"};
+
 bool is_telling(const std::string& name) {
-  return boost::contains(fmt::format(" {} ", telling_names), " " + name + " ");
+  return boost::contains(fmt::format(" {} ", telling_names), " " + name + " ") ||
+         std::ranges::count(usual_names, name) > 0;
 }
 
 // A name comes from the store's own metadata, and must not lead out of the store.
@@ -79,13 +84,15 @@ class Store final : public Container {
     for (const auto& [name, bytes] : file.pins)
       if (added && purpose.with_others && schema::decode<Pin>(bytes).value_or(Pin()).metadata_hash() != 0)
         added = add_array(objects, name);
-    if (added && purpose.with_others) added = add_others(objects);
+    if (added && purpose.with_others) added = add_others(objects, purpose);
     if (added && purpose.with_attributes) added = add_attributes(objects);
     // A store that has been pinned had sound documents. One that is being put back is short for a while.
     if (!added && !file.pins.empty()) return unavailable(added.error().message);
     TW_TRY(added);
     if (file.pins.empty()) TW_TRY(confirm_absent(objects, absent_));
+    if (file.pins.empty()) TW_TRY(check_unknown(purpose));
     absent_ = {};
+    consolidated_ = {};
     for (const auto& [name, bytes] : file.pins) TW_TRY(hold_to_pin(name, bytes, purpose));
     return {};
   }
@@ -122,13 +129,19 @@ class Store final : public Container {
     std::optional<Pin> pin;
   };
 
-  // Those of the keys that are there.
+  // Those of the keys that are there. A store that may not be listed may deny what it lacks, and is believed
+  // if its consolidated metadata agrees.
   Result<std::vector<std::string>> present_among(platform::Objects& objects,
-                                                 const std::vector<std::string>& keys) const {
+                                                 const std::vector<std::string>& keys,
+                                                 bool are_unconsolidated = false) const {
     std::vector<Result<std::optional<platform::Object>>> found(keys.size());
     std::atomic<bool> failed = false;
     const auto ask = [&](std::size_t k) {
-      if (!failed && !(found[k] = objects.stat(path_ + "/" + keys[k]))) failed = true;
+      if (failed || (found[k] = objects.stat(path_ + "/" + keys[k]))) return;
+      if (are_unconsolidated && platform::is_barred(found[k].error()))
+        objects.allow_for(std::exchange(found[k], std::nullopt).error());
+      else
+        failed = true;
     };
     in_parallel(keys.size(), threads_max, ask, platform::is_url(path_) ? 4 : 256);
     std::vector<std::string> present;
@@ -170,12 +183,16 @@ class Store final : public Container {
 
   Result<std::optional<platform::Object>> find_document(platform::Objects& objects, const std::string& key) {
     auto object = objects.stat(path_ + "/" + key);
-    if (!object && platform::is_denial(object.error()) && is_left_out(objects, key)) return std::nullopt;
+    if (!object && platform::is_denial(object.error()) && is_left_out(objects, key)) {
+      objects.allow_for(object.error());
+      return std::nullopt;
+    }
     if (object && !*object) absent_.push_back(key);
     return object;
   }
 
   Result<std::optional<std::string>> read_document(platform::Objects& objects, const std::string& key) {
+    if (auto ahead = read_ahead_.extract(key)) return std::move(ahead.mapped());
     const auto object = find_document(objects, key);
     TW_TRY(object);
     if (!*object) return std::nullopt;
@@ -183,6 +200,35 @@ class Store final : public Container {
     std::string text((*object)->bytes, '\0');
     if (!text.empty()) TW_TRY(objects.read(**object, 0, std::as_writable_bytes(std::span(text))));
     return text;
+  }
+
+  std::string key_of(const std::string& name) const {
+    return name + (is_version_3_ ? "/zarr.json" : "/.zarray");
+  }
+
+  // Reads those arrays' short documents side by side. Any other is left to read_document().
+  void read_ahead(platform::Objects& objects, std::span<const std::string> names) {
+    std::vector<std::string> keys;
+    for (const std::string& name : names) {
+      keys.push_back(key_of(name));
+      if (!is_version_3_) keys.push_back(name + "/.zattrs");
+    }
+    std::vector<std::string> texts(keys.size());
+    const auto read = [&](std::size_t k) -> Result<> {
+      const auto object = objects.stat(path_ + "/" + keys[k]);
+      TW_TRY(object);
+      std::string text(*object && (*object)->bytes <= 64 * KiB ? (*object)->bytes : 0, '\0');
+      if (!text.empty()) TW_TRY(objects.read(**object, 0, std::as_writable_bytes(std::span(text))));
+      texts[k] = std::move(text);
+      return {};
+    };
+    const auto attempt = [&](std::size_t k) {
+      return read(k).or_else([&](const Error& error) { objects.allow_for(error); });
+    };
+    std::ignore = try_in_parallel(keys.size(), threads_max, attempt, 2);
+    read_ahead_.clear();
+    for (std::size_t k = 0; k < keys.size(); ++k)
+      if (!texts[k].empty()) read_ahead_[keys[k]] = std::move(texts[k]);
   }
 
   Result<> interpreting(const std::string& key, const auto& work) const {
@@ -195,6 +241,7 @@ class Store final : public Container {
   }
 
   void add(Metadata metadata, std::uint64_t hash) {
+    if (!metadata.unknown.empty()) unknown_[metadata.array.name] = std::move(metadata.unknown);
     arrays_.push_back(std::move(metadata.array));
     stored_.push_back({std::move(metadata.storage), hash});
   }
@@ -204,9 +251,14 @@ class Store final : public Container {
     const std::string key = is_version_3_ ? "zarr.json" : ".zattrs";
     const auto text = read_document(objects, key);
     TW_TRY(text);
+    if (!*text && consolidated_.contains(key) && !consolidated_[key].empty()) return lost(key);
     return interpreting(key, [&] {
       const Json root = parse_json(text->value_or("{}"));
       const Json all = is_version_3_ ? root.value("attributes", Json::object()) : root;
+      const Json copy = consolidated_.contains(key) ? consolidated_[key] : Json::object();
+      bool agrees = copy.empty();
+      for (const auto& item : copy.items()) agrees |= all.contains(item.key());
+      if (!agrees) throw std::runtime_error("all that the consolidated metadata has of it has gone");
       for (const auto& [name, value] : all.items()) {
         if (value.is_string()) attributes_[name] = Attribute::of(value.get<std::string>());
         if (value.is_number()) attributes_[name] = {{}, {value.get<double>()}, Type::f64};
@@ -216,8 +268,9 @@ class Store final : public Container {
 
   // From the array's own documents, if it exists.
   Result<> add_array(platform::Objects& objects, const std::string& name) {
-    if (!is_plain_name(name) || tried_.size() >= arrays_max || !tried_.insert(name).second) return {};
-    const std::string key = name + (is_version_3_ ? "/zarr.json" : "/.zarray");
+    if (!is_plain_name(name) || !tried_.insert(name).second) return {};
+    if (tried_.size() > 2 * arrays_max) return too_many_arrays();
+    const std::string key = key_of(name);
     const auto text = read_document(objects, key);
     TW_TRY(text);
     if (!*text) return {};
@@ -231,93 +284,200 @@ class Store final : public Container {
     const std::uint64_t hash = XXH3_64bits(both.data(), both.size());
     return interpreting(key, [&] {
       const Json array = parse_json(**text);
-      if (!is_version_3_) return add(read_version_2(name, array, attributes), hash);
-      if (array.at("node_type") != "group") add(read_version_3(name, array), hash);
+      if (is_version_3_ && array.at("node_type") == "group") return;
+      if (is_version_3_) return add(read_version_3(name, array), hash);
+      const std::string copy = name + "/.zattrs";
+      if (without_attributes_.contains(name) && consolidated_.contains(copy) &&
+          consolidated_[copy].contains("_ARRAY_DIMENSIONS"))
+        return add_unreadable(name, "its .zattrs has gone, or holds something else; restore it", hash);
+      add(read_version_2(name, array, attributes), hash);
     });
   }
 
-  // The consolidated copy of the metadata may be stale, so it serves only for arrays that nothing names.
-  Result<> add_others(platform::Objects& objects) {
+  Metadata consolidated_copy(const std::string& name) const {
+    const Json& array = consolidated_.at(key_of(name));
+    return is_version_3_
+               ? read_version_3(name, array)
+               : read_version_2(name, array, consolidated_.value(name + "/.zattrs", Json::object()));
+  }
+
+  // It keeps what is known of its header, so that whatever would use it is refused.
+  void add_unreadable(const std::string& name, const std::string& why, std::uint64_t hash = 0) {
+    Metadata metadata = consolidated_.contains(key_of(name)) ? consolidated_copy(name) : Metadata{{name}};
+    metadata.array.refusal = metadata.unknown = why;
+    add(std::move(metadata), hash);
+  }
+
+  // What bears on the wind is found by its header, so without one it would be passed over.
+  Result<> check_unknown(const Purpose& purpose) const {
+    std::set<std::string> named;
+    std::vector<std::string> pending = purpose.variables;
+    for (const std::string& name : pending) {
+      if (!unknown_.contains(name)) continue;
+      for (const std::string& key : {key_of(name), name + "/.zattrs"})
+        if (consolidated_.contains(key) && std::ranges::count(absent_, key) > 0) return lost(key);
+      return {};  // it is refused itself
+    }
+    while (!pending.empty()) {
+      const Array* array = find(pending.back());
+      pending.pop_back();
+      if (array && named.insert(array->name).second)
+        std::ranges::move(names_in(*array), std::back_inserter(pending));
+    }
+    for (const auto& [name, why] : unknown_)
+      if (named.contains(name) || is_telling(name))
+        return bad_input(
+            fmt::format("{}: variable \"{}\", which may bear on the wind: {}", path_, name, why));
+    return {};
+  }
+
+  tl::unexpected<Error> lost(const std::string& key) const {
+    return bad_input(fmt::format(
+        "{} has lost its file {}; restore it, or if it has gone on purpose, consolidate the store again",
+        path_, key));
+  }
+
+  tl::unexpected<Error> too_many_arrays() const {
+    return bad_input(
+        fmt::format("{} has over {} arrays; write the wind and its coordinates to a store of their own",
+                    path_, arrays_max));
+  }
+
+  // Returns the names of the arrays that it has.
+  Result<std::vector<std::string>> read_consolidated(platform::Objects& objects) {
     const std::string key = is_version_3_ ? "zarr.json" : ".zmetadata";
     const auto text = read_document(objects, key);
     TW_TRY(text);
-    Json all;
     bool is_group = true, is_kerchunks = false;
     std::string why_not;
+    std::vector<std::string> names;
     TW_TRY(interpreting(key, [&] {
       Json root = parse_json(text->value_or("{}"));
-      is_group = root.value("node_type", "group") == "group";
+      is_group = !is_version_3_ || root.at("node_type") == "group";
       is_kerchunks = !is_version_3_ && root.contains("record_size");  // its references are in Parquet
       if (is_version_3_) why_not = unknown_extension(root);
-      all = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
+      consolidated_ = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
+      for (const auto& [item, metadata] : consolidated_.items()) {
+        const std::string name = item.substr(0, item.find('/'));
+        if (is_plain_name(name) &&
+            (is_version_3_ ? item == name && metadata.at("node_type") == "array" : item == key_of(name)))
+          names.push_back(name);
+      }
+      if (!is_version_3_) return;
+      for (const std::string& name : names) consolidated_[key_of(name)] = std::move(consolidated_[name]);
     }));
     if (is_kerchunks) return refusal_of_kerchunk(path_);
     if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
     if (!why_not.empty()) return bad_input(path_ + ": " + why_not);
-    TW_TRY(add_by_listing(objects, all));
-    for (const char* usual :
-         {"time", "valid_time", "step", "forecast_period", "forecast_reference_time", "lon", "longitude"})
-      if (!all.is_object() || all.contains(is_version_3_ ? usual : fmt::format("{}/.zarray", usual)))
+    if (names.size() > arrays_max) return too_many_arrays();
+    return names;
+  }
+
+  // The consolidated copy of the metadata may be stale. It serves only for fields that are not asked for, of
+  // which an archive has hundreds.
+  Result<> add_others(platform::Objects& objects, const Purpose& purpose) {
+    const Result<std::vector<std::string>> copied = read_consolidated(objects);
+    TW_TRY(copied);
+    TW_TRY(add_by_listing(objects, *copied));
+    for (const char* usual : usual_names)
+      if (!consolidated_.is_object() || consolidated_.contains(key_of(usual)))
         TW_TRY(add_array(objects, usual));
     for (std::size_t a = 0; a < arrays_.size(); ++a)
       for (const std::string& name : names_in(arrays_[a])) TW_TRY(add_array(objects, name));
-    return interpreting(key, [&] {
-      for (const auto& [item, metadata] : all.items()) {
-        const std::string name = item.substr(0, item.find('/'));
-        if (!is_plain_name(name) || tried_.contains(name) || arrays_.size() >= arrays_max) continue;
-        if (item == name + "/.zarray" && !is_version_3_)
-          add(read_version_2(name, metadata, all.value(name + "/.zattrs", Json::object())), 0);
-        if (item == name && is_version_3_ && metadata.at("node_type") == "array")
-          add(read_version_3(name, metadata), 0);
-      }
-    });
+    for (std::span rest(*copied); !rest.empty();) {
+      const std::span some = rest.first(std::min(rest.size(), arrays_at_once));
+      TW_TRY(add_consolidated(objects, some, purpose));
+      rest = rest.subspan(some.size());
+    }
+    return {};
+  }
+
+  Result<> add_consolidated(platform::Objects& objects, std::span<const std::string> names,
+                            const Purpose& purpose) {
+    std::vector<std::string> first_hand;
+    for (const std::string& name : names) {
+      const Json& copy = consolidated_[key_of(name)];
+      const bool is_field =
+          copy.contains("shape") &&
+          std::ranges::count_if(copy["shape"], [](const Json& size) { return size != 1; }) > 2;
+      if (!tried_.contains(name) && (!is_field || is_telling(name) || purpose.variables.empty()))
+        first_hand.push_back(name);
+    }
+    if (platform::is_url(path_)) read_ahead(objects, first_hand);
+    for (const std::string& name : names) {
+      if (std::ranges::count(first_hand, name) > 0) TW_TRY(add_bystander(objects, name));
+      if (find(name) != nullptr) continue;
+      TW_TRY(interpreting(is_version_3_ ? "zarr.json" : ".zmetadata", [&] {
+        if (!tried_.contains(name)) return add(consolidated_copy(name), 0);
+        add_unreadable(name,
+                       "its metadata has gone, though the consolidated copy has it; restore it, or if it was "
+                       "removed on purpose, consolidate the store again");
+      }));
+    }
+    return {};
+  }
+
+  // One that is half written or barred does no harm, unless something needs it.
+  Result<> add_bystander(platform::Objects& objects, const std::string& name) {
+    const Result<> added = add_array(objects, name);
+    if (added) return {};
+    const Error& error = added.error();
+    if (platform::is_barred(error))
+      objects.allow_for(error);
+    else if (error.kind == Error::Kind::unavailable)
+      return added;
+    return interpreting(key_of(name), [&] { add_unreadable(name, error.message); });
   }
 
   // Those that the consolidated copy lacks, if there is one: it may be older than they are.
-  Result<> add_by_listing(platform::Objects& objects, const Json& consolidated) {
+  Result<> add_by_listing(platform::Objects& objects, const std::vector<std::string>& copied) {
     const bool is_web = platform::is_url(path_) && !platform::is_in_bucket(path_);
     const Result<platform::Globbed> found = objects.glob(pattern_within(path_));
     is_list_checked_ = false;
-    if (!found && consolidated.is_object()) return {};
     // A web server need not have index pages, nor a folder let itself be listed.
-    if (!found && (!platform::is_url(path_) || found.error().kind == Error::Kind::bad_input))
+    if (!found && (found.error().kind == Error::Kind::bad_input || platform::is_barred(found.error()))) {
+      objects.allow_for(found.error());
       return add_by_asking(objects);
+    }
     TW_TRY(found);
-    std::vector<std::string> listed;
-    for (const std::string& path : found->paths) listed.push_back(path.substr(path.rfind('/') + 1));
+    if (found->paths.size() > arrays_max) return too_many_arrays();
+    std::set<std::string> listed;
+    for (const std::string& path : found->paths) listed.insert(path.substr(path.rfind('/') + 1));
     const auto is_consolidated = [&](const std::string& name) {
-      return consolidated.contains(is_version_3_ ? name : name + "/.zarray");
+      return consolidated_.contains(key_of(name));
     };
-    if (is_web && consolidated.is_object() && std::ranges::none_of(listed, is_consolidated)) return {};
+    if (is_web && consolidated_.is_object() && std::ranges::none_of(listed, is_consolidated))
+      return add_by_asking(objects);
     for (const std::string& name : listed) {
       if (name == "zarr.json" || is_consolidated(name)) continue;
-      const Result<> added = add_array(objects, name);
-      if (added) continue;
-      // What is being added to a consolidated store does no harm, unless something needs it.
-      // A web server may answer anything about a link that leads to no array.
-      const bool may_pass = platform::is_in_bucket(path_) && added.error().kind == Error::Kind::unavailable;
-      if (!consolidated.is_object() || is_telling(name) || may_pass) return added;
-      tried_.erase(name);
+      TW_TRY(consolidated_.is_object() ? add_bystander(objects, name) : add_array(objects, name));
+      if (!is_telling(name) || std::ranges::count(absent_, key_of(name)) == 0) continue;
+      const auto group = find_document(objects, name + "/.zgroup");
+      TW_TRY(group);
+      if (!*group) add_unreadable(name, "its metadata has gone; restore it, or remove the array's folder");
     }
     // A page that lacks what we have found is no index, whatever links it has.
-    const auto is_listed = [&](const Array& array) { return std::ranges::count(listed, array.name) > 0; };
-    const bool is_index = !arrays_.empty() && std::ranges::all_of(arrays_, is_listed);
+    const auto is_listed = [&](const std::string& name) { return listed.contains(name); };
+    const bool is_index = (!copied.empty() || !arrays_.empty()) && std::ranges::all_of(copied, is_listed) &&
+                          std::ranges::all_of(arrays_, is_listed, &Array::name);
     is_list_checked_ = !is_web || is_index;
-    return is_web && !is_index && !consolidated.is_object() ? add_by_asking(objects) : Result<>();
+    return is_list_checked_ ? Result<>() : add_by_asking(objects);
   }
 
   Result<> add_by_asking(platform::Objects& objects) {
-    is_listed_ = false;
+    is_listed_ = consolidated_.is_object();
     std::vector<std::string> keys;
     boost::split(keys, telling_names, boost::is_any_of(" "));
-    for (std::string& key : keys) key += is_version_3_ ? "/zarr.json" : "/.zarray";
-    const auto present = present_among(objects, keys);
+    if (consolidated_.is_object()) keys.insert(keys.end(), usual_names.begin(), usual_names.end());
+    for (std::string& key : keys) key = key_of(key);
+    std::erase_if(keys, [&](const std::string& key) { return consolidated_.contains(key); });
+    const auto present = present_among(objects, keys, consolidated_.is_object());
     TW_TRY(present);
     for (const std::string& key : keys) {
-      if (std::ranges::count(*present, key) == 0)
-        absent_.push_back(key);
-      else
+      if (std::ranges::count(*present, key) > 0)
         TW_TRY(add_array(objects, key.substr(0, key.find('/'))));
+      else if (!consolidated_.is_object())
+        absent_.push_back(key);
     }
     return {};
   }
@@ -420,6 +580,9 @@ class Store final : public Container {
   bool is_version_3_ = false, has_sought_consolidated_ = false;
   std::set<std::string> tried_, without_attributes_, consolidated_keys_;
   std::vector<std::string> absent_;  // the documents that were not found, while the store is being opened
+  Json consolidated_;                // likewise only until then, by the keys of the documents that it copies
+  std::map<std::string, std::string> read_ahead_;  // by key
+  std::map<std::string, std::string> unknown_;     // Metadata::unknown, by name
   std::vector<Stored> stored_;
   std::size_t pin_bytes_ = 0;
   mutable Recent<std::pair<std::size_t, Shape>, Shard> shards_{shards_bytes_max};
@@ -428,14 +591,18 @@ class Store final : public Container {
 }  // namespace
 
 Result<bool> is_store(platform::Objects& objects, const std::string& path) {
-  Result<bool> otherwise = false;
+  std::vector<Error> errors;
   for (const char* key : {"/zarr.json", "/.zgroup", "/.zmetadata"}) {
     const auto object = objects.stat(path + key);
-    if (object && *object) return true;
-    if (!object) otherwise = tl::unexpected(object.error());
+    if (object && *object) {
+      for (const Error& denial : errors) objects.allow_for(denial);
+      return true;
+    }
+    if (!object) errors.push_back(object.error());
     if (!object && !platform::is_denial(object.error())) break;
   }
-  return otherwise;
+  if (errors.empty()) return false;
+  return tl::unexpected(errors.back());
 }
 
 OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose) {

@@ -48,9 +48,11 @@ std::vector<std::string> links_of(const std::string& page, std::string_view fold
   return names;
 }
 
-// Whether a page is the index of a folder with this `title`, and not one of excuses. An index says that it is
-// one, or is headed by the folder's name, or has no words but the names that it links to.
-bool is_index(const std::string& page, const std::string& title, const std::vector<std::string>& names) {
+// An index says that it is one, or is headed by the folder's `title`. A bare list has no words but the names
+// that it links to. So has a blank page of a server under repair, and it must therefore come twice.
+enum class Page { index, bare_list, other };
+
+Page kind_of(const std::string& page, const std::string& title, const std::vector<std::string>& names) {
   const std::set<std::string> linked = [&] {
     std::set<std::string> all;
     for (const std::string& name : names) all.insert(percent_decoded(name));
@@ -62,9 +64,12 @@ bool is_index(const std::string& page, const std::string& title, const std::vect
     end = std::min(page.find('<', at), page.size());
     text = boost::trim_copy_if(page.substr(at, end - at), boost::is_any_of(" \t\r\n/"));
     for (const char* heading : {"Index of", "Directory listing", "Parent Directory"})
-      if (boost::icontains(text, heading)) return true;
-    if ((tag == "title" || tag == "h1") && ("/" + text).ends_with("/" + title)) return true;
-    has_other_words |= !linked.contains(text) && std::ranges::any_of(text, boost::is_alpha());
+      if (boost::icontains(text, heading)) return Page::index;
+    if ((tag == "title" || tag == "h1") && ("/" + text).ends_with("/" + title)) return Page::index;
+    // In any script. Figures are the sizes and dates of files, if there are any.
+    const auto is_letter = [](unsigned char c) { return std::isalpha(c) != 0 || c > 0x7f || c == '&'; };
+    has_other_words |=
+        names.empty() ? !text.empty() : !linked.contains(text) && std::ranges::any_of(text, is_letter);
     at = end;
     end = std::min(page.find('>', at), page.size());
     tag = boost::to_lower_copy(page.substr(at, end - at));
@@ -73,7 +78,7 @@ bool is_index(const std::string& page, const std::string& title, const std::vect
                                          tag.starts_with("<iframe") || boost::contains(tag, "refresh"));
     tag = tag.empty() ? tag : tag.substr(1, tag.find(' ') - 1);
   }
-  return !has_other_words && boost::contains(page, "<");
+  return !has_other_words && boost::contains(page, "<") ? Page::bare_list : Page::other;
 }
 
 }  // namespace
@@ -134,9 +139,12 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
   if (!is_in_bucket(folder)) {
     const std::string title =
         percent_decoded(std::filesystem::path(folder).parent_path().filename().string());
+    std::optional<std::vector<std::string>> before;
     const Result<std::string> page = get_text(folder, "", [&](const std::string& text, bool is_astray) {
       names = links_of(text, folder);
-      return !std::ranges::all_of(names, differs) || (!is_astray && is_index(text, title, names));
+      if (!std::ranges::all_of(names, differs)) return true;
+      const Page kind = is_astray ? Page::other : kind_of(text, title, names);
+      return kind == Page::index || (kind == Page::bare_list && std::exchange(before, names) == names);
     });
     std::erase_if(names, differs);
     if (page) return names;
