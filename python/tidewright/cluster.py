@@ -203,7 +203,7 @@ class Job:
         The other arguments are as in dataset(), and `time` hides the other records from the condition.
         """
         ids = None if trajectory is None else Selection(trajectory).numbers(self.status()["trajectories"], 1)
-        with tempfile.TemporaryDirectory() as folder, options_for(ids, member, time, variables) as selecting:
+        with tempfile.TemporaryDirectory() as folder, self._selecting(ids, member, time, variables) as selecting:
             if not isinstance(condition, str | os.PathLike):
                 recorded = results.recorded_in(lambda out, one, _: self.export(out, ids=one, partial=partial), partial)
                 Path(folder, "condition.json").write_text(compile_condition(condition, recorded), encoding="utf-8")
@@ -265,7 +265,7 @@ class Job:
     ) -> Path:
         """Writes .nc, .zarr or .parquet. With `parallel`, the nodes write a Zarr store into a folder that they share."""
         flags = ["--partial"] * partial + ["--parallel"] * parallel
-        with options_for(ids, member, time, variables) as selecting:
+        with self._selecting(ids, member, time, variables) as selecting:
             run(*self._command("export"), "-o", out, *selecting, *flags)
         return Path(out)
 
@@ -279,6 +279,12 @@ class Job:
     def delete(self) -> None:
         """Frees the job's storage."""
         run(*self._command("delete"))
+
+    def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:
+        def members() -> int:
+            return results.members_in(lambda out, one, _: self.export(out, ids=one, variables=[], partial=True))
+
+        return options_for(ids, member, time, variables, lambda: self.status()["trajectories"], members)
 
     def _command(self, name: str) -> list[object]:
         return [name, self.id, "--cluster", self.cluster.file]

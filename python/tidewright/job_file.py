@@ -20,7 +20,7 @@ from .language.physics import Physics
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
 from .seeds import (
-    Columns,
+    SeedTable,
     columns_of,
     doubtful_names,
     floats_in,
@@ -35,6 +35,9 @@ JobSpec = StrPath | Mapping[str, Any]
 
 _PATH_KEYS = ["field.files", "field.mesh", "field.half_levels", "physics.source"]
 _PATH_KEYS += ["particles.file", "particles.from", "particles.dropped"]
+_SECONDS_IN = {"days": 86400, "hours": 3600, "minutes": 60}
+_OTHER_UNITS = set("ms us ns min mins minute h hr hrs hour d day week weeks month months yr year years".split())
+_OTHER_UNITS |= {"height", "diffusivity"}
 
 
 @contextlib.contextmanager
@@ -102,7 +105,9 @@ def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:
     if not (in_python[0] if in_python else source).is_file():
         return offered
     if not in_python and source.suffix != ".json":
-        return list(particles.setdefault("values", offered) if offered else particles.get("values", []))
+        if offered and "values" not in particles:
+            particles |= {"values": offered, "offered": True}
+        return list(particles.get("values", []))
     if ambiguous := doubtful_names(seeds):  # only for these is it worth running the file
         with contextlib.suppress(Exception, SystemExit):  # the program says what is wrong with it
             own = load(source).keywords() if in_python else json.loads(source.read_bytes())["keywords"]
@@ -119,7 +124,7 @@ def take_physics(table: dict[str, Any]) -> Physics | None:
 
 
 def write_job(
-    path: Path, table: dict[str, Any], program: str | None, columns: Columns | None, home: Path, seeds: Any = None
+    path: Path, table: dict[str, Any], program: str | None, columns: SeedTable | None, home: Path, seeds: Any = None
 ) -> None:
     """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
     _anchor_paths(table, home)
@@ -148,7 +153,7 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
         rf"particles\.file: {seeds} has no column (\w+);[\s\S]*", r"seeds: the field has levels; give \1", message
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
-    message = re.sub(seeds, "seeds", message)
+    message = re.sub(seeds, "seeds", re.sub(rf"particles\.file: (?={seeds}: )", "", message))
     message = _with_keywords(message, arguments) if arguments else message
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key
     return re.sub(spelt, lambda m: arguments.get(".".join(filter(None, m.groups())), m[0]), message)
@@ -192,8 +197,10 @@ def _literal(value: Any) -> str:
 
 def _load(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8"))
-    except (OSError, tomllib.TOMLDecodeError) as error:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except UnicodeDecodeError:
+        raise BadInput(f"{path}: it is not text in UTF-8; save it as that") from None
+    except (OSError, RecursionError, tomllib.TOMLDecodeError) as error:
         raise BadInput(f"{path}: {error}") from None
 
 
@@ -208,7 +215,7 @@ def _plain(value: Any, key: str) -> Any:
         inner = {name: each for name, each in value.items() if each is not None}
         return {name: _plain(each, f"{key}.{name}".lstrip(".")) for name, each in inner.items()}
     if is_duration(value):
-        return seconds_in(key, value)
+        return _duration_parameter(key, value) if "physics.parameters." in key else seconds_in(key, value)
     if is_moment(value):
         return moment_text(key, value)
     if isinstance(value, list | tuple | range | np.ndarray):
@@ -220,6 +227,17 @@ def _plain(value: Any, key: str) -> Any:
     if not isinstance(value, str | int | float):
         raise BadInput(f"{key}: a job cannot hold a {type(value).__name__}; tw.trace takes a Dataset as its field")
     return value
+
+
+def _duration_parameter(key: str, duration: Any) -> float:
+    """In seconds, unless its name ends in another unit, as `half_life_days` does."""
+    key = key.removeprefix("job.")
+    words = [word.lower() for word in re.findall("[A-Z]?[a-z]+|[A-Z]+", key.partition("parameters.")[2])]
+    if words and words[-1] in _SECONDS_IN and "per" not in words:
+        return seconds_in(key, duration) / _SECONDS_IN[words[-1]]
+    if _OTHER_UNITS.intersection(words[1:]) or _SECONDS_IN.keys() & words:
+        raise BadInput(f"{key}: its name suggests other units than seconds; give it as a number")
+    return seconds_in(key, duration)
 
 
 def escaped(name: str) -> str:

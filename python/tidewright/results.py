@@ -125,6 +125,10 @@ def recorded_in(export: Exporter, partial: bool) -> dict[str, bool]:
     return {str(name): each.dtype.kind == "i" for name, each in variables.items() if each.ndim == 2 and name != "time"}
 
 
+def members_in(export: Exporter) -> int:
+    return int(_fetch(export, range(1)).attrs["tidewright_members"])
+
+
 def job_dataset(
     export: Exporter, status: Mapping[str, Any], partial: bool, selection: Selection, chunks: Mapping[str, int] | None
 ) -> xr.Dataset:

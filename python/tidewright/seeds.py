@@ -12,7 +12,7 @@ import pandas as pd
 import xarray as xr
 
 from .command import BadInput
-from .times import bare, moment_text
+from .times import bare, moment_text, widened
 
 Columns = dict[str, Any]  # by name, each with a value for every seed
 
@@ -22,12 +22,42 @@ ALIASES = {
     **dict.fromkeys(("z", "depth", "level"), "z"),
     "time": "time",
 }
-_VALUES_JUDGED = 100  # of an unused column, as in src/job/seed_columns.cpp
+_VALUES_JUDGED = 100  # of an unused column, as in src/job/unused_columns.cpp
 _ROWS_AT_ONCE = 8192
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
-def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> Columns:
+class SeedTable(Columns):
+    """The columns by what they give, with what the user's own said of themselves. The program judges that."""
+
+    def __init__(self, columns: Columns, given: Mapping[str, tuple[str, Any]], arguments: Collection[str]) -> None:
+        super().__init__(columns)
+        self.names = [name for name, _ in given.values()]
+        self.headings = [name if ours == "z" else ours for ours, (name, _) in given.items()]
+        # Those that no other column can rival: an argument, a longitude that is written as x, or x beside the value X.
+        self.chosen = [
+            ours
+            for (ours, (name, _)), heading in zip(given.items(), self.headings)
+            if heading in ALIASES.values() and (name in arguments or name.lower() != heading or heading.upper() in given)
+        ]
+        self.attributes = {
+            heading: attributes
+            for (ours, (_, values)), heading in zip(given.items(), self.headings)
+            if ours != "time" and (attributes := attributes_of(values)) and columns[ours].any()
+        }
+
+
+def attributes_of(values: Any) -> dict[str, str]:
+    """The units and direction that xarray, pandas, netCDF4, pint or astropy keep with an array."""
+    found = dict(getattr(values, "attrs", {}))
+    holder = values.data if isinstance(values, xr.DataArray) else values
+    if not isinstance(holder, pd.Series | pd.DataFrame):
+        for key, theirs in (("units", "unit"), ("units", "units"), ("positive", "positive")):
+            found[key] = getattr(holder, theirs, found.get(key))
+    return {key: str(found[key]) for key in ("units", "positive") if found.get(key) is not None}
+
+
+def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> SeedTable:
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
@@ -55,23 +85,27 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     shape = next(iter(shapes.values()), (1,))
     if 0 in shape:
         raise BadInput("seeds: there are none")
-    return {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
+    flat = {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
+    return SeedTable(flat, given, more)
 
 
-def unused_columns(seeds: Any, columns: Columns) -> dict[str, list[str]]:
+def unused_columns(seeds: Any, columns: SeedTable) -> dict[str, list[str]]:
     """The first values of each, as text. The program judges whether one was meant to be used."""
     labels = _labels(seeds)
     if isinstance(seeds, pd.DataFrame) and seeds.index.names == [None] and seeds.index.dtype.kind not in "iu":
         labels = [("index", seeds.index)]
     named = dict(labels + _named(seeds))
-    named |= {f"{name} (the index)": each for name, each in labels if named[name] is not each}
+    named |= {f"{name} (the index)": each for name, each in labels if named[name] is not each and name.lower() not in ALIASES}
     count, texts = len(columns["x"]), {}
     for name, each in named.items():
-        if name in columns or name.lower() in ALIASES:
+        if name in columns or name in columns.names or ALIASES.get(name.lower()) in ("z", "time"):
             continue
         if np.prod(getattr(each, "shape", ())) <= count:  # a Dataset's other variables may be of any size
             values = pd.Series(each).to_numpy() if isinstance(each, list) else np.asarray(each).ravel()
-            first = values[~pd.isna(values)][: min(count, _VALUES_JUDGED)]
+            values = values[~pd.isna(values)]
+            first = values[: min(count, _VALUES_JUDGED)].copy()
+            if len(values) > len(first) and (values.dtype.kind != "O" or isinstance(first[0], str)):
+                first[-1] = values[len(first) - 1 + np.argmax(values[len(first) - 1 :] != first[0])]  # it may be sorted
             shown = pd.to_timedelta(first) if first.dtype.kind == "m" else first  # as a file would have them
             texts[name] = [" ".join(str(x).split())[:200] for x in shown]
     return texts
@@ -79,6 +113,10 @@ def unused_columns(seeds: Any, columns: Columns) -> dict[str, list[str]]:
 
 def with_pythons_remedies(message: str, argument: str) -> str:
     """A job file's keys for the seeds' times become arguments. `argument` is the one that takes a column of times."""
+    if "For the one that does" in message:
+        message = message.replace("add under [particles]", "drop the other, or give the columns as arguments, as in")
+        return re.sub(r"columns\.(\w+) = (.*)", lambda m: f"{argument if m[1] == 'time' else m[1]}=seeds[{m[2]}]", message)
+    message = re.sub(r"(?<=If these values are that already,) add under \[particles\]\n.*", " call them z", message)
     message = re.sub(r"(?<=at the start,) add under \[particles\]\n  release ?= ?", " give\n  release=", message)
     return re.sub(
         r"(?:line \d+: |seed \d+: |(?<=seeds: )seeds: )?(the column .*)add under \[particles\]\n  columns\.time = (.*)(\n.*\n  )release ?= ?(.*)",
@@ -284,7 +322,7 @@ def _checked(name: str, given: Any, meaning: str) -> Any:
         raise BadInput(f"seeds: `{name}` has masked values; remove those seeds")
     values = np.asarray(given)
     if meaning == "time":
-        return values
+        return np.vectorize(lambda x: widened(np.float32(x)), [float])(values) if values.dtype == np.float32 else values
     try:
         if values.dtype.kind == "c" or _holds_times(values):
             raise TypeError
@@ -307,7 +345,7 @@ def _time_texts(times: Any) -> Any:
         return np.datetime_as_string(times, unit="us").tolist()
     if times.dtype.kind == "m":
         raise BadInput("seeds: `time` holds durations; add the start to them")
-    return [str(moment_text("seeds: time", time)) for time in times.tolist()]
+    return [f"{moment_text('seeds: time', time)}{'Z' * bool(getattr(time, 'tzinfo', None))}" for time in times.tolist()]
 
 
 def _fits_doubles(values: Any) -> bool:
@@ -323,7 +361,7 @@ def _numbered(times: Any) -> tuple[Any, list[str]]:
     return np.array([known.setdefault(text, len(known)) for text in _time_texts(times)]), list(known)
 
 
-def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -> dict[str, str]:
+def write_seeds(path: Path, seeds: SeedTable, unused: Mapping[str, list[str]]) -> dict[str, Any]:
     """Returns the keys of [particles] that name them. Only the first rows are text; see src/job/packed_rows.hpp."""
 
     def one_line(text: str) -> str:
@@ -332,6 +370,9 @@ def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -
     def quoted(text: str) -> str:
         return '"' + one_line(text).replace('"', '""') + '"'
 
+    keys = {"file": path.name, "columns": {name: name for name in seeds.chosen}, "attributes": seeds.attributes}
+    keys = {key: value for key, value in keys.items() if value}
+    columns: Columns = seeds
     times: list[str] = []
     if "time" in columns:
         numbers, times = _numbered(columns["time"])
@@ -344,12 +385,12 @@ def write_seeds(path: Path, columns: Columns, unused: Mapping[str, list[str]]) -
     ]
     rows = itertools.zip_longest(*cells, *(map(quoted, texts) for texts in unused.values()), fillvalue="")
     with path.open("w", encoding="utf-8", errors="replace") as table:
-        table.writelines(",".join(row) + "\n" for row in itertools.chain([map(quoted, [*columns, *unused])], rows))
+        table.writelines(",".join(row) + "\n" for row in itertools.chain([map(quoted, [*seeds.headings, *unused])], rows))
     if written == count:
-        return {"file": path.name}
+        return keys
     with (packed := path.with_suffix(".bin")).open("wb") as file:
         file.write("".join([f"{len(columns)}\n", *(f"={time}\n" for time in times), "\n"]).encode(errors="replace"))
         for first in range(written, count, _ROWS_AT_ONCE):
             block = [values[first : first + _ROWS_AT_ONCE].astype(np.float64) for values in columns.values()]
             file.write(np.column_stack(block).tobytes())
-    return {"file": path.name, "packed": packed.name}
+    return keys | {"packed": packed.name}

@@ -5,11 +5,12 @@ import datetime
 import math
 import re
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import pandas as pd
 
 from .command import BadInput
 from .exports import Array
@@ -19,6 +20,7 @@ Time = float | str | datetime.datetime | np.datetime64
 Times = Time | slice | Iterable[Time | slice]
 Numbers = range | Array  # of trajectories; a range stays small for billions of them
 
+_NUMBERS_IN_AN_ARGUMENT = 4096  # the kernel bounds its length
 _MOMENT = re.compile(
     r"-?\d+-\d\d?-\d\d?"
     r"(([T_]| +)([01]?\d|2[0-3])(:[0-5]?\d(:[0-5]?\d(\.\d*)?)?)? *([+-]\d\d?(:?\d\d)?)?)? *(Z|UTC|GMT)?",
@@ -40,7 +42,7 @@ class Selection:
         elif self.trajectory is not None:
             chosen = _checked("trajectory", self.trajectory, trajectories)
         if self.member is not None:
-            wanted, count = _checked("member", self.member, members), trajectories // members
+            wanted, count = pd.unique(_checked("member", self.member, members)), trajectories // members
             parts = [_within(chosen, member * count, (member + 1) * count) for member in wanted.tolist()] or [range(0)]
             chosen = parts[0] if len(parts) == 1 else np.concatenate([np.asarray(p, np.int64) for p in parts])
         if len(chosen) == 0:
@@ -59,10 +61,36 @@ def _are_whole(numbers: Array) -> bool:
     return bool(numbers.ndim == 1 and numbers.dtype.kind in "iuf" and np.all(numbers == np.floor(numbers)))
 
 
+def _labels_of(mask: Any, name: str) -> Array | None:
+    """The numbers of the trajectories or members that a mask's truths belong to, if it says."""
+    ours = ("member", "ensemble_member") if name == "member" else ("trajectory",)
+    if isinstance(mask, pd.Series):
+        along, labels = mask.index.name, {level: mask.index.get_level_values(level) for level in mask.index.names}
+    elif hasattr(mask, "coords"):
+        along, labels = mask.dims[0], {key: each for key, each in mask.coords.items() if each.ndim == 1}
+    else:
+        return None
+    if along in {"trajectory", "member", "ensemble_member", "obs"}.difference(ours):
+        raise BadInput(f"{name}: the mask lies along `{along}`; give one along `{ours[0]}`, or the numbers")
+    for key in ours:
+        if key in labels:
+            return np.asarray(labels[key])
+    if (index := np.asarray(labels.get(along, []))).dtype.kind in "iu" and np.any(index[1:] < index[:-1]):
+        raise BadInput(f"{name}: the mask's labels are out of order; name them `{ours[0]}`, or give its .values")
+    return None
+
+
 def _checked(name: str, given: int | Iterable[int], end: int) -> Array:
     numbers = _as_array(given := bare(given))
-    if numbers.dtype == bool and numbers.shape == (end,) and isinstance(given, Iterable):
-        return np.flatnonzero(numbers)
+    if numbers.dtype == bool and numbers.ndim == 1 and isinstance(given, Iterable):
+        if (labels := _labels_of(given, name)) is not None:
+            numbers = np.unique(labels[numbers])
+            if len(numbers) == 0:
+                return numbers.astype(np.int64)
+        elif len(numbers) == end:
+            return np.flatnonzero(numbers)
+    elif name != "member" and numbers.shape == (end,) and end > 2 and np.isin(numbers, (0, 1)).all():
+        raise BadInput(f"{name}: these 0s and 1s look like a mask; give its .astype(bool), or each number once")
     if len(numbers) == 0:
         raise BadInput(f"{name}: the list is empty")
     if not _are_whole(numbers) or numbers.min() < 0 or numbers.max() >= end:
@@ -87,10 +115,17 @@ def ascending(numbers: Numbers) -> Numbers:
     return numbers if has_gaps else range(numbers[0], numbers[-1] + 1)
 
 
-def _listed(name: str, given: int | Iterable[int]) -> Numbers:
-    if isinstance(given, range):
+def _listed(name: str, given: int | Iterable[int], count: Callable[[], int]) -> Numbers:
+    """It asks for the `count` only where the program could not do the checking."""
+    if isinstance(given, range) and abs(given.step) == 1:
         return ascending(given)
+    if isinstance(given, Iterator):
+        given = list(given)
     numbers = _as_array(given)
+    if len(numbers) and (
+        numbers.dtype == bool or len(numbers) > 2 and (name == "member" or np.isin(numbers, (0, 1)).all())
+    ):
+        return ascending(_checked(name, given, count()))
     if not _are_whole(numbers) or np.any((numbers < 0) | (numbers > 2.0**53)):
         raise BadInput(f"{name}: give whole numbers from 0")
     return ascending(numbers.astype(np.int64))
@@ -101,7 +136,11 @@ def several(given: Any) -> list[Any] | None:
     if given is None:
         return None
     is_one = isinstance(given, str) or not isinstance(given, Iterable) or getattr(given, "ndim", 1) == 0
-    return [given] if is_one else list(given)
+    if is_one:
+        return [given]
+    return list(
+        np.asarray(given) if str(getattr(given, "dtype", "")) == "float32" else given
+    )  # pandas would widen them
 
 
 def _time_text(time: Time | slice) -> str:
@@ -110,6 +149,8 @@ def _time_text(time: Time | slice) -> str:
             raise BadInput("time: a slice has no step here; give a list of times")
         return "/".join("" if end is None else _time_text(end) for end in (time.start, time.stop))
     text = moment_text("time", time)
+    if isinstance(bare(time), int | np.integer):  # 20200103 is a date, as on the command line
+        return str(bare(time))
     if isinstance(text, float) and math.isfinite(text):
         return repr(text)
     if not _MOMENT.fullmatch(str(text).strip()):
@@ -123,11 +164,17 @@ def options_for(
     member: int | Iterable[int] | None,
     time: Times | None,
     variables: str | Iterable[str] | None,
+    trajectories: Callable[[], int],
+    members: Callable[[], int],
 ) -> Iterator[list[str]]:
-    """For a command that is run within it."""
+    """For a command that is run within it. The last two count the job's."""
     options = []
     if member is not None:
-        options.append(f"--members={','.join(map(str, _listed('member', member))) or '0:0'}")
+        chosen = _listed("member", member, members)
+        is_run = isinstance(chosen, range) and len(chosen) > 0
+        texts = [f"{chosen[0]}:{chosen[-1] + 1}"] if is_run else list(map(str, chosen)) or ["0:0"]
+        for first in range(0, len(texts), _NUMBERS_IN_AN_ARGUMENT):
+            options.append(f"--members={','.join(texts[first : first + _NUMBERS_IN_AN_ARGUMENT])}")
     if (times := several(time)) is not None:
         if not times:
             raise BadInput("time: the list has no time in it")
@@ -135,7 +182,7 @@ def options_for(
     if (names := several(variables)) is not None:
         options += [f"--variables={name}" for name in names or ["trajectory"]]
     with contextlib.ExitStack() as stack:
-        numbers = None if ids is None else _listed("ids", ids)
+        numbers = None if ids is None else _listed("ids", ids, trajectories)
         if isinstance(numbers, range) and numbers.step == 1:
             options.append(f"--ids={numbers.start}:{numbers.stop}")
         elif numbers is not None:

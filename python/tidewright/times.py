@@ -32,6 +32,14 @@ def seconds_in(name: str, duration: Any) -> float:
     return float(duration / np.timedelta64(1, "s"))
 
 
+def widened(number: Any) -> float:
+    """The decimal that a float32 stands for. As a double, its 0.3 would be later than 0.3."""
+    if not isinstance(number, np.float32) or not np.isfinite(number) or (float(number) * 1024).is_integer():
+        return float(number)
+    short = float(f"{float(number):.6g}")  # of 7 * float32(0.1), too
+    return short if abs(short - float(number)) <= 1.5 * abs(float(np.spacing(number))) else float(str(number))
+
+
 def moment_text(name: str, moment: Any) -> str | float:
     """Text, since the day may exist only in the field's calendar. A synthetic flow's times are numbers."""
     moment = bare(moment)
@@ -43,6 +51,6 @@ def moment_text(name: str, moment: Any) -> str | float:
         return str(moment.isoformat())
     if isinstance(moment, str):
         return str(moment)
-    if isinstance(moment, numbers.Real) and not is_duration(moment):
-        return float(moment)
+    if isinstance(moment, numbers.Real) and not is_duration(moment) and not isinstance(moment, bool):
+        return widened(moment)
     raise BadInput(f'{name}: {moment!r} is not a time; give a date, such as "2020-01-01" or a datetime')

@@ -72,6 +72,26 @@ Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& j
   return range;
 }
 
+void read_values_as_typed(CLI::App& command) {
+  const auto refuse_empty = [](const std::string& text) {
+    return text.empty() ? "it is empty; give it a value, or leave it out" : "";
+  };
+  // CLI11 would read 010 as octal.
+  const auto as_decimal = [](std::string& text) {
+    const std::size_t first = std::min(text.find_first_not_of(" \t+-"), text.size());
+    while (text[first] == '0' && std::isdigit(static_cast<unsigned char>(text[first + 1])) != 0)
+      text.erase(first, 1);
+    return "";
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_max() == 0) continue;
+    const std::string type = option->get_type_name().substr(0, option->get_type_name().find(':'));
+    if (type == "INT" || type == "UINT" || type == "N" || type == "SIZE" || type == "SECONDS")
+      option->transform(CLI::Validator(as_decimal, ""));
+    option->transform(CLI::Validator(refuse_empty, ""));
+  }
+}
+
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings) {
   command.add_option("JOB.toml", job_file, "The job file")->required();
   command.add_option("--set", settings, "Overrule a key of the job file; may be repeated")

@@ -21,6 +21,9 @@ Result<JobId> job_id_in(const std::string& text);
 // "A:B" is trajectories A to B-1, and an empty text is all of them.
 Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& job);
 
+// Makes all of a command's options refuse an empty value, and read whole numbers as decimal.
+void read_values_as_typed(CLI::App& command);
+
 // JOB.toml and --set.
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings);
 

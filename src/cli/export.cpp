@@ -129,7 +129,7 @@ void add_export(CLI::App& app, Action& action) {
                   "Make the grid now, as this file's [[grid]] describes it")
       ->type_name("FILE.toml")
       ->needs(grid);
-  command.get_option("--member")->description("Only this member")->remove_needs(grid);
+  command.get_option("--member")->description("Only this member")->excludes("--members")->remove_needs(grid);
   add_cluster_option(command, options->cluster_file);
   command.footer(
       "Examples:\n"

@@ -17,9 +17,7 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
                                control::job_id_text(results.status().id),
                                control::name_of(results.status().state)));
   }
-  if (exports::needs_tracks(job, request))
-    TW_TRY(results.source()(exports::trajectories_of(job, request), exports::track_checker(job, request)));
-  return exports::write_grid(job, source, request).map([](const job::Digest& digest) {
+  return exports::write_grid(job, results.source(), source, request).map([](const job::Digest& digest) {
     fmt::print(stderr, "digest {}\n", digest.hex());
   });
 }

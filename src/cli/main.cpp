@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/heap.hpp"
+#include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 
 namespace {
@@ -39,6 +40,8 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
   for (const auto& [name, add] : commands) {
     if (!known || name == named) add(app, action);
   }
+  for (CLI::App* command : app.get_subcommands({}))
+    if (command->get_name() != "crashed") read_values_as_typed(*command);  // which only a node calls
 }
 
 // The standard library reports a lack of memory or threads, and some troubles with paths, by throwing.

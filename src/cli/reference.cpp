@@ -44,13 +44,17 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
   exports::GridRequest request = options.grid;
   request.out = options.out;
   TW_TRY(exports::check(job, request));
-  TW_TRY(source(exports::trajectories_of(job, request), exports::track_checker(job, request)));
-  const sums::Entries entries = table.take_sorted();
+  // The sums are made as the tracks are read.
+  if (!exports::needs_tracks(job, request))
+    TW_TRY(source(exports::trajectories_of(job, request),
+                  [](std::span<const job::Track>) { return Result<>(); }));
+  std::optional<sums::Entries> entries;
   const auto sheets = [&](sums::Sheet sheet) {
-    const std::span some = sums::within(entries, sums::Cells(job).range_of(sheet));
+    if (!entries) entries = table.take_sorted();
+    const std::span some = sums::within(*entries, sums::Cells(job).range_of(sheet));
     return sums::Entries(some.begin(), some.end());
   };
-  return exports::write_grid(job, sheets, request);
+  return exports::write_grid(job, source, sheets, request);
 }
 
 Result<> reference(const Options& options) {

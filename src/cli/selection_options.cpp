@@ -94,11 +94,10 @@ Result<job::Periods> periods_in(const std::vector<std::string>& texts, const job
     if (!time) time = number_in<double>(text);
     return time && std::isfinite(*time) ? time : std::nullopt;
   };
-  // ISO 8601 may shorten a period's end, as in 2020-01-02/05. That is not 5 seconds after 1970 began.
+  // A number outside the run is no count of seconds since 1970: consider 2020-01-02/05, or 20200104.5.
   const auto is_part_of_a_date = [&](std::string_view text) {
-    const std::optional<std::uint64_t> seconds = number_in<std::uint64_t>(text);
-    return seconds && !job::moment_of(text, job.field) &&
-           !job::period_between(job, static_cast<double>(*seconds), static_cast<double>(*seconds));
+    const std::optional<double> seconds = number_in<double>(text);
+    return seconds && !job::moment_of(text, job.field) && !job::period_between(job, *seconds, *seconds);
   };
   job::Periods periods;
   for (const std::string_view text : texts) {

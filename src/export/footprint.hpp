@@ -7,8 +7,30 @@ namespace tidewright::exports {
 
 // Bad input, unless the job says what was released.
 Result<> check_footprint(const job::Job& job, const job::Grid& grid);
-// In one member.
-double released(const job::Job& job, const job::Grid& grid, std::uint32_t of_class);
+// By all of one member's particles.
+double released(const job::Job& job, const job::Grid& grid);
+
+// Learns from the records what each class released. Classes are receptors if each particle keeps its class,
+// and shares it with the rest of its release. Any others are parts of one footprint, which they add up to.
+class Receptors {
+ public:
+  Receptors(const job::Job& job, const job::Grid& grid);
+
+  void add(std::span<const job::Track> tracks);  // in order, and whole members in the end
+  Result<std::vector<double>> released_by_class();
+
+ private:
+  void end_member();
+
+  const job::Job& job_;
+  const job::Grid& grid_;
+  const std::vector<std::uint64_t> release_ends_;
+  bool are_kept_ = true;
+  bool are_the_releases_;  // in every record after a step, the class is the release's number
+  bool members_differ_ = false;
+  double class_of_release_ = 0;
+  std::vector<double> weights_, first_members_weights_;
+};
 
 // Unless the weight is known to be a factor, the records must agree with what is taken to have been released.
 bool needs_first_weights(const job::Job& job, const job::Grid& grid);

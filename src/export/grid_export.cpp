@@ -130,6 +130,20 @@ job::Grid as_requested(const job::Job& job, const GridRequest& request) {
   return grid;
 }
 
+// By class, for a footprint.
+Result<std::vector<double>> weights_released(const job::Job& job, const job::TrackSource& source,
+                                             const GridRequest& request) {
+  const job::Grid grid = as_requested(job, request);
+  const std::vector<double> whole(grid.classes, released(job, grid));
+  if (!needs_tracks(job, request)) return whole;
+  Receptors receptors(job, grid);
+  TW_TRY(source(trajectories_of(job, request), [&](std::span<const job::Track> tracks) {
+    if (grid.classes > 1) receptors.add(tracks);
+    return needs_first_weights(job, grid) ? check_first_weights(job, grid, tracks) : Result<>();
+  }));
+  return grid.classes > 1 ? receptors.released_by_class() : whole;
+}
+
 }  // namespace
 
 Result<> check(const job::Job& job, const GridRequest& request) {
@@ -152,19 +166,13 @@ Result<> check(const job::Job& job, const GridRequest& request) {
         grid.name));
   if (format == Format::parquet && request.summary)
     return bad_input("--summary: Parquet has only the members' own cells; end the name with .nc or .zarr");
-  TW_TRY(scaling_of(job, grid, request.quantity, request.molar_mass));
+  TW_TRY(scaling_of(job, grid, request.quantity, request.molar_mass, {}));
   return {};
 }
 
 bool needs_tracks(const job::Job& job, const GridRequest& request) {
-  return request.quantity == Quantity::footprint && needs_first_weights(job, as_requested(job, request));
-}
-
-job::TrackSink track_checker(const job::Job& job, const GridRequest& request) {
-  return [&job, grid = as_requested(job, request),
-          checks = needs_tracks(job, request)](std::span<const job::Track> tracks) {
-    return checks ? check_first_weights(job, grid, tracks) : Result<>();
-  };
+  const job::Grid grid = as_requested(job, request);
+  return request.quantity == Quantity::footprint && (grid.classes > 1 || needs_first_weights(job, grid));
 }
 
 job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request) {
@@ -172,11 +180,14 @@ job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& req
   return {first, request.only_member ? first + job.seeding.count : job.trajectories()};
 }
 
-Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& source,
-                               const GridRequest& request) {
+Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
+                               const sums::SheetSource& source, const GridRequest& request) {
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
-  const Scaling scaling = *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass);
+  const Result<std::vector<double>> weights = weights_released(job, tracks, request);
+  TW_TRY(weights);
+  const Scaling scaling =
+      *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass, *weights);
   const Result<Format> format = format_of_destination(request.out);
   TW_TRY(format);
   const auto draft = Draft::begin(request.out);

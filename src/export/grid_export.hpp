@@ -27,14 +27,13 @@ struct GridRequest {
 // Whether it could be met. For commands that would otherwise find out after a long run.
 Result<> check(const job::Job& job, const GridRequest& request);
 
-// For a request that has passed check(). A footprint of an amount is right only if its trajectories pass
-// through the sink too, which refers to the job.
+// For a request that has passed check(). Only the records tell what some footprints are divided by.
 bool needs_tracks(const job::Job& job, const GridRequest& request);
-job::TrackSink track_checker(const job::Job& job, const GridRequest& request);
 job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request);
 
-// Asks for each sheet once, in the order traced. Returns a digest of the sums in those sheets.
-Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& source,
-                               const GridRequest& request);
+// Reads those trajectories first, if it needs tracks. Then it asks for each sheet once, in the order traced.
+// Returns a digest of the sums in those sheets.
+Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
+                               const sums::SheetSource& source, const GridRequest& request);
 
 }  // namespace tidewright::exports

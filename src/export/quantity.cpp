@@ -86,7 +86,8 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
 
 }  // namespace
 
-Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass) {
+Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass,
+                           std::span<const double> released) {
   const std::string weight = job::weight_units(job, grid);
   const std::string what = grid.weight.empty() ? "particles" : grid.weight;
   const Step steps = job.timeline.steps;
@@ -129,8 +130,7 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
     case Quantity::footprint:
       TW_TRY(check_footprint(job, grid));
       TW_TRY(divide_by_air(job, grid, scaling));
-      for (std::uint32_t c = 0; c < grid.classes; ++c)
-        scaling.by_class[c] = air_molar_mass / released(job, grid, c);
+      for (std::size_t c = 0; c < released.size(); ++c) scaling.by_class[c] = air_molar_mass / released[c];
       scaling.name = "footprint";
       scaling.long_name = "footprint";
       scaling.units = "ppm umol-1 m2 s";

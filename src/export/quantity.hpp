@@ -22,6 +22,8 @@ struct Scaling {
 };
 
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.
-Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass);
+// A footprint needs the weight that each class `released`.
+Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass,
+                           std::span<const double> released);
 
 }  // namespace tidewright::exports

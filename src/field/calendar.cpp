@@ -80,10 +80,20 @@ std::optional<Date> parse_date(std::string_view text) {
   return Date{int(either(1)), int(month), int(day), clock - zone};
 }
 
+std::optional<Date> parse_typed_date(std::string_view text) {
+  static const std::regex doubtful(
+      R"(\d(?:T|\s+)(?:\d\d?-(?!00?\b)\d\d?|[\d:.]+\s+(?=[0:]*[1-9])[\d:]+)\s*$)", std::regex::icase);
+  const std::optional<Date> date = parse_date(text);
+  return date && !std::regex_search(text.begin(), text.end(), doubtful) ? date : std::nullopt;
+}
+
 std::string to_string(const Date& date) {
-  const int minutes = static_cast<int>(date.seconds / 60);
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02g}Z", date.year, date.month, date.day, minutes / 60,
-                     minutes % 60, date.seconds - 60 * minutes);
+  constexpr std::int64_t million = 1'000'000;
+  const std::int64_t microseconds = std::llround(date.seconds * million), whole = microseconds / million;
+  std::string fraction = fmt::format(".{:06}", std::abs(microseconds % million));
+  fraction.erase(fraction.find_last_not_of(".0") + 1);
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}Z", date.year, date.month, date.day, whole / 3600,
+                     whole / 60 % 60, whole % 60, fraction);
 }
 
 std::optional<double> seconds_since_1970(const Date& date, Calendar calendar) {

@@ -20,7 +20,9 @@ struct Date {
 
 // ISO 8601 and the looser forms of CF: "2020-02-30T06:00:00Z", "2025-5-1", "1-1-1 00:00:0.0 +01:00".
 std::optional<Date> parse_date(std::string_view text);
-std::string to_string(const Date& date);  // ISO 8601
+// The same as a person writes it. The 10 in "2020-01-02 06 10" or "2020-01-02T06-10" is no time zone then.
+std::optional<Date> parse_typed_date(std::string_view text);
+std::string to_string(const Date& date);  // ISO 8601, to a microsecond
 
 // Nothing, if the calendar has no such day.
 std::optional<double> seconds_since_1970(const Date& date, Calendar calendar);

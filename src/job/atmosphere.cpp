@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <regex>
 
+#include "dataset/cf/units.hpp"
 #include "job/grids.hpp"
 
 namespace tidewright::job {
@@ -14,6 +16,14 @@ const std::string* text_of(const Physics& physics, const char* parameter) {
   return physics.builtin != "atmosphere" || found == physics.parameters.end()
              ? nullptr
              : std::get_if<std::string>(&found->second);
+}
+
+bool are_joules_a_kilogram(const std::string& units) {
+  static const std::regex form(
+      R"(\s*(J|joules?)(\s*(/|per)\s*(kg|kilograms?)|[\s.*]*(kg|kilograms?)(\^|\*\*)?[({]?(-1|⁻¹)[)}]?)\s*)",
+      std::regex::icase);
+  return (units.size() < 100 && std::regex_match(units, form)) ||
+         dataset::cf::conversion(units, "m2 s-2") == 1;
 }
 
 }  // namespace
@@ -46,6 +56,14 @@ void check_atmosphere(const Section& physics, const Job& job) {
                         fmt::format("\"{}\" must have no levels, and be in metres above the ground; name "
                                     "another variable, or give its units under [field.units]",
                                     *name));
+  }
+  if (const std::string* name = text_of(job.physics, "cape")) {
+    const auto variable = std::ranges::find(field.variables, *name, &field::Variable::name);
+    if (variable != field.variables.end() && !variable->units.empty() &&
+        !are_joules_a_kilogram(variable->units))
+      parameters.refuse("cape", fmt::format("\"{}\" is in {}, but must be in J/kg; convert it, or if it is "
+                                            "mislabelled, give its units under [field.units]",
+                                            *name, variable->units));
   }
   if (parameters.has("max_age_days") &&
       (job.timeline.dt != std::floor(job.timeline.dt) ||

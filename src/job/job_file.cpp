@@ -319,7 +319,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
-                        "outside", "dropped", "packed", "columns", "units"});
+                        "outside", "dropped", "packed", "columns", "units", "attributes", "offered"});
   if (particles.has("units") && !particles.has("from"))
     particles.refuse("units", "is only for the values that particles.from brings; remove it");
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});

@@ -5,15 +5,17 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 
+#include "job/carried_values.hpp"
+#include "job/grids.hpp"
+#include "job/headings.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
-#include "job/written_dates.hpp"
 
 namespace tidewright::job {
 namespace {
 
-constexpr int time_role = 3;
-constexpr int values_judged = 100;  // of each unused column; python/tidewright/seeds.py hands over as many
+constexpr int time_role = SeedColumns::time_role;
+constexpr double model_levels_max = 200;  // a file may hold only some of them
 
 // The headings of x, y, z and the time, in any capitals. Each begins with its key in particles.columns.
 const std::array<std::vector<const char*>, 4> headings = {
@@ -33,30 +35,53 @@ std::optional<std::string> named_by_the_job(const Section& particles, int role) 
   return columns.text(headings[role][0], "\"the column's heading\"");
 }
 
-std::string line_naming(int role, const std::string& name) {
-  return fmt::format("\n  columns.{} = {}", headings[role][0],
-                     nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
-
-std::string line_releasing_all(const Job& job) {
-  const char* quote = job.field.flow == field::Flow::files ? "\"" : "";
-  return fmt::format("\n  release = {0}{1}{0}", quote, moment_text(job.timeline.start, job.field));
-}
-
-std::string ways_to_give_times(const std::string& name, const Job& job) {
-  return fmt::format(
-      "nothing says when the seeds leave. If that column does, add under [particles]{}\nor, for all to leave "
-      "at the start,{}",
-      line_naming(time_role, name), line_releasing_all(job));
-}
-
 // "lon" is not x in metres, and "depth" is not a height.
-bool suits(const std::string& name, int role, const field::Description& field) {
+bool suits(std::string_view name, int role, const field::Description& field) {
   if (role < 2) return name.size() == 1 || field.radius > 0 || field.flow != field::Flow::files;
   return !boost::iequals(name, "depth") || field.z_positive != "up";
 }
 
-// The job's choice, or the column of that very name, or else the only one with another name for it.
+// The other columns that could as well be meant. Beside a longitude, x may count a model's columns.
+Table::Names rivals_of(const std::string& chosen, int role, const Table::Names& free,
+                       const field::Description& field) {
+  Table::Names rivals;
+  std::ranges::copy_if(free, std::back_inserter(rivals), [&](const std::string& name) {
+    if (name == chosen) return false;
+    if (role >= 2) return is_heading(stem_of(name), role) && suits(stem_of(name), role, field);
+    if (field.radius == 0)
+      return boost::iequals(name, chosen) || (chosen.size() > 1 && is_heading(name, role));
+    return is_heading(name, role) || (chosen.size() == 1 && Heading(name).names_degrees(role));
+  });
+  return rivals;
+}
+
+std::string lines_naming(int role, const Table::Names& names) {
+  std::string lines;
+  for (const std::string& name : names) lines += (lines.empty() ? "" : "\nor") + line_naming(role, name);
+  return lines;
+}
+
+// Empty unless one column plainly goes with that x.
+std::string line_for_its_y(const std::string& x, const Section& particles, Table::Names names) {
+  std::erase_if(names, [&](const std::string& name) {
+    return x.size() == 1 ? !boost::iequals(name, "y") : !Heading(name).names_degrees(1);
+  });
+  return names.size() == 1 && !named_by_the_job(particles, 1) ? line_naming(1, names[0]) : "";
+}
+
+// Those that neither the job nor its physics has given another meaning.
+Table::Names free_names(int role, const Section& particles, Table::Names names, const Job& job) {
+  std::erase_if(names, [&](const std::string& name) {
+    for (int other = 0; other <= time_role; ++other)
+      if (name == named_by_the_job(particles, other)) return true;
+    return name != headings[role][0] &&
+           (has(job.physics.keywords, name) ||
+            (role == time_role && has(job.seeding.columns, name) && !particles.flag("offered")));
+  });
+  return names;
+}
+
+// The job's choice, or else the only column with a name for it.
 std::optional<std::string> column_for(int role, const Section& particles, const std::string& path,
                                       const Table::Names& names, const Job& job) {
   if (const std::optional<std::string> named = named_by_the_job(particles, role)) {
@@ -64,29 +89,71 @@ std::optional<std::string> column_for(int role, const Section& particles, const 
     particles.section("columns").refuse(headings[role][0], fmt::format("{} has no column {}; it has {}", path,
                                                                        *named, fmt::join(names, ", ")));
   }
-  if (has(names, headings[role][0])) return headings[role][0];
-  if (role == time_role ? job.seeding.release.has_value() : job.field.axes[role].points.size() == 1)
-    return std::nullopt;
-
-  std::vector<std::string> clear, near;
-  for (const std::string& name : names) {
-    const bool is_a_keyword = has(job.physics.keywords, name);
-    if (!is_heading(stem_of(name), role) || (role == time_role && has(job.seeding.columns, name))) continue;
-    near.push_back(name);
-    if (is_heading(name, role) && !is_a_keyword && suits(name, role, job.field)) clear.push_back(name);
+  Table::Names free = free_names(role, particles, names, job), clear, near;
+  for (const std::string& name : free) {
+    if (is_heading(stem_of(name), role)) near.push_back(name);
+    if (is_heading(name, role) && suits(name, role, job.field)) clear.push_back(name);
   }
-  if (clear.size() == 1) return clear[0];
+  if (!clear.empty()) {
+    const std::string chosen = std::ranges::min(clear, {}, &std::string::size);
+    if (!particles.flag("offered"))
+      std::erase_if(free, [&](const std::string& name) { return has(job.seeding.columns, name); });
+    const Table::Names rivals = rivals_of(chosen, role, free, job.field);
+    if (rivals.empty()) return chosen;
+    Table::Names both = {rivals[0], chosen};
+    std::ranges::sort(both, {}, [&](const std::string& name) {
+      return std::pair(name.size() == 1, std::ranges::find(names, name));
+    });
+    particles.refuse(
+        "file",
+        fmt::format("{}: both `{}` and `{}` could give {}. For the one that does, add under "
+                    "[particles]{}{}\nor{}{}",
+                    path, both[0], both[1], headings[role][0], line_naming(role, both[0]),
+                    role == 0 ? line_for_its_y(both[0], particles, free) : "", line_naming(role, both[1]),
+                    role == 0 ? line_for_its_y(both[1], particles, free) : ""));
+  }
   if (role == time_role) {
-    if (near.empty()) return std::nullopt;
+    if (near.empty() || job.seeding.release) return std::nullopt;
     particles.refuse("file", fmt::format("{}: the column `{}` is named like the time, but {}", path, near[0],
                                          ways_to_give_times(near[0], job)));
   }
-  std::string lines;
-  for (const std::string& name : near) lines += (lines.empty() ? "" : "\nor") + line_naming(role, name);
-  particles.refuse("file", fmt::format("{} has no column {}; add one. If another has values for {}, in those "
-                                       "units, name it under [particles]:{}",
-                                       path, axis_names[role], extent_text(job.field, role),
-                                       near.empty() ? line_naming(role, "its heading") : lines));
+  if (near.empty() && job.field.axes[role].points.size() == 1) return std::nullopt;
+  if (role == 2 && !near.empty() && !suits(near[0], role, job.field))
+    particles.refuse("file",
+                     fmt::format("{}: `{}` points down, but the field's z points up; give a column z "
+                                 "for {}. If these values are that already, add under [particles]{}",
+                                 path, near[0], extent_text(job.field, role), line_naming(role, near[0])));
+  particles.refuse("file",
+                   fmt::format("{} has no column {}; add one. If another has values for {}, in those "
+                               "units, name it under [particles]:{}",
+                               path, axis_names[role], extent_text(job.field, role),
+                               lines_naming(role, near.empty() ? Table::Names{"its heading"} : near)));
+}
+
+bool are_degrees(const std::string& units) {
+  return boost::icontains(units, "deg") || units.starts_with("°");
+}
+
+// They are never converted, since arithmetic on an array may leave it with its old attributes.
+void check_attributes(const Section& particles, const std::string& path, const std::string& name,
+                      const std::string& our_units, const std::string& our_direction) {
+  const Section attributes = particles.section("attributes").section(name);
+  attributes.allow_only({"units", "positive"});
+  const auto refuse = [&](const std::string& theirs, const std::string& ours, const char* attribute) {
+    particles.refuse("file",
+                     fmt::format(R"({}: `{}` has {} = "{}", where "{}" is needed; convert it, and set )"
+                                 "or remove that attribute",
+                                 path, name, attribute, theirs, ours));
+  };
+  const auto is_stated = [](const std::string& units) { return !units.empty() && units != "1"; };
+  const std::string units = attributes.has("units") ? attributes.text("units", "\"hPa\"") : "";
+  if (is_stated(units) && is_stated(our_units) && !are_same_units(units, our_units) &&
+      !(are_degrees(units) && are_degrees(our_units)))
+    refuse(units, our_units, "units");
+  if (!attributes.has("positive") || our_direction.empty() || pascals_in(our_units) > 0) return;
+  if (const std::string direction = attributes.text("positive", "\"up\"");
+      !boost::iequals(direction, our_direction))
+    refuse(direction, our_direction, "positive");
 }
 
 // Other columns are ignored, but "Mass" or "mass [kg]" is surely meant for "mass". "R" and "r" often differ.
@@ -147,33 +214,39 @@ SeedColumns choose_columns(const Section& particles, const std::string& path, Ta
   if (columns.time && job.seeding.release)
     particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
   refuse_near_misses(particles, path, table, job.physics.keywords);
+
+  const field::Description& field = job.field;
+  for (int a = 0; a < 3; ++a) {
+    if (const std::optional<std::size_t> column = columns.place[a])
+      check_attributes(particles, path, table.names()[*column],
+                       a < 2 && field.radius > 0 ? "degrees" : field.axes[a].units,
+                       a == 2 ? field.z_positive : "");
+  }
+  for (const auto& [keyword, units] : job.physics.keyword_units)
+    check_attributes(particles, path, keyword, units, "");
+  if (const std::optional<std::size_t> z = columns.place[2];
+      z && boost::iequals(table.names()[*z], "level") && !named_by_the_job(particles, 2))
+    columns.level_numbers = field.vertical.is_hybrid() ? model_levels_max
+                            : field.vertical.heights   ? static_cast<double>(field.axes[2].points.size())
+                                                       : 0;
   return columns;
 }
 
-UnusedTimes::UnusedTimes(const Table& table, const SeedColumns& columns, const Job& job)
-    : table_(table), job_(job) {
-  if (columns.time || job.seeding.release) return;
-  for (std::size_t column = 0; column < table.names().size(); ++column)
-    if (!table.is_used(column)) watched_.emplace_back(column, values_judged);
+std::string line_naming(int role, const std::string& name) {
+  return fmt::format("\n  columns.{} = {}", headings[role][0],
+                     nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-void UnusedTimes::check_row() {
-  for (auto& [column, left] : watched_) {
-    const std::string_view text = table_.cell(column);
-    left -= !text.empty();
-    if (text.empty()) continue;
-    if (column + 2 < table_.names().size() && !table_.is_used(column + 1) && !table_.is_used(column + 2) &&
-        make_a_date({text, table_.cell(column + 1), table_.cell(column + 2)}, job_))
-      table_.refuse(fmt::format(
-          "the columns `{}` make a date; join them in a column `time`, or for all to leave at the start, add "
-          "under [particles]{}",
-          fmt::join(std::span(table_.names()).subspan(column, 3), "`, `"), line_releasing_all(job_)));
-    if (!looks_like_a_time(text, job_)) continue;
-    const std::string& name = table_.names()[column];
-    table_.refuse(fmt::format("the column `{}` holds the time '{}', but {}", name, text,
-                              ways_to_give_times(name, job_)));
-  }
-  std::erase_if(watched_, [](const auto& each) { return each.second == 0; });
+std::string line_releasing_all(const Job& job) {
+  const char* quote = job.field.flow == field::Flow::files ? "\"" : "";
+  return fmt::format("\n  release = {0}{1}{0}", quote, moment_text(job.timeline.start, job.field));
+}
+
+std::string ways_to_give_times(const std::string& name, const Job& job) {
+  return fmt::format(
+      "nothing says when the seeds leave. If that column does, add under [particles]{}\nor, for all to leave "
+      "at the start,{}",
+      line_naming(time_role, name), line_releasing_all(job));
 }
 
 }  // namespace tidewright::job

@@ -8,8 +8,11 @@
 namespace tidewright::job {
 
 struct SeedColumns {
+  static constexpr int time_role = 3;  // the axes are the others
+
   std::array<std::optional<std::size_t>, 3> place;  // an axis of one point needs none
   std::optional<std::size_t> time;
+  double level_numbers = 0;         // a whole z from 1 to this may be the number of a level
   std::vector<std::size_t> values;  // those of Seeding::columns
 };
 
@@ -18,16 +21,9 @@ Table open_seed_file(const Section& particles, const std::string& path);
 // Also notes, in the job's seeding, which starting values the file gives.
 SeedColumns choose_columns(const Section& particles, const std::string& path, Table& table, Job& job);
 
-// If nothing says when the seeds leave, a column of times that is not used may be meant to. This refuses one.
-class UnusedTimes {
- public:
-  UnusedTimes(const Table& table, const SeedColumns& columns, const Job& job);
-  void check_row();
-
- private:
-  const Table& table_;
-  const Job& job_;
-  std::vector<std::pair<std::size_t, int>> watched_;  // columns, and how many more of their values to look at
-};
+// For refusals: lines to add under [particles], and the advice on a column that may hold the times.
+std::string line_naming(int role, const std::string& name);
+std::string line_releasing_all(const Job& job);
+std::string ways_to_give_times(const std::string& name, const Job& job);
 
 }  // namespace tidewright::job

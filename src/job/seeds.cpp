@@ -16,6 +16,7 @@
 #include "job/releases.hpp"
 #include "job/seed_columns.hpp"
 #include "job/times.hpp"
+#include "job/unused_columns.hpp"
 #include "job/written_dates.hpp"
 
 namespace tidewright::job {
@@ -67,18 +68,6 @@ bool was_rounded(std::string_view text, double value) {
   text.remove_prefix(text.find_first_not_of('0'));
   return text.find_last_not_of('0') >= std::numeric_limits<double>::max_digits10 &&
          text != fmt::format("{:.0f}", std::abs(value));
-}
-
-Result<double> time_in(std::string_view text, const Job& job) {
-  if (const std::optional<double> time = moment_of(text, job.field)) return *time;
-  const std::vector<std::string> readings = readings_of(text);
-  if (readings.size() > 1) {
-    return bad_input(fmt::format("the time '{}' could be {} or {}; write the file's dates like those", text,
-                                 readings[0], readings[1]));
-  }
-  if (const auto time = readings.empty() ? std::nullopt : moment_of(readings[0], job.field)) return *time;
-  return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", text,
-                               moment_text(job.timeline.start, job.field)));
 }
 
 Result<Step> release_in(std::string_view text, const Job& job, Releases& known) {
@@ -211,8 +200,14 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const SeedColumns columns = choose_columns(particles, path, table, job);
     Releases known;
     const Bounds bounds(job.field);
+    UnusedColumns unused(particles, table, columns, job);
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
+      unused.note_place(seed->position);
+      if (const double z = seed->position[2]; z >= 1 && z <= columns.level_numbers && z == std::floor(z))
+        table.refuse(line, fmt::format("the level {} may be a model level's number, but z is in {}; give the "
+                                       "seeds' z in those units, and call it z",
+                                       z, job.field.axes[2].units));
       if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
         if (job.field.vertical.has_uneven_walls())
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
@@ -223,7 +218,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         table.refuse(line, why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }
     };
-    for (UnusedTimes unused(table, columns, job); table.next_row();) {
+    while (table.next_row()) {
       unused.check_row();
       add(seed_of(table, columns, job, known), table.line());
     }
@@ -236,9 +231,17 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
       seeds.reserve(seeds.size() + rows.count());
       prefer_huge_pages(seeds.data(), seeds.capacity() * sizeof(Seed));
       std::uint32_t line = table.line();
-      for (std::span row = rows.next(); !row.empty(); row = rows.next())
+      for (std::span row = rows.next(); !row.empty(); row = rows.next()) {
+        unused.check_packed_row(row);
         add(seed_of(row, rows, columns, job, known), ++line);
+      }
     }
+    unused.finish([&](double seconds) {
+      return std::ranges::all_of(known, [&](const auto& each) {
+        const std::optional<field::Date> date = written_date(each.first);
+        return date && std::fmod(date->seconds, seconds) == 0;
+      });
+    });
   } catch (const Table::Malformed& malformed) {
     particles.refuse("file", malformed.message);
   }
@@ -290,7 +293,7 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
-  for (const char* key : {"columns", "packed"})
+  for (const char* key : {"columns", "packed", "attributes", "offered"})
     if (!particles.has("file") && particles.has(key))
       particles.refuse(key, "is only for particles.file, and there is none; remove it");
   if (!particles.has("file") && !particles.has("from")) refuse_keys_of_a_file(particles);

@@ -14,7 +14,7 @@ constexpr double steps_max = 2e9;
 bool has_dates(const field::Description& field) { return field.flow == field::Flow::files; }
 
 std::optional<field::Date> date_of(const toml::node& node) {
-  if (const auto* text = node.as_string()) return field::parse_date(text->get());
+  if (const auto* text = node.as_string()) return field::parse_typed_date(text->get());
   if (const auto* day = node.as_date()) return field::Date{day->get().year, day->get().month, day->get().day};
   if (!node.is_date_time()) return std::nullopt;
   const auto& [day, time, offset] = node.as_date_time()->get();
@@ -113,7 +113,7 @@ std::optional<field::Date> date_in(const Section& section, std::string_view key)
 }
 
 std::optional<double> moment_of(std::string_view text, const field::Description& field) {
-  if (has_dates(field)) return seconds_of(field::parse_date(text), field);
+  if (has_dates(field)) return seconds_of(field::parse_typed_date(text), field);
   double time = 0;
   const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), time);
   if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;

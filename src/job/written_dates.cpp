@@ -74,12 +74,30 @@ std::vector<std::string> readings_of(std::string_view date) {
     if (parts[year].length() != 4 || month_named(parts[year]) != 0 || month_named(parts[day]) != 0) return;
     const std::string text = fmt::format("{}-{:02}-{:02}{}{}", parts[year].str(), value_of(parts[month]),
                                          value_of(parts[day]), clock, parts[8].str());
-    if (field::parse_date(text) && std::ranges::count(readings, text) == 0) readings.push_back(text);
+    if (field::parse_typed_date(text) && std::ranges::count(readings, text) == 0) readings.push_back(text);
   };
   add(1, 3, 4);
   add(4, 3, 1);
   if (parts[2] != "." || month_named(parts[1]) != 0) add(4, 1, 3);  // with dots, the day comes first
   return readings;
+}
+
+std::optional<field::Date> written_date(std::string_view text) {
+  if (const std::optional<field::Date> date = field::parse_typed_date(text)) return date;
+  const std::vector<std::string> readings = readings_of(text);
+  return readings.size() == 1 ? field::parse_typed_date(readings[0]) : std::nullopt;
+}
+
+Result<double> time_in(std::string_view text, const Job& job) {
+  if (const std::optional<double> time = moment_of(text, job.field)) return *time;
+  const std::vector<std::string> readings = readings_of(text);
+  if (readings.size() > 1) {
+    return bad_input(fmt::format("the time '{}' could be {} or {}; write the file's dates like those", text,
+                                 readings[0], readings[1]));
+  }
+  if (const auto time = readings.empty() ? std::nullopt : moment_of(readings[0], job.field)) return *time;
+  return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", text,
+                               moment_text(job.timeline.start, job.field)));
 }
 
 bool make_a_date(const std::array<std::string_view, 3>& cells, const Job& job) {

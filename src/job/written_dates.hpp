@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "field/calendar.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::job {
@@ -13,6 +14,11 @@ namespace tidewright::job {
 // What a date such as 2020/1/31, 31.01.2020, "31 Jan 2020 6:00 PM" or 1/31/2020 can mean, in ISO 8601's
 // order. 1/2/2020 has two readings. Other text has none, and nor has a date whose year has two digits.
 std::vector<std::string> readings_of(std::string_view date);
+
+// If it has exactly one reading.
+std::optional<field::Date> written_date(std::string_view text);
+// A cell's time in the job's calendar, or a synthetic flow's number.
+Result<double> time_in(std::string_view text, const Job& job);
 
 // Whether three cells are the year, month and day, in any usual order, of a date that the job has.
 bool make_a_date(const std::array<std::string_view, 3>& cells, const Job& job);

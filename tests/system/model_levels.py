@@ -46,7 +46,7 @@ def write(path, level, names=("u", "v", "w", "ps"), levels=slice(None), arrays=(
         add("lev", ["lev"], np.asarray(level)[levels], None).setncatts(attributes)
         add("lat", ["lat"], LAT, "degrees_north")
         add("lon", ["lon"], LON, "degrees_east")
-        units = {"u": "m/s", "v": "m/s", "w": "Pa/s", "t": "K", "ps": "Pa"}
+        units = {"cape": "J kg-1", "u": "m/s", "v": "m/s", "w": "Pa/s", "t": "K", "ps": "Pa"}
         for name in names:
             data = (VALUES | (values or {}))[name]
             if data.ndim == 4:

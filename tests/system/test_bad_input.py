@@ -81,7 +81,7 @@ def test_no_cluster(tmp_path, monkeypatch):
 
 
 def test_a_folder_or_a_size_that_cannot_be(tmp_path):
-    assert "path ''" in complaint(tidewright("up", "--dir", "", "--nodes", 2, expect=2))
+    assert "--dir: it is empty" in tidewright("up", "--dir", "", "--nodes", 2, expect=2).stderr
     assert "too long" in complaint(tidewright("init", "--cluster", "x" * 300, "--etcd", "a:1", expect=2))
     refused = tidewright("up", "--dir", tmp_path, "--nodes", 2, "--field-memory=-5", expect=2)
     assert "--field-memory" in refused.stderr

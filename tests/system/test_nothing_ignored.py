@@ -47,7 +47,7 @@ def test_a_column_that_is_the_time_but_for_its_capitals_is_not_ignored(folder, h
         return tidewright("reference", job).stdout
 
     assert run() == run(heading="Sighted", release="2020-01-01T01:00:00Z")
-    assert run(",time") == run(release="2020-01-01T00:00:00Z") != run()
+    assert run(",time", columns={"time": "time"}) == run(heading="Sighted", release="2020-01-01T00:00:00Z") != run()
 
 
 def test_units_must_be_those_of_something(folder):

@@ -201,12 +201,16 @@ def test_times_are_not_handed_to_a_physics_in_cpp_as_starting_values(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("headings", "cells"), [("year,month,day", "2020,1,2"), ("d,m,y_", "2,Jan,2020"), ("Y,M,D,H", "2020.0,1.0,2.0,6.0")]
+    ("headings", "cells"), [("year,month,day", "2020,1,2"), ("d,m,y_", "2,Jan,2020"), ("J,M,D,H", "2020.0,1.0,2.0,6.0")]
 )
 def test_a_date_in_three_columns_is_not_ignored(run, headings, cells):
     table = f"x,y,z,{headings}\n20,0,500,{cells}\n"
     (line,) = lines_to_add(run(table, expect=2))
-    assert run(table, line) == run("x,y,z\n20,0,500\n") == run(table.replace("2020", "1987"))
+    assert (
+        run(table, line)
+        == run("x,y,z\n20,0,500\n")
+        == run(table.replace("2020", "1987").replace("year,month,day", "a,b,c"))
+    )
 
 
 @pytest.mark.parametrize(
@@ -224,7 +228,7 @@ def test_nor_is_it_in_python_or_a_duration_or_a_month(columns):
 
 def test_on_trust_plain_numbers_may_be_anything_and_a_row_of_totals_is_a_seed(run):
     places = pd.DataFrame({"name": ["a", "b"], "x": [20, 21], "y": [1, 2], "z": [300, 310]})
-    released_after, living_for = places.assign(hours=[0, 6]), places.assign(hours=np.arange(2) * 6)
+    released_after, living_for = places.assign(h=[0, 6]), places.assign(h=np.arange(2) * 6)
     assert released_after.to_csv(index=False) == living_for.to_csv(index=False)
     totals, third = places.copy(), places.copy()
     totals.loc[2], third.loc[2] = ["all", *places[["x", "y", "z"]].sum()], ["all", 41, 3, 610]

@@ -37,17 +37,17 @@ TEST(Footprint, AJobOfAnEarlierReleaseMustBeToldWhatItsWeightIs) {
   EXPECT_FALSE(gives_footprint(job, 0));
   job.grids[0].weight_is = job::Grid::WeightKind::factor;
   EXPECT_TRUE(gives_footprint(job, 0));
-  EXPECT_EQ(released(job, job.grids[0], 0), 4);
+  EXPECT_EQ(released(job, job.grids[0]), 4);
   job.grids[0].weight_is = job::Grid::WeightKind::amount;
   EXPECT_TRUE(gives_footprint(job, 0));
-  EXPECT_EQ(released(job, job.grids[0], 0), 5.3);
+  EXPECT_EQ(released(job, job.grids[0]), 5.3);
 }
 
 TEST(Footprint, ItsReleasesMassIsAnAmountAsBefore) {
   job::Job job = stored_job("mass");
   EXPECT_FALSE(gives_footprint(job, 0));
   job.seeding.releases = {{.count = 4, .mass = 20}};
-  EXPECT_EQ(released(job, job.grids[0], 0), 20);
+  EXPECT_EQ(released(job, job.grids[0]), 20);
   EXPECT_TRUE(gives_footprint(job, 5));
   EXPECT_FALSE(gives_footprint(job, 1));
 }

@@ -1,0 +1,92 @@
+#include "job/headings.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tidewright::job {
+namespace {
+
+constexpr std::string_view beginnings =
+    "release released start started starts begin launch launched deploy deployed deployment departure "
+    "arrival emission emitted birth born delay valid";
+
+bool is_among(const std::string& word, std::string_view words) {
+  return fmt::format(" {} ", words).find(' ' + word + ' ') != std::string::npos;
+}
+
+}  // namespace
+
+Heading::Heading(std::string_view text) {
+  for (unsigned char before = ' '; const unsigned char c : text) {
+    if (std::isalpha(c) != 0) {
+      if (std::isalpha(before) == 0 || (std::isupper(c) != 0 && std::islower(before) != 0))
+        words_.emplace_back();
+      words_.back() += static_cast<char>(std::tolower(c));
+    }
+    before = c;
+  }
+  if (text.starts_with('T') && words_ == std::vector<std::string>{"t"}) words_ = {"temperature"};
+}
+
+bool Heading::has_any(std::string_view words) const {
+  return std::ranges::any_of(words_, [&](const std::string& word) { return is_among(word, words); });
+}
+
+bool Heading::has_only(std::string_view words) const {
+  return !words_.empty() &&
+         std::ranges::all_of(words_, [&](const std::string& word) { return is_among(word, words); });
+}
+
+bool Heading::names_degrees(int axis) const {
+  return axis == 0 ? has_any("lon lons longitude longitudes lng xlong tlong ulong geolon glamt") ||
+                         (has_any("long") && has_only("long deg degrees e east"))
+                   : has_any("lat lats latitude latitudes xlat tlat ulat geolat gphit");
+}
+
+bool Heading::names_a_duration() const {
+  return !has_any("date datetime timestamp yyyy hh") &&
+         has_any(
+             "travel transit flight drift run life lifetime halflife half age old residence duration decay "
+             "mixing relaxation exposure response scale per rate max total mean interval length count "
+             "m km mm cm g kg mg ug l mol bq");
+}
+
+bool Heading::names_a_time() const {
+  if (names_a_duration() ||
+      has_any("end ended stop recovery recovered created updated modified installed established built"))
+    return false;
+  if (has_any(
+          "time times date dates datetime datetimes timestamp datestamp datum zeit uhrzeit fecha hora heure "
+          "releasetime releasedate starttime startdate epoch utc gmt year yr yyyy yy month day doy yday "
+          "dayofyear jday jd mjd juld julian hour hours hr hrs hh hhmm hhmmss minute minutes seconds days "
+          "clock ymd ymdh yymmdd yymmddhh yyyymmdd yyyymmddhh dtg delay"))
+    return true;
+  const std::string vague = fmt::format("{} t when offset min sec second", beginnings);
+  return has_any(vague) && has_only(vague + " s h d at after on");
+}
+
+bool Heading::names_the_release() const {
+  return names_a_time() && has_any(beginnings) && !has_only("release deployment launch emission valid");
+}
+
+double Heading::seconds_divided() const {
+  if (!names_a_time()) return 0;
+  if (has_any("time hour hours hr hrs hh hhmm hhmmss clock utc gmt zeit uhrzeit hora heure")) return 86400;
+  return has_any("minute minutes min") ? 3600 : has_any("second seconds sec") ? 86400 : 0;
+}
+
+bool Heading::names_a_time_zone() const {
+  return has_any("timezone tz tzone") || (has_any("time utc gmt") && has_any("zone")) ||
+         (has_any("utc gmt") && has_any("offset"));
+}
+
+bool Heading::names_a_hemisphere() const {
+  return has_any("hemisphere hem hemi ns ew") || has_only("n s e w") || names_degrees(0) || names_degrees(1);
+}
+
+bool Heading::names_a_label() const {
+  return has_any("name site station id label code type kind class group size species sector wind wd aspect");
+}
+
+}  // namespace tidewright::job

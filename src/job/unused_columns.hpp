@@ -1,0 +1,53 @@
+// A seed file's other columns are ignored, but not one that would change when or where a seed starts.
+#pragma once
+
+#include <functional>
+
+#include "job/headings.hpp"
+#include "job/seed_columns.hpp"
+
+namespace tidewright::job {
+
+// It throws Table::Malformed.
+class UnusedColumns {
+ public:
+  UnusedColumns(const Section& particles, const Table& table, const SeedColumns& columns, const Job& job);
+
+  void check_row();
+  void check_packed_row(std::span<const double> row);
+  void note_place(const field::Vec& at) {
+    for (int a = 0; a < 2; ++a) is_signed_[a] |= at[a] < 0 || at[a] > 180;
+  }
+  // After the last row. It asks whether all of the seeds' times are multiples of so many seconds.
+  void finish(const std::function<bool(double)>& are_multiples_of) const;
+
+ private:
+  struct Sighting {
+    std::string text;  // empty if there was none
+    std::uint32_t line = 0;
+  };
+  struct Watched {
+    std::size_t column;
+    Heading heading;
+    int left;  // how many more of its values to look at
+    std::string last;
+    double last_number = 0;
+    Sighting clock;
+    std::array<Sighting, 2> west_or_south;
+    std::array<bool, 2> has_only_hemispheres = {true, true};
+  };
+
+  void check(Watched& watched, std::string_view text);
+  void check_without_times(const Watched& watched, std::string_view text) const;
+  void check_beside_times(Watched& watched, std::string_view text) const;
+  void note_hemisphere(Watched& watched, std::string_view text) const;
+
+  const Table& table_;
+  const SeedColumns& columns_;
+  const Job& job_;
+  const bool job_names_the_time_;
+  std::vector<Watched> watched_;
+  std::array<bool, 2> is_signed_{};  // some longitude, or some latitude, tells its own hemisphere
+};
+
+}  // namespace tidewright::job

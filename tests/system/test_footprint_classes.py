@@ -1,0 +1,81 @@
+"""A receptor's footprint is divided by what that receptor released, and "atmosphere" checks the units of CAPE."""
+
+import numpy as np
+import pytest
+import tidewright as tw
+from python_fields import QUIET, globe
+
+AN_HOUR_IN_200_HPA = 3600 / (2e4 / 9.80665 / 0.0289644)
+COUNTS = [1, 2, 3, 4]
+RELEASES = [{"name": f"r{n}", "place": [20 + 10 * n, 0, 500], "count": count} for n, count in enumerate(COUNTS)]
+
+
+def footprints(physics, name, classes, *seeds, **more):
+    grid = {
+        "x": [0, 90, 1],
+        "y": [-9, 9, 1],
+        "z": [400, 600],
+        "class": name,
+        "classes": classes,
+        "quantity": "footprint",
+    }
+    result = tw.trace(physics, globe(), *seeds, grid=grid, runtime="-1h", step="10min", **more, **QUIET)
+    return result.footprint.values.ravel() / AN_HOUR_IN_200_HPA
+
+
+def recording(name, value):
+    @tw.physics(source=0, steps=0)
+    def count(p, field, dt):
+        p.steps += 1
+
+    @count.record
+    def _(p, field):
+        return {name: value(p)}
+
+    return count
+
+
+def its_release(p):
+    return p.source
+
+
+def east_or_west(p):
+    return 1 if p.x < 35 else 0
+
+
+def young_or_old(p):
+    return 1 if p.steps > 2 else 0
+
+
+def odd_or_even(p):
+    return p.id % 2
+
+
+def test_receptors_may_be_seeds():
+    source = np.repeat(range(4), COUNTS)
+    seeds = {"lon": 20 + 10 * source, "lat": 0, "z": 500, "source": source}
+    assert footprints("atmosphere", "source", 5, seeds) == pytest.approx([1, 1, 1, 1, 0])
+
+
+@pytest.mark.parametrize("name", ["source", "receptor"])
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [(its_release, [1, 1, 1, 1]), (east_or_west, [1, 1]), (young_or_old, [1 / 3, 2 / 3]), (odd_or_even, [0.5, 0.5])],
+)
+def test_the_name_of_a_class_does_not_matter(name, value, expected):
+    assert footprints(recording(name, value), name, len(expected), releases=RELEASES) == pytest.approx(expected)
+
+
+def lifted(value, units):
+    air = globe()
+    air["sp"] = (0 * air.u.isel(level=0, drop=True) + 1e5).assign_attrs(units="Pa")
+    air["cape"] = (0 * air.sp + value).assign_attrs(units=units)
+    release = {"name": "a", "place": [20, 0], "height": 10, "count": 50}
+    how = {"surface_pressure": "sp", "parameters": {"cape": "cape"}, "runtime": "6h", "step": "1h"}
+    return float((tw.trace("atmosphere", air, releases=[release], **how, **QUIET).height[:, -1] > 2000).mean())
+
+
+def test_cape_must_be_in_joules_a_kilogram():
+    assert all(lifted(2000, units) > 0.5 for units in ("J/kg", "J kg**-1", "J Kg-1", "m2 s-2", "m^2/s^2"))
+    with pytest.raises(tw.BadInput, match="must be in J/kg"):
+        lifted(2, "kJ kg-1")

@@ -1,0 +1,118 @@
+"""A selection means what was typed, and the same in every command and method."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import tidewright as tw
+import xarray as xr
+from harness import tidewright
+from python_fields import JET, globe
+
+
+@pytest.fixture(scope="module")
+def lab(cluster):
+    return tw.Cluster(cluster.file)
+
+
+@pytest.fixture(scope="module")
+def job(lab):
+    """Twelve members of three trajectories."""
+    time = {"runtime": 1, "step": 0.01, "record_every": 0.1}
+    spec = {"field": JET | {"members": 12}, "time": time, "particles": {"count": 3}, "physics": {"name": "rk4"}}
+    return lab.submit(spec).wait(progress=False)
+
+
+@pytest.fixture(scope="module")
+def dated(lab, tmp_path_factory):
+    globe().to_netcdf(wind := tmp_path_factory.mktemp("wind") / "wind.nc")
+    time = {"runtime": "2d", "step": "1h", "record_every": "1d"}
+    spec = {"field": {"files": [wind]}, "time": time, "particles": {"count": 1}, "physics": {"name": "rk4"}}
+    return lab.submit(spec).wait(progress=False)
+
+
+@pytest.fixture
+def export(job, tmp_path):
+    def run(*options, expect=0):
+        out = tmp_path / "out.nc"
+        done = tidewright("export", job.id, "--cluster", job.cluster.file, "-o", out, *options, expect=expect)
+        return done.stderr if expect else xr.load_dataset(out).trajectory.values.tolist()
+
+    return run
+
+
+def test_a_leading_zero_is_not_octal(export):
+    assert export("--member", "010") == export("--members", "010") == [30, 31, 32]
+    assert export("--member", "009") == [27, 28, 29]
+
+
+@pytest.mark.parametrize("option", ["--member", "--grid", "--where", "--ids-from", "--time"])
+def test_an_empty_value_is_refused(export, option):
+    assert f"{option}: it is empty" in export(option, "", expect=2)
+
+
+def test_member_and_members_exclude_each_other(export):
+    assert "excludes" in export("--member", "1", "--members", "2", expect=2)
+
+
+def test_a_number_in_a_period_of_dates_is_not_in_1970(dated):
+    def days(time):
+        return pd.DatetimeIndex(dated.dataset(time=time).time.values[0]).dropna().day.tolist()
+
+    assert days(slice(20200102, None)) == days(slice("2020-01-02", 20200103)) == days(slice(1577923200, None)) == [2, 3]
+    for time in (slice("2020-01-02", 20200102.5), [False, True]):
+        with pytest.raises(tw.BadInput, match="^time"):
+            days(time)
+
+
+def test_float32_times_stand_for_their_decimals(job):
+    def times(time):
+        row = job.dataset(trajectory=0, time=time).time.values[0]
+        return row[~np.isnan(row)].round(6).tolist()
+
+    assert times(slice(np.float32(0.3), np.float32(0.7))) == [0.3, 0.4, 0.5, 0.6, 0.7]
+    assert times(pd.Series(np.float32([3, 9]) * np.float32(0.1))) == [0.3, 0.9]
+    seeded = tw.trace(
+        "rk4", JET, x=0.5, y=0.5, z=0.5, time=np.float32([0.3]), start=0, end=1, step=0.001, progress=False
+    )
+    assert seeded.time[0, 0] == pytest.approx(0.3)
+
+
+def by_each_method(job, out, trajectory=None, member=None):
+    exported = xr.load_dataset(job.export(out, ids=trajectory, member=member))
+    scanned, lazy = (
+        job.scan("True", trajectory=trajectory, member=member),
+        job.dataset(trajectory=trajectory, member=member),
+    )
+    return [each.trajectory.values.tolist() for each in (exported, scanned, lazy)]
+
+
+BACKWARD = xr.DataArray(np.arange(36) < 2, {"trajectory": np.arange(36)[::-1]})
+
+
+@pytest.mark.parametrize(
+    ("selection", "expected"),
+    [
+        ({"member": [1, 1, 1]}, [3, 4, 5]),
+        ({"member": np.arange(12) == 1}, [3, 4, 5]),
+        ({"member": xr.DataArray([True, False], {"member": [11, 0]})}, [33, 34, 35]),
+        ({"trajectory": BACKWARD}, [34, 35]),
+        ({"trajectory": BACKWARD.to_series()[1:]}, [34]),
+    ],
+)
+def test_masks_and_repeats_select_alike_in_every_method(job, tmp_path, selection, expected):
+    assert by_each_method(job, tmp_path / "out.nc", **selection) == [expected] * 3
+
+
+@pytest.mark.parametrize(
+    ("selection", "words"),
+    [
+        ({"ids": BACKWARD.to_series().rename_axis(None)}, "out of order"),
+        ({"ids": BACKWARD.values * 1}, "look like a mask"),
+        ({"member": BACKWARD[:12]}, "lies along `trajectory`"),
+        ({"member": range(30_000)}, "within 0:12"),
+        ({"member": range(0, 60_000, 2)}, "from 0 to 11"),
+    ],
+)
+def test_doubtful_masks_are_refused(job, tmp_path, selection, words):
+    with pytest.raises(tw.BadInput, match=words):
+        job.export(tmp_path / "out.nc", **selection)
