@@ -42,15 +42,16 @@ struct Member {
   std::uint32_t absences = 0;  // so that a node can tell that it was given up on, however briefly
   std::string zone;  // hosts that may fail together, such as a rack. Without one, its host is its zone
   Service service = Service::serving;
-  bool is_unseated = false;       // it is absent, and seems to have gone for good
-  bool has_useless_disk = false;  // it has been full, failing or hung for some seconds
+  bool is_unseated = false;          // it is absent, and seems to have gone for good
+  bool has_useless_disk = false;     // it has been full, failing or hung for some seconds
+  std::uint64_t service_serial = 0;  // rises whenever its service is set, even across a new registry
 
   // Its absence would be a fault.
   bool is_expected() const { return standing != Standing::absent || service == Service::serving; }
   bool operator==(const Member&) const = default;
   void serialize(auto& archive) {
     archive(address, host, disk, incarnation, threads, field_memory_bytes, standing, particle_memory_bytes,
-            absences, zone, service, is_unseated, has_useless_disk);
+            absences, zone, service, is_unseated, has_useless_disk, service_serial);
   }
 };
 

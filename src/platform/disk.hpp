@@ -17,7 +17,9 @@ class Disk {
   struct File {
     std::string name;
     std::uint64_t size = 0;
+    std::uint64_t edition = 0;  // another one, once the file has been changed or replaced
   };
+  static constexpr std::uint64_t unshared_bytes_max = 64 * MiB;
   template <class T = void>
   using Done = std::function<void(Result<T>)>;
 
@@ -28,6 +30,7 @@ class Disk {
   // Makes the next read of these synced bytes come from the device, and not from a cache.
   virtual void uncache(const std::string& /*name*/, std::uint64_t /*offset*/, std::size_t /*size*/) {}
   // Creates the file if need be. After an error any part of `bytes` may have been written.
+  // Hard links to the file do not see it, unless the file has over `unshared_bytes_max`.
   virtual void append(const std::string& name, SharedView bytes, Done<> done) = 0;
   // Makes the file's name and earlier appends survive a power loss. After an error those appends
   // may be lost even if a later sync succeeds, and even though they can still be read.

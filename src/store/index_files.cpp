@@ -54,7 +54,7 @@ void IndexFiles::load(const Log::Listing& listing, std::function<void(Findings::
                       std::function<void()> done) {
   found_ = std::move(found);
   loaded_ = std::move(done);
-  for (const auto& [name, size] : listing) {
+  for (const auto& [name, size, edition] : listing) {
     if (const std::optional<std::string> log = log_of(name, log_); log && log_.files().contains(*log)) {
       unloaded_.push_back({*log, size});
       indexes_[*log].exists = true;
@@ -76,7 +76,7 @@ void IndexFiles::load_page(std::uint64_t offset) {
 }
 
 void IndexFiles::take_page(std::uint64_t end, const Result<Bytes>& bytes) {
-  const auto [log, index_size] = unloaded_.back();
+  const auto [log, index_size, edition] = unloaded_.back();
   const Result<ByteView> content = bytes.and_then(stored::unwrap);
   const auto file = log_.files().find(log);
   std::optional<Page> page =
@@ -104,7 +104,7 @@ void IndexFiles::update(const Log::Listing& listing) {
   if (writing_) return;
   std::erase_if(indexes_, [this](const auto& index) { return !log_.files().contains(index.first); });
   std::set<std::string> listed;
-  for (const auto& [name, size] : listing) {
+  for (const auto& [name, size, edition] : listing) {
     const std::optional<std::string> log = log_of(name, log_);
     if (log && indexes_.contains(*log) && indexes_.at(*log).exists)
       listed.insert(*log);
@@ -129,7 +129,7 @@ void IndexFiles::write_next() {
   while (!unwritten_.empty() && !log_.files().contains(unwritten_.back().name)) unwritten_.pop_back();
   writing_ = !unwritten_.empty();
   if (!writing_) return;
-  const auto [log, size] = std::move(unwritten_.back());
+  const auto [log, size, edition] = std::move(unwritten_.back());
   unwritten_.pop_back();
   write_page(log, size, {log_.files().at(log).job});
 }

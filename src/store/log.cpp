@@ -72,7 +72,7 @@ void Log::adopt(const std::vector<platform::Disk::File>& found) {
   std::uint64_t room_bytes = platform_.disk.free_bytes();
   // Files that are out of sight now may come back, and must not find their names taken.
   next_number_ = static_cast<std::uint64_t>(std::clamp(platform_.clock.calendar_seconds(), 0.0, 1e12) * 1000);
-  for (const auto& [name, size] : found) {
+  for (const auto& [name, size, edition] : found) {
     room_bytes += size;
     const std::uint64_t id = hex_at(name, 0);
     if (format_named_by(name)) disk_ = std::min(id, disk_.value_or(id));

@@ -53,10 +53,11 @@ struct Deed {
   void serialize(auto& archive) { archive(definition, record, stamp); }
 };
 
-// How much of a deed is synced on a disk.
+// How much of a deed is on a disk. One that is doubted may be read, but is not known to be durable.
 struct Filed {
   bool defined = false;
   Stamp stamp;
+  bool doubted = false;
 
   bool operator==(const Filed&) const = default;
 };

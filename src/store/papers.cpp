@@ -6,6 +6,7 @@ namespace tidewright::store {
 namespace {
 
 constexpr std::uint64_t file_bytes_max = 64 * MiB;  // a sound one has a tenth of that at most
+static_assert(file_bytes_max <= platform::Disk::unshared_bytes_max);
 constexpr std::size_t unwritten_bytes_max = 16 * MiB;
 constexpr std::size_t reads_max = 8;
 constexpr std::size_t sector_bytes = 4 * KiB;
@@ -38,6 +39,10 @@ void read_file(platform::Disk& disk, const std::string& name, const Salvaged& do
   });
 }
 
+bool has_lost(const Filed& before, const Filed& now) {
+  return (before.defined && !now.defined) || now.stamp.rank < before.stamp.rank;
+}
+
 }  // namespace
 
 Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed)
@@ -50,7 +55,7 @@ Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std
 void Papers::on_listing(const Log::Listing& listing) {
   std::set<JobId> there;
   burials_listed_size_ = 0;
-  for (const auto& [name, size] : listing) {
+  for (const auto& [name, size, edition] : listing) {
     if (name == burials_name) burials_listed_size_ = size;
     const std::optional<JobId> named = deed_named_by(name);
     if (!named) continue;
@@ -65,6 +70,8 @@ void Papers::on_listing(const Log::Listing& listing) {
   std::erase_if(sizes_, [&](const auto& file) { return !there.contains(file.first); });
   std::erase_if(flawed_, [&](JobId job) { return !there.contains(job); });
   if (std::erase_if(filed_, [&](const auto& file) { return !there.contains(file.first); }) > 0) changed_();
+  for (const JobId job : unsure_)
+    if (filed_.contains(job) && filed_.at(job).doubted) unwritten_.try_emplace(job);
   burials_unread_ |= burials_size_ != burials_listed_size_;
   burials_due_ = true;
 
@@ -79,10 +86,23 @@ void Papers::on_listing(const Log::Listing& listing) {
 }
 
 void Papers::check(JobId job) {
-  const auto file = sizes_.find(job);
-  if (file == sizes_.end()) return;
-  platform_.disk.uncache(deed_name(job), 0, file->second);
+  if (!sizes_.contains(job)) return;
   unread_.insert(job);
+  next();
+}
+
+// Damage comes in runs.
+void Papers::check_all() {
+  if (std::exchange(checking_all_, true)) return;
+  for (const auto& [job, size] : sizes_) unread_.insert(job);
+}
+
+void Papers::set_disk_counts(bool counts) {
+  if (std::exchange(disk_counts_, counts) == counts) return;
+  for (auto& [job, filed] : filed_) {
+    filed.doubted = true;
+    if (counts) unread_.insert(job);
+  }
   next();
 }
 
@@ -118,6 +138,7 @@ void Papers::next() {
     } else if (!std::exchange(loaded_, true)) {
       changed_();
     } else {
+      checking_all_ = false;
       return;
     }
   }
@@ -179,19 +200,40 @@ void Papers::load(JobId job) {
       sizes_.try_emplace(job);
       flawed_.insert(job);
     }
-    const Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
+    Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
     const bool is_news = !filed_.contains(job) || filed_.at(job) != found;
-    set(job, is_news && unsure_.contains(job) ? Filed() : found);
+    if (filed_.contains(job) && has_lost(filed_.at(job), found)) check_all();
+    found.doubted = found != Filed() && is_news && unsure_.contains(job);
+    set(job, found);
     finish();
   };
-  const auto read = [this, job, take](const Result<>&) { read_file(platform_.disk, deed_name(job), take); };
+  const auto read = [this, job, take](const Result<>& synced) {
+    if (!synced) unsure_.insert(job);
+    // The cache may still have pages whose sync failed in an earlier process.
+    platform_.disk.uncache(deed_name(job), 0, file_bytes_max);
+    read_file(platform_.disk, deed_name(job), take);
+  };
   if (sizes_.contains(job) && !flawed_.contains(job)) return read({});
   platform_.disk.sync(deed_name(job), read);  // it may be a copy that someone has just put back
 }
 
 void Papers::write(JobId job, Deed deed) {
   if (buried_.contains(job)) return;
-  Filed filed = filed_.contains(job) ? filed_.at(job) : Filed();
+  const Filed filed = filed_.contains(job) ? filed_.at(job) : Filed();
+  if (!filed.doubted) return add_pages(job, std::move(deed), filed);
+  if (!disk_counts_ || !has_room(deed.bytes())) return;
+  // No later sync saves what an earlier one failed to, so all that the file says is written again.
+  busy_ = true;
+  read_file(platform_.disk, deed_name(job), [this, job, deed = std::move(deed)](const Salvage& got) {
+    Deed all = deed_file_in(got.bytes, job, cluster_).deed;
+    merge(all, deed);
+    busy_ = false;
+    add_pages(job, std::move(all), {});
+    next();
+  });
+}
+
+void Papers::add_pages(JobId job, Deed deed, Filed filed) {
   Bytes pages = pages_to_add(std::move(deed), filed, job, cluster_);
   const std::uint64_t size = pages.size() + (sizes_.contains(job) ? sizes_.at(job) : 0);
   if (pages.empty() || size > file_bytes_max || !has_room(pages.size())) return;
@@ -227,6 +269,7 @@ void Papers::append(const std::string& name, Bytes bytes, std::function<void(boo
 
 void Papers::set(JobId job, Filed filed) {
   if (buried_.contains(job) && sizes_.contains(job)) unwanted_.insert(job);
+  filed.doubted |= filed != Filed() && !disk_counts_;
   if (filed == (filed_.contains(job) ? filed_.at(job) : Filed())) return;
   filed_[job] = filed;
   if (filed == Filed()) filed_.erase(job);

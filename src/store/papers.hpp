@@ -19,6 +19,9 @@ class Papers {
   const std::map<JobId, Filed>& filed() const { return filed_; }
   const std::set<JobId>& buried() const { return buried_; }
   bool has_noted_burials() const { return unrecorded_.empty(); }
+  bool may_have(JobId job) const { return filed_.contains(job) || flawed_.contains(job); }
+  // While it does not, every deed is doubted. Each stays so until it has been read again.
+  void set_disk_counts(bool counts);
 
   // Best effort: it has worked when filed() says so. A record never replaces one of a higher rank.
   void file(JobId job, Deed deed);
@@ -38,6 +41,8 @@ class Papers {
   void write_burials();
   void load(JobId job);
   void write(JobId job, Deed deed);
+  void add_pages(JobId job, Deed deed, Filed filed);
+  void check_all();
   void remove(JobId job);
   void append(const std::string& name, Bytes bytes, std::function<void(bool)> done);
   void set(JobId job, Filed filed);
@@ -50,7 +55,7 @@ class Papers {
   Later later_;
 
   // One thing is done at a time, reads for others apart.
-  bool listed_ = false, loaded_ = false, busy_ = false;
+  bool listed_ = false, loaded_ = false, busy_ = false, checking_all_ = false, disk_counts_ = true;
   std::map<JobId, Filed> filed_;
   std::map<JobId, std::uint64_t> sizes_;  // of the files, as last read or written
   std::set<JobId> unread_, unwanted_;

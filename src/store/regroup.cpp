@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/drain_notes.hpp"
 #include "store/log.hpp"
 #include "store/paper_files.hpp"
 #include "store/seeds.hpp"
@@ -23,7 +24,7 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
     const auto files = folder->list();
     TW_TRY(files);
     Listed& listed = all.emplace_back(Listed{folder});
-    for (const auto& [name, size] : *files) {
+    for (const auto& [name, size, edition] : *files) {
       listed.names.insert(name);
       listed.bytes += size;
       if (const auto job = deed_named_by(name)) listed.deeds.insert(*job);
@@ -54,6 +55,21 @@ Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t stayin
     if (!news.empty()) TW_TRY(listed.folder->append(burials_name, burial_lines(news, cluster)));
   }
   return buried;
+}
+
+Result<> spread_drains(std::span<Listed> all, std::size_t staying, ClusterId cluster) {
+  Drains latest;
+  std::vector<Drains> noted;
+  for (const Listed& listed : all) {
+    const Result<Bytes> bytes = read_if_there(listed, drains_name);
+    TW_TRY(bytes);
+    merge(latest, noted.emplace_back(drains_in(*bytes, cluster)));
+  }
+  for (std::size_t index = 0; index < staying; ++index) {
+    const Drains news = merge(noted[index], latest);
+    if (!news.empty()) TW_TRY(all[index].folder->append(drains_name, drain_lines(news, cluster)));
+  }
+  return {};
 }
 
 Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, ClusterId cluster) {
@@ -98,7 +114,7 @@ Result<> empty_into(const Listed& from, Listed& to) {
   }
   to.bytes += from.bytes;
   for (const std::string& name : from.names) {
-    if (name == burials_name || deed_named_by(name) || format_named_by(name))
+    if (name == burials_name || name == drains_name || deed_named_by(name) || format_named_by(name))
       TW_TRY(from.folder->remove(name));
   }
   return {};
@@ -129,6 +145,7 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster) {
   TW_TRY(list_into(all, leaving));
   const Result<std::set<JobId>> buried = spread_burials(all, staying.size(), cluster);
   TW_TRY(buried);
+  TW_TRY(spread_drains(all, staying.size(), cluster));
   std::set<JobId> jobs;
   for (const Listed& listed : all)
     std::ranges::set_difference(listed.deeds, *buried, std::inserter(jobs, jobs.end()));

@@ -25,9 +25,9 @@ using IdleFolders = std::span<IdleFolder* const>;
 // Bad input if one holds a job of another cluster.
 Result<> check_owner(IdleFolders folders, ClusterId cluster);
 
-// Tells those that stay of every deletion and every job's end that any folder knows of, so that an old copy
-// among them has caught up before its node starts. Then gives them the chunks of those that leave.
-// It may be stopped anywhere, and begun again with the folders in any roles.
+// Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that
+// an old copy among them has caught up before its node starts. Then gives them the chunks of those that
+// leave. It may be stopped anywhere, and begun again with the folders in any roles.
 Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster);
 
 }  // namespace tidewright::store

@@ -176,7 +176,7 @@ void Remakes::sweep() {
 
 void Remakes::on_listing(const Log::Listing& listing) {
   sweep();
-  for (const auto& [name, size] : listing) {
+  for (const auto& [name, size, edition] : listing) {
     std::uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number, 16);
     if (name.ends_with(".remade") && name == spool_name(number) &&

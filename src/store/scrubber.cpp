@@ -31,7 +31,7 @@ void Scrubber::rest() { alarm_->set(std::exchange(hurried_, false) ? 0s : interv
 void Scrubber::wake() {
   if (!shelf_.log().disk()) return rest();
   credit_bytes_ = std::min(credit_bytes_ + bytes_each_interval, bytes_each_interval);
-  shelf_.audit([this](const auto&) {
+  shelf_.audit([this] {
     const auto& entries = shelf_.inventory().entries();
     if (entries.lower_bound(next_) == entries.end()) next_ = {};
     read_next();

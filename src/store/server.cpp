@@ -68,40 +68,46 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
 void Server::serve(platform::Peer from, const Verify& request) {
   if (verifying_ || !shelf_.checked()) return void(send(network_, from, Busy{request.id}));
   verifying_ = true;
-  shelf_.audit([this, from, request](std::map<JobId, std::uint32_t> lost) {
-    Verified report{.id = request.id, .disk = *shelf_.log().disk(), .damaged = lost[request.from.job]};
+  const JobId job = request.from.job;
+  // What is found from now on is this verification's, even if the shelf is the first to read it.
+  if (std::exchange(put_off_, {}) != std::pair(from, job) && request.from == ChunkKey{job})
+    shelf_.take_losses(job);
+  shelf_.audit([this, from, request, job] {
+    if (shelf_.has_unseen_file(job)) {
+      verifying_ = false;
+      put_off_ = {from, job};
+      return void(send(network_, from, Busy{request.id}));
+    }
+    Verified report{.id = request.id, .disk = *shelf_.log().disk()};
     // All leave the cache before the first is read: small chunks share pages, which are then read once.
     std::deque<ChunkKey> keys;
-    const auto& entries = shelf_.inventory().entries();
-    auto held = entries.lower_bound(request.from);
-    const auto more = [&] { return held != entries.end() && held->first.job == request.from.job; };
-    for (std::size_t bytes = 0; more() && bytes < verified_bytes_each_reply; ++held) {
+    const auto* held = shelf_.synced_from(request.from);
+    const auto more = [&] { return held != nullptr && held->first.job == job; };
+    for (std::size_t bytes = 0; more() && bytes < verified_bytes_each_reply;
+         held = shelf_.synced_from({job, held->first.shard, held->first.leg + 1})) {
       bytes += std::max<std::size_t>(held->second.bytes, 8 * read_cost_bytes_min);
       keys.push_back(held->first);
       shelf_.uncache(held->first);
     }
     if (more()) report.next = held->first;
-    verify_next(from, std::move(keys), std::move(report));
+    verify_next(from, job, std::move(keys), std::move(report));
   });
 }
 
-void Server::verify_next(platform::Peer to, std::deque<ChunkKey> keys, Verified report) {
-  // One that has left the inventory meanwhile was deleted, or found damaged by another reader.
-  while (!keys.empty() && shelf_.inventory().find(keys.front()) == nullptr) keys.pop_front();
+void Server::verify_next(platform::Peer to, JobId job, std::deque<ChunkKey> keys, Verified report) {
+  // One that has gone meanwhile was deleted, or found damaged by another reader.
+  while (!keys.empty() && !shelf_.is_synced(keys.front())) keys.pop_front();
   if (keys.empty()) {
     verifying_ = false;
+    report.damaged = shelf_.take_losses(job);
     return void(send(network_, to, std::move(report)));
   }
   const ChunkKey key = keys.front();
   keys.pop_front();
-  shelf_.read(key, [this, to, key, keys = std::move(keys),
+  shelf_.read(key, [this, to, job, key, keys = std::move(keys),
                     report = std::move(report)](std::optional<Bytes> chunk) mutable {
-    if (chunk) {
-      report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
-    } else {
-      ++report.damaged;
-    }
-    verify_next(to, std::move(keys), std::move(report));
+    if (chunk) report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
+    verify_next(to, job, std::move(keys), std::move(report));
   });
 }
 

@@ -15,12 +15,13 @@ class Server {
 
  private:
   bool swamped(platform::Peer peer) const;
-  void verify_next(platform::Peer to, std::deque<ChunkKey> keys, Verified report);
+  void verify_next(platform::Peer to, JobId job, std::deque<ChunkKey> keys, Verified report);
 
   platform::Network& network_;
   Shelf& shelf_;
   std::size_t reading_bytes_ = 0;
   bool verifying_ = false;
+  std::pair<platform::Peer, JobId> put_off_;  // the verification that waits for a scan
 };
 
 }  // namespace tidewright::store

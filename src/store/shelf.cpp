@@ -15,7 +15,6 @@ constexpr auto stalled_after = 2s;
 constexpr auto rewrite_interval = 3s;
 // Scanning a file again takes at most this share of the time, and less and less if it is only found damaged.
 constexpr int rest_for_each_scan = 20;
-constexpr auto rest_min = 2s;
 constexpr std::uint32_t doublings_max = 12;
 // Long enough for every home to hear that the job is gone.
 constexpr auto erased_jobs_refused_for = 10s;
@@ -58,7 +57,7 @@ void Shelf::withdraw_offers(const std::string& name) {
   const auto& entries = unsynced_.entries();
   for (auto next = entries.lower_bound({job}); next != entries.end() && next->first.job == job;) {
     const auto held = next++;
-    if (held->second.place.file == name) unsynced_.remove(held->first);
+    if (held->second.place.file == name && !doubted_.contains(held->first)) unsynced_.remove(held->first);
   }
 }
 
@@ -100,7 +99,8 @@ void Shelf::recover_next() {
   while (!unwritten_.empty()) {
     const ChunkKey key = unwritten_.back();
     unwritten_.pop_back();
-    if (const Entry* entry = unsynced_.find(key)) return rewrite(key, *entry);
+    if (const Entry* entry = unsynced_.find(key); entry != nullptr && !doubted_.contains(key))
+      return rewrite(key, *entry);
   }
   while (!unscanned_.empty()) {
     const std::string name = std::move(unscanned_.back());
@@ -110,8 +110,11 @@ void Shelf::recover_next() {
       continue;
     }
     const platform::Instant began = platform_.clock.now();
-    return scan_log(platform_.disk, name, log_.files().at(name).size, [this, name, began](Findings findings) {
+    const std::uint64_t size = log_.files().at(name).size;
+    if (checked_) platform_.disk.uncache(name, 0, size);
+    return scan_log(platform_.disk, name, size, [this, name, size, began](Findings findings) {
       withdraw_offers(name);
+      if (checked_) doubt_missed(name, size, findings);
       if (log_.files().contains(name)) take(name, std::move(findings), platform_.clock.now() - began);
       recover_next();
     });
@@ -126,6 +129,8 @@ void Shelf::recover_next() {
 void Shelf::take(const std::string& name, Findings findings, platform::Duration took) {
   const std::size_t held = inventory_.entries().size();
   for (auto& [key, entry] : findings.synced | std::views::reverse) {
+    note_twin(key, name);
+    if (doubted_.contains(key)) continue;  // perhaps only since the scan passed it
     // Of two runs' chunks under one key, the one that the next leg was begun from.
     const Entry *rival = inventory_.find(key), *next = inventory_.find({key.job, key.shard, key.leg + 1});
     if (rival != nullptr && next != nullptr && rival->tally != entry.tally &&
@@ -135,6 +140,8 @@ void Shelf::take(const std::string& name, Findings findings, platform::Duration 
     inventory_.add(key, std::move(entry));
   }
   for (auto& [key, entry] : findings.unmarked) {
+    note_twin(key, name);
+    if (doubted_.contains(key)) continue;
     if (const Entry* other = unsynced_.find(key); other != nullptr && offered_.contains(other->place.file))
       unsynced_.remove(key);
     if (readable(key) != nullptr) continue;
@@ -147,6 +154,8 @@ void Shelf::take(const std::string& name, Findings findings, platform::Duration 
   changed_();
   // A read that failed during the scan has left a doubt that is due, and that stands.
   Doubt& doubt = doubts_[name];
+  if (doubt.is_unseen && std::ranges::count(unscanned_, name) > 0) return;
+  doubt.is_unseen = false;
   if (doubt.due > platform_.clock.now() - took && doubt.due != platform::Instant::max()) return;
   if (findings.damaged_bytes == 0) return void(doubts_.erase(name));
   if (doubt.scans == 0) {
@@ -175,11 +184,14 @@ bool Shelf::was_just_erased(JobId job) const {
 }
 
 Verdict Shelf::ask(const Ticket& ticket) {
+  if (!death_.empty()) return {Kind::refused, death_};
   // A chunk that differs is wanted, so that `put` can say where it does.
   if (const Entry* held = inventory_.find(ticket.key)) {
     return {held->fingerprint == ticket.fingerprint ? Kind::stored : Kind::wanted};
   }
-  if (!log_.disk() || arriving_.contains(ticket.key) || was_just_erased(ticket.key.job)) return {Kind::wait};
+  if (!log_.disk() || arriving_.contains(ticket.key) || doubted_.contains(ticket.key) ||
+      was_just_erased(ticket.key.job))
+    return {Kind::wait};
   if (std::string fault = log_.fault(ticket.bytes); !fault.empty()) {
     if (std::exchange(refused_bytes_, ticket.bytes) == 0) changed_();
     return {Kind::refused, std::move(fault)};
@@ -224,6 +236,8 @@ void Shelf::write(ChunkKey key, const SharedView& chunk) {
     } else {
       Entry entry = Entry::of(chunk.view(), std::move(*place));
       const std::uint64_t fingerprint = entry.fingerprint;
+      note_twin(key, entry.place.file);
+      doubted_.erase(key);
       unsynced_.remove(key);
       inventory_.add(key, std::move(entry));
       // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
@@ -243,6 +257,9 @@ void Shelf::erase(JobId job) {
   refused_bytes_ = 0;
   inventory_.remove(job);
   unsynced_.remove(job);
+  std::erase_if(doubted_, [job](ChunkKey key) { return key.job == job; });
+  std::erase_if(twins_, [job](const auto& twin) { return twin.first.job == job; });
+  losses_.erase(job);
   indexes_.erase(job);
   log_.erase(job);
   changed_();
@@ -258,13 +275,13 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
         const std::optional<ChunkHeader> header = chunk ? check_chunk(*chunk) : std::nullopt;
         if (header && header->key == key && header->fingerprint == fingerprint)
           return done(std::move(*chunk));
-        drop(key, place, chunk ? "it is damaged" : chunk.error().message);
+        lose(key, place, chunk ? "it is damaged" : chunk.error().message);
         done(std::nullopt);
       });
 }
 
 void Shelf::uncache(ChunkKey key) {
-  if (const Entry* entry = inventory_.find(key)) {
+  if (const Entry* entry = readable(key)) {
     platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes);
   }
 }
@@ -285,98 +302,13 @@ void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
       intact = check_slice(key, first + i, ByteView(*bytes).subspan(at, leg.sizes[i]));
     }
     if (!intact) {
-      drop(key, place, bytes ? "it is damaged" : bytes.error().message);
+      lose(key, place, bytes ? "it is damaged" : bytes.error().message);
       return done(std::nullopt);
     }
     leg.bytes = std::move(*bytes);
     done(std::move(leg));
   };
   platform_.disk.read(entry->place.file, entry->place.offset + offsets[first], size, std::move(check));
-}
-
-void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
-  // The sizes are taken first, since files grow while the listing is under way.
-  platform_.disk.list([this, expected = log_.files(),
-                       done = std::move(done)](Result<std::vector<platform::Disk::File>> listed) {
-    if (!listed) return done({});
-    listed_(*listed);
-    std::map<JobId, std::uint32_t> lost = compare(expected, *listed);
-    const platform::Instant now = platform_.clock.now();
-    std::erase_if(doubts_, [this](const auto& doubt) { return !log_.files().contains(doubt.first); });
-    for (auto& [name, doubt] : doubts_) {
-      if (doubt.due > now) continue;
-      doubt.due = platform::Instant::max();  // until it has been scanned
-      unscanned_.insert(unscanned_.begin(), name);
-    }
-    if (!recovering_) indexes_.update(*listed);
-    if (!unscanned_.empty()) recover();
-    done(std::move(lost));
-  });
-}
-
-std::map<JobId, std::uint32_t> Shelf::compare(const std::map<std::string, Log::File>& expected,
-                                              const Log::Listing& listing) {
-  std::map<std::string, std::uint64_t> found, shrunk;
-  for (const auto& [name, size] : listing) found[name] = size;
-  for (const auto& [name, file] : expected) {
-    if (file.barren || !log_.files().contains(name)) continue;
-    const auto there = found.find(name);
-    if (there == found.end()) {
-      shrunk[name] = 0;
-      log_.note_missing(name);
-    } else if (there->second < file.size) {
-      shrunk[name] = there->second;
-    }
-  }
-  for (const auto& [name, size] : found) {
-    const std::optional<JobId> job = job_named_by(name);
-    if (!job || was_just_erased(*job)) continue;
-    const auto known = log_.files().find(name);
-    const bool is_new = known == log_.files().end() && !expected.contains(name);
-    const bool grown = known != log_.files().end() && size > known->second.size && !log_.takes_chunks(name);
-    if ((is_new || grown || shrunk.contains(name)) && log_.note_size(name, size))
-      doubts_[name] = {platform_.clock.now()};
-  }
-  if (shrunk.empty()) return {};
-
-  std::map<JobId, std::uint32_t> counts;
-  std::size_t all = 0;
-  for (Inventory* each : {&inventory_, &unsynced_}) {
-    std::vector<ChunkKey> lost;
-    for (const auto& [key, entry] : each->entries()) {
-      const auto file = shrunk.find(entry.place.file);
-      if (file != shrunk.end() && entry.place.offset + entry.bytes > file->second) lost.push_back(key);
-    }
-    for (const ChunkKey key : lost) {
-      each->remove(key);
-      ++counts[key.job];
-    }
-    all += lost.size();
-  }
-  if (all > 0) {
-    platform_.log.warn("store: lost {} chunks: {} was removed or cut short", all, shrunk.begin()->first);
-    changed_();
-  }
-  return counts;
-}
-
-void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
-  const Entry* entry = readable(key);
-  if (entry == nullptr || entry->place != place) return;
-  // One bad file may have thousands of chunks.
-  const bool news = std::exchange(last_bad_file_, place.file) != place.file;
-  platform_.log.log(news ? spdlog::level::warn : spdlog::level::debug,
-                    "store: lost shard {}, leg {}, at {} in {}: {}", key.shard, key.leg, place.offset,
-                    place.file, why);
-  // If the file was cut short, whatever is appended lands elsewhere than we think.
-  log_.leave(place.file);
-  inventory_.remove(key);
-  unsynced_.remove(key);
-  const platform::Instant due = platform_.clock.now() + rest_min;
-  Doubt& doubt = doubts_.try_emplace(place.file, Doubt{due}).first->second;
-  doubt.due = std::min(doubt.due, due);
-  suspect_();
-  changed_();
 }
 
 }  // namespace tidewright::store

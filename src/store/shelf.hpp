@@ -1,6 +1,6 @@
 // The chunks on this node's disk. One is in the inventory only once it is synced, or has been checked
-// since the process began; and it leaves as soon as any read of it fails. That proves nothing about its file,
-// which is looked at again, and whose chunks then count again if they check.
+// since the process began; and it leaves as soon as any read of it fails. The rest of its file is then
+// doubted: still served, but not counted until it has been read again. shelf_doubts.cpp has that part.
 #pragma once
 
 #include <deque>
@@ -22,12 +22,19 @@ class Shelf {
   const Log& log() const { return log_; }
   const Inventory& inventory() const { return inventory_; }
   // Chunks that can be read but do not count: those that may never have been synced, and that the disk has
-  // not yet taken again; and those that an index lists, until their file has been scanned.
+  // not yet taken again; those that an index lists, until their file has been scanned; and the doubted.
   const Inventory& unsynced() const { return unsynced_; }
   std::set<ShardKey> take_changed();  // in either
   // The first chunk of either kind from this key on, or null.
   const std::pair<const ChunkKey, Entry>* readable_from(ChunkKey key) const;
   const Entry* readable(ChunkKey key) const;
+  // The first that counts or is doubted, from this key on, or null.
+  const std::pair<const ChunkKey, Entry>* synced_from(ChunkKey key) const;
+  bool is_synced(ChunkKey key) const { return inventory_.find(key) != nullptr || doubted_.contains(key); }
+  // Whether a file of the job has come or been changed, and is yet to be scanned.
+  bool has_unseen_file(JobId job) const;
+  // How many of the job's chunks have been dropped since the last call.
+  std::uint32_t take_losses(JobId job);
   bool checked() const { return checked_; }
   // A disk that the store has filled still has some room, though not for the chunk that it last refused.
   std::string fault() const { return log_.fault(refused_bytes_); }
@@ -46,6 +53,8 @@ class Shelf {
   // The same, but one that is confirmed takes the place of one that differs. That stays in its file.
   void put(const Ticket& ticket, SharedView chunk, std::function<void(Verdict)> done);
   void erase(JobId job);
+  // Until this is called with no reason, it takes no chunks. Then it doubts all that it has.
+  void set_dead(std::string why);
 
   // A checked chunk, or nothing.
   void read(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
@@ -55,10 +64,12 @@ class Shelf {
   void read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                    std::function<void(std::optional<Slices::Leg>)> done);
   // Drops the chunks of files that have been removed or cut short, which an open file may hide from a
-  // read. `done` is told how many of each job. Then it scans the files that are new, changed or in doubt.
-  void audit(std::function<void(std::map<JobId, std::uint32_t>)> done);
+  // read. Then it scans the files that are new, changed or in doubt.
+  void audit(std::function<void()> done);
 
  private:
+  static constexpr std::chrono::seconds rest_min{2};  // between two scans of a file
+
   struct Arrival {
     std::uint64_t fingerprint = 0;
     std::vector<std::function<void(Verdict)>> waiters;
@@ -68,6 +79,7 @@ class Shelf {
   struct Doubt {
     platform::Instant due;
     std::uint32_t scans = 0;
+    bool is_unseen = false;
   };
 
   void offer(Findings::Chunks listed);
@@ -76,12 +88,19 @@ class Shelf {
   void recover();
   void recover_next();
   void take(const std::string& name, Findings findings, platform::Duration took);
-  std::map<JobId, std::uint32_t> compare(const std::map<std::string, Log::File>& expected,
-                                         const Log::Listing& listing);
+  void compare(const std::map<std::string, Log::File>& expected, const Log::Listing& listing);
   bool was_just_erased(JobId job) const;
   void rewrite(ChunkKey key, const Entry& entry);
   void write(ChunkKey key, const SharedView& chunk);
   void drop(ChunkKey key, const Place& place, std::string_view why);
+  void lose(ChunkKey key, const Place& place, std::string_view why);
+  void doubt(JobId job, const std::function<bool(const Entry&)>& is_suspect);
+  void doubt_missed(const std::string& name, std::uint64_t scanned_bytes, const Findings& findings);
+  void reread_next();
+  void count_reread();
+  void note_twin(ChunkKey key, const std::string& file);
+  void seek_twins(ChunkKey key);
+  void note_editions(const Log::Listing& listing);
 
   platform::Platform platform_;
   const std::size_t unsynced_bytes_max_;
@@ -94,12 +113,19 @@ class Shelf {
   std::set<std::string> offered_;  // files whose chunks are in unsynced_ on the word of an index
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
-  std::string last_bad_file_;
+  std::string last_bad_file_, death_;
   std::size_t refused_bytes_ = 0;
 
   bool checked_ = false, recovering_ = true;
   std::vector<std::string> unscanned_;
   std::map<std::string, Doubt> doubts_;
+  std::map<std::string, std::uint64_t> editions_;  // of those files, as last listed
+  std::set<ChunkKey> doubted_;                     // of unsynced_: those that counted
+  std::vector<ChunkKey> reread_;                   // of those: sound, and about to count again together
+  ChunkKey reread_from_;
+  bool rereading_ = false;
+  std::map<ChunkKey, std::set<std::string>> twins_;  // for a chunk that is in several files, those
+  std::map<JobId, std::uint32_t> losses_;
   std::vector<ChunkKey> unwritten_;  // of unsynced_: those still to be tried in this round
   std::unique_ptr<platform::Alarm> retry_;
 };

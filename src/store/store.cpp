@@ -15,8 +15,6 @@
 namespace tidewright::store {
 namespace {
 
-constexpr const char* hung = "its disk has not answered for a minute";
-
 // A node takes its own chunks, and as many again from others, though seldom evenly.
 std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored_bytes - 32 * MiB; }
 
@@ -25,7 +23,7 @@ std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored
 struct Store::Parts final : platform::Network::Receiver {
   Parts(platform::Platform given, ClusterId cluster, std::size_t unstored_bytes)
       : own_seeds(seeds_tally(cluster)),
-        disk(given.disk, given.clock, [this] { on_hang_or_answer(); }),
+        disk(given.disk, given.clock, [this] { on_disk_change(); }),
         platform{given.clock,      given.network, disk,         given.registry,
                  given.background, given.objects, given.random, given.log},
         announcement(platform.clock.alarm([this] { announce(); })),
@@ -40,9 +38,11 @@ struct Store::Parts final : platform::Network::Receiver {
         server(platform.network, shelf),
         answerer(platform, shelf),
         papers(platform, shelf, cluster, [this] { changed(); }),
+        drains(disk, cluster, [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
       papers.on_listing(listing);
+      drains.on_listing(listing);
       remakes.on_listing(listing);
     });
     given.network.listen(platform::Channel::store, *this);
@@ -121,15 +121,17 @@ struct Store::Parts final : platform::Network::Receiver {
     changed();
   }
 
-  void on_hang_or_answer() {
-    platform.log.warn("store: {}", disk.has_hung() ? hung : "its disk answers again");
+  void on_disk_change() {
+    platform.log.warn("store: {}", disk.counts() ? "its disk answers again" : disk.fault());
+    shelf.set_dead(disk.is_dead() ? disk.fault() : "");
+    papers.set_disk_counts(disk.counts());
     all_have_changed = true;
     changed();
   }
 
-  // A disk that hangs may answer again, so its chunks are still offered. But they do not count.
+  // A disk that hangs or is dead may answer again, so its chunks are still offered. But they do not count.
   std::vector<Holding> as_reported(std::vector<Holding> synced, const std::vector<Holding>& unsynced) const {
-    for (Holding& holding : synced) holding.synced = !disk.has_hung();
+    for (Holding& holding : synced) holding.synced = disk.counts();
     for (const Holding& holding : unsynced) synced.emplace_back(holding).synced = false;
     return synced;
   }
@@ -163,6 +165,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Server server;
   query::Answerer answerer;
   Papers papers;
+  DrainNotes drains;
   Remakes remakes;
 };
 
@@ -185,6 +188,7 @@ void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) 
   parts_->courier.set_view(view, self);
   parts_->replicator.set_view(view, self);
   parts_->repairer.set_view(view);
+  parts_->drains.set_view(view);
 }
 
 void Store::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) {
@@ -230,7 +234,7 @@ void Store::keep_seeds(JobId job, std::uint32_t piece, const Bytes& rows, std::f
 
 void Store::drop_seeds(JobId job) {
   const auto* held = parts_->shelf.readable_from({seeds_id(job)});
-  if (held != nullptr && held->first.job == seeds_id(job) && is_checked() && !deeds().contains(job) &&
+  if (held != nullptr && held->first.job == seeds_id(job) && is_checked() && !parts_->papers.may_have(job) &&
       held->second.tally.digest == parts_->own_seeds.digest)
     erase(seeds_id(job));
 }
@@ -271,16 +275,20 @@ std::map<ShardKey, std::vector<Holding>> Store::take_changed() {
   return changed;
 }
 
-bool Store::is_checked() const { return parts_->shelf.checked() && parts_->papers.loaded(); }
+bool Store::is_checked() const {
+  return parts_->shelf.checked() && parts_->papers.loaded() && parts_->drains.loaded();
+}
 
 DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.inventory().bytes(),
           .checked = is_checked(),
-          .fault = parts_->disk.has_hung() ? hung : shelf.fault(),
+          .fault = parts_->disk.counts() ? shelf.fault() : parts_->disk.fault(),
           .reserve_bytes = parts_->shelf.log().reserve_bytes(),
-          .volume = parts_->platform.disk.volume()};
+          .volume = parts_->platform.disk.volume(),
+          .unheeded = parts_->drains.unheeded(),
+          .noting = parts_->drains.is_writing() && parts_->disk.stalled_for() == platform::Duration()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

@@ -1,7 +1,9 @@
-// A disk that is known to have hung once its calls have got no answer for a minute.
+// A disk that is known to have hung once its calls have got no answer for a minute. After any error it is
+// put on trial, and is known to be dead while it can no longer be listed, or nothing can be read from it.
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "platform/clock.hpp"
@@ -12,13 +14,19 @@ namespace tidewright::store {
 class WatchedDisk final : public platform::Disk {
  public:
   WatchedDisk(platform::Disk& disk, platform::Clock& clock, std::function<void()> changed)
-      : disk_(disk), changed_(std::move(changed)), alarm_(clock.alarm([this] { look(); })) {}
+      : disk_(disk),
+        clock_(clock),
+        changed_(std::move(changed)),
+        alarm_(clock.alarm([this] { look(); })),
+        trial_(clock.alarm([this] { begin_trial(); })) {}
 
   // At the least.
   platform::Duration stalled_for() const {
     return (std::max({reads_.looks, changes_.looks, 1U}) - 1) * between_looks;
   }
-  bool has_hung() const { return has_hung_; }
+  bool is_dead() const { return !death_.empty(); }
+  bool counts() const { return !has_hung_ && !is_dead(); }
+  std::string fault() const;  // why it does not; empty if it does
 
   void list(Done<std::vector<File>> done) override { disk_.list(watched(changes_, std::move(done))); }
   void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override {
@@ -57,6 +65,8 @@ class WatchedDisk final : public platform::Disk {
     return [this, &queue, done = std::move(done)](Result<T> result) {
       queue = {queue.calls - 1};
       judge();
+      if (!result && !failing_since_) failing_since_ = clock_.now();
+      if (!result) begin_trial();
       done(std::move(result));
     };
   }
@@ -72,11 +82,18 @@ class WatchedDisk final : public platform::Disk {
     if (std::exchange(has_hung_, has_hung) != has_hung) changed_();
   }
 
+  void begin_trial();
+  void try_reading(std::vector<std::string> names);
+  void end_trial(const Result<>& outcome);
+
   platform::Disk& disk_;
+  platform::Clock& clock_;
   std::function<void()> changed_;
-  std::unique_ptr<platform::Alarm> alarm_;
+  std::unique_ptr<platform::Alarm> alarm_, trial_;
   Queue reads_, changes_;
-  bool has_hung_ = false;
+  bool has_hung_ = false, on_trial_ = false;
+  std::optional<platform::Instant> failing_since_;
+  std::string death_;
 };
 
 }  // namespace tidewright::store

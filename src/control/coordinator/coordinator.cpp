@@ -15,7 +15,8 @@ constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
 constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
 constexpr Duration forming_max = 3s, informed_within = 10s;
-// After a move, from the last join. A node that is still checking its disk has read its indexes by then.
+// After a move, from the last node's first join. A node that is still checking its disk has read its indexes
+// by then.
 constexpr Duration arrival_awaited_for = 1min;
 constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
@@ -34,7 +35,8 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       inherited_strain_(inherited_strain),
       nodes_expected_(nodes_expected),
       tenure_(platform, watch, epoch, self_.incarnation),
-      roster_(tenure_, watch, self_, [this](Roster::Joined joined) { on_join(std::move(joined)); }),
+      roster_(platform.clock, tenure_, watch, self_,
+              [this](Roster::Joined joined) { on_join(std::move(joined)); }),
       book_(
           platform, tenure_, watch, [this](const JobRecord& record) { on_record(record); },
           [this] { pulse_soon(); }),
@@ -56,6 +58,7 @@ void Coordinator::on_join(Roster::Joined joined) {
   }
   nodes_->extend(roster_.addresses());
   for (auto& [node, member] : joined) {
+    if (arrived_.insert(node).second) last_arrival_at_ = watch_.now();
     // A request left by an earlier process at this address must not unseat this one.
     nodes_->join(node, member.address == self_.address ? self_ : std::move(member));
   }
@@ -102,6 +105,7 @@ void Coordinator::on_bundle(Bundle bundle) {
 void Coordinator::on_report(const Report& report, NodeId relay) {
   for (const job::Crash& crash : report.crashes) on_crash(crash);
   if (!nodes_->on_report(report, relay)) return;
+  roster_.recall(report.disk.unheeded);
   if (nodes_->on_inventory(report)) {
     report.inventory.for_each_shard(
         [&](auto key, const auto& holdings) { on_holdings(report.node, key, holdings); });
@@ -202,7 +206,7 @@ void Coordinator::pulse() {
 
   hurrying_ = true;  // this pulse carries whatever is decided on the way
   nodes_->judge();
-  nodes_->follow(roster_);
+  follow_roster();
   look_around();
   deeds_->restore(outlook_.gathering, nodes_expected_ > 0);
   take_stock();
@@ -229,10 +233,21 @@ void Coordinator::pulse() {
   desk_->poll();
 }
 
+void Coordinator::follow_roster() {
+  nodes_->follow(roster_);
+  const std::vector<membership::Member>& members = nodes_->view().members;
+  for (NodeId node = 0; node < members.size(); ++node) {
+    if (members[node].service_serial == roster_.service_serial(node)) continue;
+    membership::Member member = members[node];
+    member.service_serial = roster_.service_serial(node);
+    nodes_->editor().post(node, std::move(member));
+  }
+}
+
 // A job that is restored sooner is traced again where a latecomer has its results, or may have been deleted.
 bool Coordinator::have_all_arrived() const {
   return (nodes_->all_ready() && nodes_->alive() >= nodes_expected_) ||
-         watch_.now() - nodes_->last_join_at() > arrival_awaited_for;
+         watch_.now() - last_arrival_at_ > arrival_awaited_for;
 }
 
 void Coordinator::look_around() {

@@ -31,6 +31,7 @@ class Coordinator final : private Nodes::Listener {
 
   void pulse_soon();
   void pulse();
+  void follow_roster();
   void look_around();
   void take_stock();
   std::set<JobId> choose_traced(bool open, const Census& census);
@@ -48,6 +49,8 @@ class Coordinator final : private Nodes::Listener {
   membership::View inherited_;
   const Duration inherited_strain_;
   std::uint32_t nodes_expected_;  // 0 once they are no longer waited for
+  std::set<NodeId> arrived_;
+  Duration last_arrival_at_{};
 
   Tenure tenure_;
   Roster roster_;

@@ -10,6 +10,8 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t nodes_max = 16384;
+const std::string serials_key = keys::roster + "/serials";  // written with keys::services
+const std::string awaited = "awaited";  // in the place of their addresses, which nobody knows
 
 }  // namespace
 
@@ -17,8 +19,9 @@ bool address_before(std::string_view one, std::string_view other) {
   return strverscmp(std::string(one).c_str(), std::string(other).c_str()) < 0;
 }
 
-Roster::Roster(Tenure& tenure, Watch& watch, membership::Member self, std::function<void(Joined)> on_join)
-    : tenure_(tenure), watch_(watch), self_(std::move(self)), on_join_(std::move(on_join)) {}
+Roster::Roster(platform::Clock& clock, Tenure& tenure, Watch& watch, membership::Member self,
+               std::function<void(Joined)> on_join)
+    : clock_(clock), tenure_(tenure), watch_(watch), self_(std::move(self)), on_join_(std::move(on_join)) {}
 
 void Roster::tick() {
   if (waiting_) return;
@@ -42,27 +45,60 @@ membership::Service Roster::service(NodeId node) const {
 
 membership::Service Roster::coming_service(NodeId node) const {
   const auto found = changes_.find(addresses_.at(node));
-  return found == changes_.end() ? service(node) : found->second;
+  return found == changes_.end() ? service(node) : found->second.service;
 }
 
+std::uint64_t Roster::service_serial(NodeId node) const {
+  const auto found = serials_.find(addresses_.at(node));
+  return found == serials_.end() ? 0 : found->second;
+}
+
+std::uint64_t Roster::coming_serial(const std::string& address) const {
+  return changes_.contains(address) ? changes_.at(address).serial : service_serial(ids_.at(address));
+}
+
+// By the calendar too, so that it outranks the notes of nodes that have not come since the registry began.
+void Roster::set_service(NodeId node, membership::Service service) {
+  const auto now_ms = static_cast<std::uint64_t>(std::clamp(clock_.calendar_seconds(), 0.0, 1e12) * 1000);
+  const std::uint64_t serial = std::max(coming_serial(addresses_.at(node)) + 1, now_ms);
+  changes_[addresses_.at(node)] = {service, serial};
+}
+
+void Roster::recall(const store::Drains& drains) {
+  using enum membership::Service;
+  for (const auto& [address, drain] : drains) {
+    if (ids_.contains(address) && drain.serial > coming_serial(address))
+      changes_[address] = {drain.is_on ? draining : serving, drain.serial};
+  }
+}
+
+void Roster::forget_awaited() { changes_[awaited] = {membership::Service::forgotten}; }
+
+bool Roster::has_forgotten_awaited() const { return services_.contains(awaited); }
+
 void Roster::write_services() {
-  Services services = changes_;
-  services.insert(services_.begin(), services_.end());
+  Services services = services_;
+  Serials serials = serials_;
+  for (const auto& [address, change] : changes_) {
+    services[address] = change.service;
+    serials[address] = change.serial;
+  }
   std::erase_if(services, [](const auto& each) { return each.second == membership::Service::serving; });
   waiting_ = true;
-  tenure_.commit(
-      {.expect = {{keys::services, services_revision_}}, .put = {{keys::services, wire::encode(services)}}},
-      [this, services, written = changes_](const Result<Tenure::Revision>& revision) {
-        if (!revision) {
-          revision_.reset();
-          return load();
-        }
-        services_ = services;
-        services_revision_ = *revision;
-        for (const auto& [address, service] : written)
-          if (changes_.at(address) == service) changes_.erase(address);
-        poll();
-      });
+  tenure_.commit({.expect = {{keys::services, services_revision_}},
+                  .put = {{keys::services, wire::encode(services)}, {serials_key, wire::encode(serials)}}},
+                 [this, services, serials, written = changes_](const Result<Tenure::Revision>& revision) {
+                   if (!revision) {
+                     revision_.reset();
+                     return load();
+                   }
+                   services_ = services;
+                   serials_ = serials;
+                   services_revision_ = *revision;
+                   for (const auto& [address, change] : written)
+                     if (changes_.at(address).serial == change.serial) changes_.erase(address);
+                   poll();
+                 });
 }
 
 void Roster::load() {
@@ -79,8 +115,11 @@ void Roster::load() {
       } else if (entry.key == keys::services) {
         services_revision_ = entry.revision;
         services_ = wire::decode<Services>(entry.value).value_or(services_);
+      } else if (entry.key == serials_key) {
+        serials_ = wire::decode<Serials>(entry.value).value_or(serials_);
       }
     }
+    for (const auto& [address, service] : services_) serials_.try_emplace(address, 1);  // 0.11.0 wrote none
     for (NodeId node = 0; node < addresses_.size(); ++node) ids_[addresses_[node]] = node;
     poll();
   });

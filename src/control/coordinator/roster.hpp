@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/coordinator/tenure.hpp"
+#include "store/drain_notes.hpp"
 
 namespace tidewright::control {
 
@@ -14,7 +15,8 @@ class Roster {
   using Joined = std::map<NodeId, membership::Member>;
 
   // `on_join` is called with durable ids. Its first call includes `self`, and perhaps others.
-  Roster(Tenure& tenure, Watch& watch, membership::Member self, std::function<void(Joined)> on_join);
+  Roster(platform::Clock& clock, Tenure& tenure, Watch& watch, membership::Member self,
+         std::function<void(Joined)> on_join);
 
   void tick();
   const std::vector<std::string>& addresses() const { return addresses_; }
@@ -22,12 +24,25 @@ class Roster {
 
   membership::Service service(NodeId node) const;  // as the registry has it
   // It is written soon, and is meanwhile the coming one.
-  void set_service(NodeId node, membership::Service service) { changes_[addresses_.at(node)] = service; }
+  void set_service(NodeId node, membership::Service service);
   membership::Service coming_service(NodeId node) const;
+  std::uint64_t service_serial(NodeId node) const;  // as the registry has it
+  // Takes up those of a disk's notes that are later than what the registry has.
+  void recall(const store::Drains& drains);
+
+  // Of the nodes that a move expected, and that have never joined.
+  void forget_awaited();
+  bool has_forgotten_awaited() const;
 
  private:
   using Services = std::map<std::string, membership::Service>;  // by address
+  using Serials = std::map<std::string, std::uint64_t>;
+  struct Change {
+    membership::Service service{};
+    std::uint64_t serial = 0;
+  };
 
+  std::uint64_t coming_serial(const std::string& address) const;
   void load();
   void write_services();
   void poll();
@@ -36,6 +51,7 @@ class Roster {
   void extend(std::vector<std::string> newcomers);
   void erase_joins(std::vector<std::string> keys);
 
+  platform::Clock& clock_;
   Tenure& tenure_;
   Watch& watch_;
   std::optional<membership::Member> self_;  // until it has been let in
@@ -44,7 +60,9 @@ class Roster {
   std::optional<Tenure::Revision> revision_;  // nothing while the registry may differ from addresses_
   std::vector<std::string> addresses_;
   std::map<std::string, NodeId> ids_;
-  Services services_, changes_;
+  Services services_;
+  Serials serials_;
+  std::map<std::string, Change> changes_;
   Tenure::Revision services_revision_ = 0;
   bool waiting_ = false;
   Duration poll_at_{};

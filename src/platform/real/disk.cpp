@@ -67,9 +67,11 @@ class Writer {
   explicit Writer(fs::path folder) : folder_(std::move(folder)) {}
 
   Result<> append(const std::string& name, ByteView bytes) {
+    TW_TRY(make_own(name));
     OpenFile* file = open(name, O_CREAT);
     if (!file) return system_failure("open", folder_ / name);
     file->synced = false;
+    file->last_append = ++appends_;
     if (Result<> written = append_all(file->fd.get(), file->size, bytes, folder_ / name); !written) {
       file->size = ::lseek(file->fd.get(), 0, SEEK_END);
       return written;
@@ -87,6 +89,7 @@ class Writer {
   }
 
   Result<> sync(const std::string& name) {
+    if (auto failed = failed_syncs_.extract(name)) return tl::unexpected(std::move(failed.mapped()));
     OpenFile* file = open(name, 0);
     struct stat status {};
     if (!file || ::fdatasync(file->fd.get()) != 0 || ::fstat(file->fd.get(), &status) != 0) {
@@ -111,6 +114,7 @@ class Writer {
   Result<> remove(const std::string& name) {
     files_.erase(name);
     closed_sizes_.erase(name);
+    failed_syncs_.erase(name);
     if (::unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) {
       return system_failure("remove", folder_ / name);
     }
@@ -120,14 +124,14 @@ class Writer {
  private:
   struct OpenFile {
     Descriptor fd;
-    std::uint64_t size = 0, written_back = 0;
+    std::uint64_t size = 0, written_back = 0, last_append = 0;
     bool synced = false, name_synced = false;
   };
 
   OpenFile* open(const std::string& name, int flags) {
     if (const auto found = files_.find(name); found != files_.end()) return &found->second;
-    // A file that is not yet synced stays open, or the kernel might forget that writing it failed.
     if (files_.size() >= open_files_max) close_synced_files();
+    if (files_.size() >= open_files_max) close_oldest_file();
     Descriptor fd(::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | opening | flags, 0600));
     struct stat status {};
     if (!fd || ::fstat(fd.get(), &status) != 0) return nullptr;
@@ -147,8 +151,34 @@ class Writer {
     });
   }
 
+  // It is synced first, or the kernel might forget that writing it failed.
+  void close_oldest_file() {
+    const auto oldest =
+        std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_append; });
+    if (::fdatasync(oldest->second.fd.get()) != 0)
+      failed_syncs_.try_emplace(oldest->first, system_failure("sync", folder_ / oldest->first).value());
+    close(oldest->first);
+  }
+
+  void close(const std::string& name) {
+    if (const auto file = files_.extract(name)) closed_sizes_[file.key()] = file.mapped().size;
+  }
+
+  // A back-up may consist of hard links, and neither cluster must hear of the other's deletions and ends.
+  Result<> make_own(const std::string& name) {
+    struct stat status {};
+    if (::lstat((folder_ / name).c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink < 2 ||
+        is_foreign(status) || std::uint64_t(status.st_size) > Disk::unshared_bytes_max)
+      return {};
+    TW_TRY(unshare(folder_ / name));
+    close(name);
+    return {};
+  }
+
   fs::path folder_;
   std::map<std::string, OpenFile> files_;
+  std::uint64_t appends_ = 0;
+  std::map<std::string, Error> failed_syncs_;  // of files as they were closed; their next sync tells
   std::map<std::string, std::uint64_t> closed_sizes_;
 };
 
@@ -186,7 +216,10 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
     if (struct stat status{}; ::lstat(at->path().c_str(), &status) == 0 && is_foreign(status)) continue;
     // A link that leads nowhere, or a file that has just gone, must not hide the others.
     if (struct stat status{}; ::stat(at->path().c_str(), &status) == 0) {
-      if (S_ISREG(status.st_mode)) files.push_back({at->path().filename(), std::uint64_t(status.st_size)});
+      const std::uint64_t edition =
+          status.st_ctim.tv_sec * 1'000'000'000ULL + status.st_ctim.tv_nsec + status.st_ino;
+      if (S_ISREG(status.st_mode))
+        files.push_back({at->path().filename(), std::uint64_t(status.st_size), edition});
     } else if (std::error_code ignored; errno != ENOENT && !at->is_symlink(ignored)) {
       return system_failure("look at", at->path());
     }

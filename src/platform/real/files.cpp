@@ -107,12 +107,21 @@ bool write_all(int fd, ByteView bytes) {
 }
 
 Result<std::string> read_text(const fs::path& path) {
+  int ignored = 0;
+  return read_text(path, ignored);
+}
+
+Result<std::string> read_text(const fs::path& path, int& reason) {
+  const auto fail = [&] {
+    reason = errno;
+    return system_failure("read", path);
+  };
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return system_failure("read", path);
+  if (!file) return fail();
   std::string text;
   std::array<char, 4 * KiB> piece;
   while (const ssize_t got = ::read(file.get(), piece.data(), piece.size())) {
-    if (got < 0 && errno != EINTR) return system_failure("read", path);
+    if (got < 0 && errno != EINTR) return fail();
     if (got > 0) text.append(piece.data(), got);
   }
   return text;
@@ -129,6 +138,10 @@ Result<> write_private(const fs::path& path, std::string_view text) {
     return error;
   }
   return sync_folder(fs::absolute(path).parent_path());
+}
+
+Result<> unshare(const fs::path& path) {
+  return read_text(path).and_then([&](const std::string& text) { return write_private(path, text); });
 }
 
 Result<> create_folder(const fs::path& folder) {

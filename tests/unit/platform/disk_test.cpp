@@ -54,6 +54,17 @@ TEST_F(RealDisk, LargeAppendsLieEndToEndWhereverTheyBeginAndEnd) {
   EXPECT_TRUE(await<Bytes>(&Disk::read, "log", 0, GiB).value() == bytes(all));
 }
 
+TEST_F(RealDisk, FilesThatEndUnsyncedDoNotAllStayOpen) {
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = descriptors();
+  for (int file = 0; file < 100; ++file) ASSERT_TRUE(append(std::to_string(file), "tide"));
+  EXPECT_LE(descriptors() - before, 40);
+  ASSERT_TRUE(append("0", "wright") && await(&Disk::sync, "0"));
+  EXPECT_EQ(await<Bytes>(&Disk::read, "0", 0, GiB).value(), bytes("tidewright"));
+}
+
 TEST_F(RealDisk, ALinkThatLeadsNowhereHidesNoFile) {
   ASSERT_TRUE(append("log", "tide"));
   std::filesystem::create_symlink("purged/cache", folder / "cache");

@@ -1,0 +1,42 @@
+// A moved cluster, some of whose nodes are late.
+#include "unit/control/losses.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using namespace losses;
+
+void start_moved(Cluster& cluster, std::size_t index, std::uint32_t nodes_expected) {
+  Cluster::Node& node = cluster.nodes[index];
+  sim::Process& process = node.machine->start();
+  node.store = &process.host<store::Store>(process.platform(), node.cluster_id);
+  node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
+  process.host<Control>(process.platform(), membership::Member{node.machine->address, "host0"}, *node.store,
+                        *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
+                        Renewal{.nodes_expected = nodes_expected}, [] { return EtcdRoom(); });
+}
+
+void move(Cluster& cluster, std::uint32_t nodes_expected) {
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  for (std::size_t node = 0; node < cluster.nodes.size(); ++node) start_moved(cluster, node, nodes_expected);
+  ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+}
+
+TEST(Arrivals, ARestartingNodeDoesNotProlongTheWaitForALostOne) {
+  Cluster cluster(4);
+  const job::Digest digest = finish(cluster, 1);
+  move(cluster, 5);
+  const NodeId restless = cluster.other(0);
+  for (int turn = 0; turn < 4; ++turn) {
+    cluster.nodes[restless].machine->kill();
+    start_moved(cluster, restless, 5);
+    cluster.world.run_for(16s);
+  }
+  const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
+  ASSERT_TRUE(std::holds_alternative<JobStatus>(answer));
+  EXPECT_EQ(std::get<JobStatus>(answer).digest, digest);
+}
+
+}  // namespace
+}  // namespace tidewright::control
