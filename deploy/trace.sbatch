@@ -78,6 +78,7 @@ if [[ ! -e $STATE/cluster.toml ]]; then
   "$TIDEWRIGHT" init --cluster "$STATE/cluster.toml" --etcd "$etcd"
 elif [[ -z ${TIDEWRIGHT_DATA:-} ]]; then
   rm -f "$STATE/machines"
+  (umask 077 && mkdir -p "$STATE/data/0") # in case no node has ever started
   # The last allocation's nodes may still be ending, and a file system takes a while to drop a dead one's locks.
   until "$TIDEWRIGHT" move --cluster "$STATE/cluster.toml" --etcd "$etcd" --nodes "$count" --data "$STATE/data"; do
     status=$?

@@ -111,6 +111,7 @@ Result<> run_node(NodeOptions options) {
     return bad_input("--listen is also how the others reach this node; give this machine's name or address");
   }
   if (options.settings.host.empty()) options.settings.host = address->host;
+  TW_TRY(deploy::check_not_superseded(options.data, *cluster));
   const auto data = deploy::claim_folder(options.data, deploy::check_data_folder);
   TW_TRY(data);
   const auto lock = platform::lock_against_other_machines(*data);

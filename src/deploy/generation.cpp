@@ -68,6 +68,16 @@ Result<std::int64_t> generation_of(const fs::path& data, const ClusterFile& clus
   return last;
 }
 
+// A folder that a move has emptied is gone, or was made anew, and the mark is in the one above.
+Result<> check_not_superseded(const fs::path& data, const ClusterFile& cluster) {
+  std::error_code ignored;
+  for (const fs::path& folder : {data, (fs::absolute(data, ignored) / "..").lexically_normal()}) {
+    const Result<Marks> marks = earlier_marks(folder, cluster);
+    if (!marks && marks.error().kind == Error::Kind::bad_input) return tl::unexpected(marks.error());
+  }
+  return {};
+}
+
 Result<> enter_generation(const fs::path& data, const ClusterFile& cluster) {
   const Result<Marks> earlier = earlier_marks(data, cluster);
   TW_TRY(earlier);
@@ -83,12 +93,9 @@ std::jthread end_when_superseded(fs::path data, ClusterFile cluster) {
     std::condition_variable_any sleep;
     for (std::unique_lock lock(mutex);
          !sleep.wait_for(lock, stop, look_interval, [&] { return stop.stop_requested(); });) {
-      // A folder that a move has emptied is gone, and the mark is in the one above.
-      std::error_code error;
-      const bool is_gone = !fs::exists(data, error) && !error;
-      const Result<Marks> marks = earlier_marks(is_gone ? data.parent_path() : data, cluster);
-      if (marks || marks.error().kind != Error::Kind::bad_input) continue;
-      spdlog::error("{}", marks.error().message);
+      const Result<> current = check_not_superseded(data, cluster);
+      if (current) continue;
+      spdlog::error("{}", current.error().message);
       std::_Exit(2);
     }
   });

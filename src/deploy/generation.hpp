@@ -12,6 +12,9 @@ namespace tidewright::deploy {
 // 0 if the folder has no mark of this cluster.
 Result<std::int64_t> generation_of(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 
+// Bad input if a later generation, or a rival, has taken the folder or the one above. Neither need exist.
+Result<> check_not_superseded(const std::filesystem::path& data, const platform::ClusterFile& cluster);
+
 // Marks the folder, and removes earlier marks. Bad input if it has served a later generation, or a rival.
 Result<> enter_generation(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 

@@ -3,17 +3,16 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <deque>
+#include <map>
 #include <set>
 
 #include "client/enquirer.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/generation.hpp"
+#include "deploy/survey.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/services.hpp"
-#include "store/log.hpp"
-#include "store/paper_files.hpp"
 #include "store/regroup.hpp"
 
 namespace tidewright::deploy {
@@ -21,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::ClusterFile;
-
-constexpr const char* leaving_suffix = ".emptied";
 
 struct Locks {
   platform::Descriptor among_machines;
@@ -63,6 +60,8 @@ class LockedFolder final : public store::IdleFolder {
     return Bytes(bytes.begin(), bytes.end());
   }
   Result<> append(const std::string& file, ByteView bytes) override {
+    if (fs::is_regular_file(fs::symlink_status(path_ / file)) && fs::hard_link_count(path_ / file) > 1)
+      TW_TRY(platform::unshare(path_ / file));
     const platform::Descriptor out(
         ::open((path_ / file).c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
     if (!out || !platform::write_all(out.get(), bytes) || ::fsync(out.get()) != 0)
@@ -107,20 +106,14 @@ class LockedFolder final : public store::IdleFolder {
   Locks locks_;
 };
 
-bool is_data_folder(const fs::path& folder) {
-  return fs::is_directory(folder) && folder.filename() != "lost+found" &&
-         std::any_of(fs::directory_iterator(folder), {}, [](const fs::path& entry) {
-           const std::string name = entry.filename();
-           return store::format_named_by(name) || store::job_named_by(name) || store::deed_named_by(name) ||
-                  name == store::burials_name;
-         });
-}
-
-Result<> check_stopped(const fs::path& cluster_file) {
+Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::string>& new_nodes) {
   const auto connection = client::Connection::open(cluster_file);
   TW_TRY(connection);
-  std::vector<std::string> nodes;
-  for (const ClusterFile::EtcdMember& member : (*connection)->cluster().etcd) nodes.push_back(member.node);
+  const ClusterFile& cluster = (*connection)->cluster();
+  std::set<std::string> known(new_nodes.begin(), new_nodes.end());
+  known.insert(cluster.contacts.begin(), cluster.contacts.end());
+  for (const ClusterFile::EtcdMember& member : cluster.etcd) known.insert(member.node);
+  const std::vector<std::string> nodes(known.begin(), known.end());
   if (client::Enquirer(**connection).ask_each(nodes, control::ask::Locate{.own = true}).empty()) return {};
   return unavailable(
       "the cluster of " + cluster_file.string() +
@@ -128,38 +121,36 @@ Result<> check_stopped(const fs::path& cluster_file) {
       "--backup");
 }
 
-// 0.4.0 wrote no label for etcd's data, and no deeds.
-Result<> check_has_deeds(const fs::path& data) {
-  if (!fs::exists(data / "etcd/data/member") || fs::exists(data / "etcd/data/label")) return {};
-  return bad_input(data.string() +
-                   " is of Tidewright 0.4.0, whose jobs are only in etcd: start the cluster once at its old "
-                   "addresses, with this version, and then move it");
-}
-
 // Raises the file's generation above every folder's.
-Result<> deal_folders(const fs::path& root, ClusterFile& cluster) {
-  std::vector<fs::path> paths(cluster.nodes);
-  for (std::size_t node = 0; node < paths.size(); ++node) paths[node] = root / std::to_string(node);
-  std::set<fs::path> others(fs::directory_iterator(root), {});
-  for (const fs::path& path : paths) others.erase(path);
-  std::ranges::copy_if(others, std::back_inserter(paths), [](const fs::path& path) {
-    return is_data_folder(path) || (fs::is_directory(path) && path.extension() == leaving_suffix);
-  });
+Result<> deal_folders(const fs::path& root, const ClusterFile& old, ClusterFile& cluster) {
+  const Result<std::vector<fs::path>> surveyed = survey(root, cluster.nodes, old);
+  TW_TRY(surveyed);
+  const std::vector<fs::path>& paths = *surveyed;
 
   platform::allow_many_descriptors();
-  std::deque<LockedFolder> folders;
-  std::vector<store::IdleFolder*> all;
-  for (const fs::path& path : paths) {
-    TW_TRY(claim_folder(path, check_data_folder));
-    TW_TRY(check_has_deeds(path));
-    Result<Locks> locks = lock(path);
+  std::map<std::size_t, LockedFolder> folders;
+  const auto take = [&](std::size_t index) -> Result<> {
+    if (folders.contains(index)) return {};
+    TW_TRY(claim_folder(paths[index], check_data_folder));
+    Result<Locks> locks = lock(paths[index]);
     TW_TRY(locks);
-    const Result<std::int64_t> served = generation_of(path, cluster);
+    const Result<std::int64_t> served = generation_of(paths[index], cluster);
     TW_TRY(served);
     cluster.generation = std::max(cluster.generation, *served + 1);
-    all.push_back(&folders.emplace_back(path, std::move(*locks)));
+    folders.try_emplace(index, paths[index], std::move(*locks));
+    return {};
+  };
+  // New folders are made only once nothing can be refused.
+  std::vector<store::IdleFolder*> all;
+  for (const bool with_new_ones : {false, true}) {
+    all.clear();
+    for (std::size_t index = 0; index < paths.size(); ++index) {
+      if (!with_new_ones && !fs::exists(paths[index])) continue;
+      TW_TRY(take(index));
+      all.push_back(&folders.at(index));
+    }
+    if (!with_new_ones) TW_TRY(store::check_owner(all, cluster.id()));
   }
-  TW_TRY(store::check_owner(all, cluster.id()));
 
   const Result<std::int64_t> last = generation_of(root, cluster);
   TW_TRY(last);
@@ -167,10 +158,10 @@ Result<> deal_folders(const fs::path& root, ClusterFile& cluster) {
   TW_TRY(enter_generation(root, cluster));
   for (const fs::path& path : paths) TW_TRY(enter_generation(path, cluster));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index)
-    TW_TRY(folders[index].begin_to_leave());
+    TW_TRY(folders.at(index).begin_to_leave());
   TW_TRY(store::regroup(std::span(all).first(cluster.nodes), std::span(all).subspan(cluster.nodes),
                         cluster.id()));
-  for (std::size_t index = cluster.nodes; index < all.size(); ++index) folders[index].leave(cluster);
+  for (std::size_t index = cluster.nodes; index < all.size(); ++index) folders.at(index).leave(cluster);
   return {};
 }
 
@@ -193,9 +184,12 @@ Result<> move_cluster(const Move& move) {
   if (!move.data.empty() && (!fs::is_directory(move.data) || is_data_folder(move.data)))
     return bad_input("--data " + move.data.string() +
                      ": give the folder that holds all the nodes' data folders");
-  if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file));
+  if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file, move.etcd_nodes));
 
   const fs::path file = fs::canonical(move.cluster_file);
+  if (::access(file.parent_path().c_str(), W_OK) != 0)
+    return bad_input(platform::system_failure("write in", file.parent_path()).value().message +
+                     "; `move` replaces the cluster file, so copy that to a folder of your own");
   const auto write_files = [&]() -> Result<> {
     TW_TRY(old->write(file.string() + ".before"));
     return next->write(file);
@@ -204,7 +198,7 @@ Result<> move_cluster(const Move& move) {
   const Result<fs::path> root = claim_folder(move.data);
   const Result<Locks> locks = root.and_then(lock);
   TW_TRY(locks);
-  TW_TRY(deal_folders(*root, *next));
+  TW_TRY(deal_folders(*root, *old, *next));
   return write_files();
 }
 

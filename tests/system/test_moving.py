@@ -101,7 +101,7 @@ def test_a_users_files_stay_in_a_folder_that_is_emptied(tmp_path):
 
 def test_of_two_moves_from_one_file_only_the_last_has_the_folders(tmp_path):
     pair = Pair(tmp_path / "pair").init()
-    (pair.folder / "data").mkdir()
+    (pair.folder / "data/0").mkdir(parents=True)
     pair.move()
     rival = shutil.copy(pair.file, tmp_path / "rival.toml")
     shutil.copy(pair.folder / "cluster.toml.before", pair.file)

@@ -32,7 +32,7 @@ struct ClusterFile {
   // Tells this cluster's data from another's.
   std::uint64_t id() const { return generation > 0 ? first_id : credentials.cluster_id(); }
 
-  // Any fault is bad input.
+  // Any fault is bad input, but for an error of the system that may pass.
   static Result<ClusterFile> load(const std::filesystem::path& path);
   // Draws new credentials, and writes the file durably, for its owner's eyes only.
   static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,

@@ -1,0 +1,186 @@
+"""`move` looks before it acts, drains outlive it, and a back-up and its cluster cannot harm each other."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+import wind_files
+from harness import BINARY, Cluster, tidewright, until, write_job
+from other_formats import exact_winds
+from ports import free_ports
+
+
+class Nodes(Cluster):
+    """The first runs etcd. Their data folders lie together."""
+
+    def __init__(self, folder, count):
+        super().__init__(folder)
+        self.root = folder / "data"
+        self.addresses = [f"127.0.0.1:{port}" for port in free_ports(count)]
+        self.running = {}
+
+    def init(self):
+        self.root.mkdir(parents=True)
+        self("init", "--etcd", self.addresses[0])
+        return self
+
+    def move(self, *options, etcd=0, expect=0):
+        return self("move", "--etcd", self.addresses[etcd], "--nodes", len(self.addresses), *options, expect=expect)
+
+    def deal(self, *options, expect=0):
+        return self.move("--data", self.root, *options, expect=expect)
+
+    def line(self, node, name=None):
+        return ["node", "--data", self.root / (name or str(node)), "--listen", self.addresses[node], "--threads", "1"]
+
+    def start(self, *nodes):
+        for node in nodes or range(len(self.addresses)):
+            self.running[node] = subprocess.Popen([BINARY, *self.line(node), "--cluster", self.file])
+
+        def ready():
+            return self("status", "--json", expect=None).stdout.replace(" ", "").count('"ready":true')
+
+        until(lambda: ready() == len(self.running), "the nodes are ready")
+        return self
+
+    def kill(self, *nodes):
+        for process in [self.running.pop(node) for node in nodes or list(self.running)]:
+            process.kill()
+            process.wait()
+
+    def draining(self):
+        return {self.addresses.index(node["address"]) for node in self.status()["nodes"] if node["draining"]}
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    made = []
+
+    def make(count=2, name="cluster"):
+        made.append(Nodes(tmp_path / name, count))
+        return made[-1]
+
+    yield make
+    for cluster in made:
+        cluster.kill()
+    shutil.rmtree(tmp_path)
+
+
+def data_folder(path, disk):
+    path.mkdir(parents=True)
+    (path / f"{disk:016x}.v1.disk").write_text("\n")
+    (path / f"{disk:016x}-00000001.chunks").write_text("results")
+
+
+def refusal(cluster, *options):
+    def contents():
+        return {path: path.is_file() and path.read_bytes() for path in cluster.folder.rglob("*")}
+
+    before = contents()
+    told = cluster.deal(*options, expect=2).stderr
+    assert contents() == before
+    return told
+
+
+def test_a_backup_of_hard_links_and_its_cluster_keep_their_deletions_apart(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    earlier, ours, theirs = (live.trace(write_job(tmp_path)) for _ in range(3))
+    live("delete", earlier)
+    for copy in (backup.folder, tmp_path / "unopened"):
+        shutil.copytree(live.folder, copy, ignore=shutil.ignore_patterns("etcd"), copy_function=os.link)
+    backup.deal("--backup")
+    backup.start().wait(ours)
+    backup("delete", ours)
+    live("delete", theirs)
+    for folder, deleted in ((live.folder, {theirs}), (backup.folder, {ours}), (tmp_path / "unopened", set())):
+        noted = {line[:16] for file in folder.glob("data/*/deleted.jobs") for line in file.read_text().split()}
+        assert noted == {earlier} | deleted
+    live("verify", ours)
+    backup("verify", theirs)
+
+
+def test_a_drain_outlives_a_move_and_so_does_its_undoing(tmp_path, nodes):
+    cluster = nodes(4).init().start()
+    cluster("drain", *cluster.addresses[2:])
+    cluster.kill(1)  # it misses the undoing
+    cluster("drain", "--undo", cluster.addresses[2])
+    job = cluster.trace(write_job(tmp_path))
+    cluster.kill()
+    shutil.rmtree(cluster.root / "3")
+    cluster.move()
+    cluster.start().wait(job)
+    assert cluster.draining() == {3}
+
+
+def test_a_backup_among_the_data_folders_is_refused(nodes):
+    cluster = nodes().init()
+    for name, disk in (("a", 1), ("b", 3), ("a.bak", 1)):
+        data_folder(cluster.root / name, disk)
+    assert "copies of one data folder" in refusal(cluster)
+    (cluster.root / "a.bak").rename(cluster.folder / "a.bak")
+    cluster.deal()
+    (cluster.folder / "a.bak").rename(cluster.root / "a.bak")
+    assert "seems to be a back-up" in refusal(cluster)
+    (cluster.root / "a.bak").rename(cluster.root / "7")
+    cluster.deal()
+    assert len(list(cluster.root.glob("[01]/*.chunks"))) == 3
+
+
+def test_a_move_that_finds_no_data_folder_is_refused(nodes):
+    cluster = nodes().init()
+    assert "has no data folder" in refusal(cluster)
+    data_folder(cluster.root / "0/tidewright", 1)
+    assert "0/tidewright lies too deep" in refusal(cluster, "--backup")
+
+
+@pytest.mark.parametrize("how", ["-t tmpfs -o mode=700 disk", "--bind a"])
+def test_a_mount_point_is_refused_before_any_folder_is_marked(nodes, how):
+    cluster = nodes().init()
+    data_folder(cluster.root / "a", 1)
+    inside = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
+    if subprocess.run([*inside, f"mount {how} a"], cwd=cluster.root, check=False).returncode != 0:
+        pytest.skip("this user cannot mount")
+    move = f"{BINARY} move --cluster {cluster.file} --etcd {cluster.addresses[0]} --nodes 2 --data ."
+    script = f"mount {how} a && touch a/{1:016x}.v1.disk && {move}"
+    done = subprocess.run([*inside, script], cwd=cluster.root, capture_output=True, text=True, check=False)
+    assert (done.returncode, os.listdir(cluster.root)) == (2, ["a"])
+    assert "another mount" in done.stderr
+
+
+def test_a_node_with_the_old_file_ends_whatever_became_of_its_folder(nodes):
+    cluster = nodes().init()
+    data_folder(cluster.root / "a", 1)
+    cluster.deal()
+    cluster.start(0)
+    for name in ("a", "0"):
+        old = tidewright(*cluster.line(1, name), "--cluster", f"{cluster.file}.before", expect=2, timeout_s=30)
+        assert "has moved" in old.stderr
+    assert not (cluster.root / "a").exists()
+
+
+def test_a_move_is_refused_while_a_node_without_etcd_runs(nodes):
+    cluster = nodes().init().start()
+    cluster.kill(0)
+    assert "is running" in cluster.move(etcd=1, expect=1).stderr
+
+
+def test_verify_sees_a_sound_file_that_is_put_back_over_a_damaged_one(tmp_path, nodes):
+    cluster = nodes().init().start()
+    wind_files.write(tmp_path / "w.nc", exact_winds())
+    job = cluster.trace(wind_files.write_job(tmp_path, exact_winds()))
+    (tmp_path / "w.nc").unlink()
+    cluster.kill()
+    sound = {file: file.read_bytes() for file in cluster.root.glob("*/*.chunks")}
+    for file, content in sound.items():
+        file.write_bytes(bytes(100) + content[100:])
+    cluster.start()("verify", job, expect=1)
+    for file, content in sound.items():
+        (tmp_path / "copy").write_bytes(content)
+        (tmp_path / "copy").rename(file)
+    cluster("verify", job)
+
+
+def test_an_error_that_may_pass_in_reading_the_cluster_file_is_not_bad_input(tmp_path):
+    assert "Input/output error" in tidewright("status", "--cluster", "/proc/self/mem", expect=1).stderr
+    tidewright("status", "--cluster", tmp_path / "absent.toml", expect=2)
