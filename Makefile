@@ -3,7 +3,7 @@
 #   make          builds build/bin/tidewright
 #   make demo     traces the double gyre on a local cluster, and draws it
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
-#                 test-sanitize, test-races, test-fuzz
+#                 test-bugs, test-sanitize, test-races, test-fuzz
 #   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
 #   make test-pip   installs the last commit by `pip install git+file://...`, which compiles it all again
 #   make check-promises CHECK="--seed 7"   holds a real cluster against the promises, under faults; as root
@@ -32,7 +32,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: test-races test-pip test-differential check-promises built venv clean packages-build packages-test
+.PHONY: test-bugs test-races test-pip test-differential check-promises built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -52,7 +52,7 @@ bundle: all
 wheel: bundle venv
 	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
 
-test: lint test-unit test-sim test-system test-faults test-sanitize test-races test-fuzz
+test: lint test-unit test-sim test-system test-faults test-bugs test-sanitize test-races test-fuzz
 
 test-unit: built
 	$(CTEST) --test-dir build
@@ -67,7 +67,7 @@ test-sim: built
 	build/bin/tidewright-sim --from $(FIRST_SEED_IN_ZONES) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)
 
 test-system: built venv
-	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore $(THOUSAND)
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)
 	build/venv/bin/python -m pytest $(THOUSAND)
 
 test-differential: built venv
@@ -78,6 +78,9 @@ test-pip: built venv
 
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
+
+test-bugs: built venv
+	build/venv/bin/python -m pytest -rfEsx tests/bugs
 
 # Run by hand, and no part of `make test`. tests/promises/README.md has the options.
 check-promises: built venv

@@ -97,6 +97,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [How far to trust wind files](trusting-wind-files.md)
 - [HDF5 and ecCodes run in helper processes](libraries-in-helpers.md)
 - [What to pin of a Zarr store](pinning-zarr.md)
+- [Doubt spreads to file and disk](doubt-spreads.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
@@ -143,3 +144,5 @@ Bugs have [an index of their own](bugs/README.md).
 - [One call and one install](one-call-and-one-install.md)
 - [The bundle is edited to run on an older glibc](an-older-glibc.md)
 - [Python and plots go through the program](python-and-plots.md)
+- [Unknown is never absent](unknown-is-not-absent.md)
+- [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)

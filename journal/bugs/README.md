@@ -38,6 +38,26 @@ Worst class first. Each entry names its test in full.
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
+| [keeper-01](bug-keeper-01.md) | opening a back-up erases a job that was deleted during the copying | lost data | `bugs/keeper-01-opening-a-back-up-erases-a-job-that-it-holds.py` | open |
+| [keeper-02](bug-keeper-02.md) | nodes are called safe to stop while their files, the only copies, cannot be read | lost data | `bugs/keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.py` | open |
+| [keeper-04](bug-keeper-04.md) | a job submitted while nodes check their disks gets only two copies of its seeds | lost data | `bugs/keeper-04-seeds-skip-nodes-that-are-checking.py` | open |
+| [lead-01](bug-lead-01.md) | on half-full disks a job's seeds get only two copies | lost data | `bugs/lead-01-half-full-disks-keep-seeds-twice.py` | open |
+| [lead-02](bug-lead-02.md) | a confirmed job is forgotten if all of etcd's disks are lost | lost data | `bugs/lead-02-a-job-dies-with-etcds-disks.py` | open |
+| [lead-03](bug-lead-03.md) | a job submitted while one member of etcd is away is lost with the other two's disks | lost data | `bugs/lead-03-two-of-etcds-disks-take-a-job.py` | open |
+| [lead-04](bug-lead-04-move-destroys-a-backup.md) | `move --data` destroyed a back-up that lay beside the data folders | lost data | `system/test_moving_safely.py` | fixed |
+| [lead-05](bug-lead-05.md) | the node with the only sound copy is called safe to stop | lost data | `bugs/lead-05-drain-gives-up-the-only-sound-copy.py` | open |
+| [lead-06](bug-lead-06.md) | under `up`, emptied data folders lose a job's seeds | lost data | `bugs/lead-06-up-keeps-no-seeds-with-etcd.py` | open |
+| [lead-19](bug-lead-19.md) | a job is done and verified with only another run's sums left | lost data | `bugs/lead-19-done-and-verified-with-another-runs-sums.py` | open |
+| [ops-01](bug-ops-01-a-linked-backup-erases-the-live-job.md) | deleting a job in a back-up of hard links erased it from the running cluster | lost data | `system/test_moving_safely.py` | fixed |
+| [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
+| [reader-08](bug-reader-08.md) | an export replaces a Zarr export whose values were edited | lost data | `bugs/reader-08-an-export-replaces-a-store-that-was-edited.py` | open |
+| [record-03](bug-record-03.md) | a passing read error on leaving nodes ends a drain with chunks uncopied | lost data | `bugs/record-03-drain-gives-up-copies-that-it-could-not-read.py` | open |
+| [record-04](bug-record-04.md) | a deletion during a back-up erases the job from it | lost data | `bugs/record-04-a-deletion-during-a-back-up-erases-the-job-from-it.py` | open |
+| [store-01](bug-store-01.md) | a job with three copies has only two deeds | lost data | `bugs/store-01-three-copies-but-two-deeds.py` | open |
+| [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
+| [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
+| [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
+| [user-02](bug-user-02.md) | an output overwrites the job's own wind or seeds | lost data | `bugs/user-02-an-output-destroys-the-jobs-own-input.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -271,6 +291,125 @@ Worst class first. Each entry names its test in full.
 | [rings-03](bug-rings-03-unheard-evidence-of-order.md) | HEALPix is traced in an order that its file contradicts | wrong answer | `system/test_ring_grids_refused.py` | fixed |
 | [queries-01](bug-queries-01-a-list-of-ids-is-misread.md) | a list of ids selects other trajectories | wrong answer | `system/test_selections.py` | fixed |
 | [queries-02](bug-queries-02-a-shortened-date-is-taken-for-seconds.md) | `--time 2020-01-02/05` gives what lies before the 2nd | wrong answer | `system/test_selections.py` | fixed |
+| [cloud-01](bug-cloud-01-a-failed-read-of-true-longitudes-leaves.md) | a failed read of true longitudes leaves nominal axes | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-02](bug-cloud-02-an-outage-drops-the-vertical-wind-of.md) | an outage drops the vertical wind of a store with stale metadata | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-03](bug-cloud-03-an-outage-drops-a-grib-file-with.md) | an outage drops a GRIB file with another level | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-04](bug-cloud-04.md) | a body longer than its range is used | wrong answer | `bugs/cloud-04-body-longer-than-its-range.py` | open |
+| [cloud-05](bug-cloud-05-a-store-that-is-replaced-during-submit.md) | a store that is replaced during submit gives old times with new winds | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-06](bug-cloud-06-hybrid-coefficients-get-stale-consolidated-units.md) | hybrid coefficients get stale consolidated units | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-07](bug-cloud-07-times-in-zarrs-own-types-are-passed.md) | times in Zarr's own types are passed over | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-08](bug-cloud-08-an-excuse-is-taken-for-the-attributes.md) | an excuse is taken for the attributes of a step | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-15](bug-cloud-15-an-excuse-in-russian-passes-for-an.md) | an excuse in Russian passes for an empty folder | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-20](bug-cloud-20.md) | the cache serves the previous forecast | wrong answer | `bugs/cloud-20-cache-serves-the-previous-forecast.py` | open |
+| [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [keeper-09](bug-keeper-09.md) | a new coordinator is healthy for seconds while etcd lacks a member | wrong answer | `bugs/keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.py` | open |
+| [lead-08](bug-lead-08.md) | after etcd goes back to old disks, a done job is read as prefixes | wrong answer | `bugs/lead-08-done-is-taken-back-beside-living-witnesses.py` | open |
+| [lead-09](bug-lead-09.md) | stale nodes vouch that a done job is not done | wrong answer | `bugs/lead-09-stale-nodes-vouch-that-a-job-is-not-done.py` | open |
+| [lead-10](bug-lead-10.md) | a replaced wind file that keeps its size and time is used | wrong answer | `bugs/lead-10-a-wind-that-keeps-its-time-is-traced.py` | open |
+| [lead-11](bug-lead-11.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
+| [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
+| [lead-16](bug-lead-16.md) | going on at 10 m takes the wind of 300 m | wrong answer | `bugs/lead-16-going-on-at-10-m-takes-the-wind-of-300-m.py` | open |
+| [lead-17](bug-lead-17.md) | one member's wind serves all | wrong answer | `bugs/lead-17-one-members-wind-serves-all.py` | open |
+| [lead-18](bug-lead-18.md) | the grid of an unconfirmed run is served | wrong answer | `bugs/lead-18-an-unconfirmed-runs-grid-is-served.py` | open |
+| [ops-02](bug-ops-02-old-nodes-found-an-empty-cluster.md) | old nodes founded an empty cluster beside a moved one | wrong answer | `system/test_moving_safely.py` | fixed |
+| [ops-03](bug-ops-03.md) | after a move, a done job whose holders are late is said not to exist | wrong answer | `bugs/ops-03-done-job-is-denied-after-a-move.py` | open |
+| [ops-05](bug-ops-05.md) | a moved cluster is healthy, with no jobs, while their holders are away | wrong answer | `bugs/ops-05-healthy-with-no-jobs-while-a-move-gathers.py` | open |
+| [ops-06](bug-ops-06.md) | a cluster is healthy with all copies on its last host | wrong answer | `bugs/ops-06-healthy-with-all-copies-on-the-last-host.py` | open |
+| [ops-07](bug-ops-07.md) | a cancelled job's lost chunks are not counted as missing | wrong answer | `bugs/ops-07-healthy-while-a-cancelled-jobs-results-are-gone.py` | open |
+| [ops-11](bug-ops-11-move-finds-nothing.md) | `move --data` exited 0 though it found no data folder | wrong answer | `system/test_moving_safely.py` | fixed |
+| [ops-16](bug-ops-16.md) | a cluster is healthy while etcd's full disks refuse every job | wrong answer | `bugs/ops-16-healthy-while-every-job-is-refused.py` | open |
+| [paths-01](bug-paths-01-a-footprints-classes-go-by-their-columns-name.md) | a footprint's classes go by their column's name | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [paths-02](bug-paths-02.md) | a seed that is drawn again falls into a mesh's hole | wrong answer | `bugs/paths-02-a-redrawn-seed-falls-into-a-hole.py` | open |
+| [query-01](bug-query-01-a-leading-zero-is-octal.md) | a leading zero is octal | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-02](bug-query-02-an-empty-argument-selects-everything.md) | an empty argument selects everything | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-03](bug-query-03-a-number-in-a-period-is-in-1970.md) | a number in a period is in 1970 | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-04](bug-query-04-a-repeated-member-doubles-trajectories.md) | a repeated member doubles trajectories | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-05](bug-query-05-a-labelled-mask-is-taken-by-position.md) | a labelled mask is taken by position | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-06](bug-query-06-a-float32-period-loses-its-ends.md) | a float32 period loses its ends | wrong answer | `system/test_typed_selections.py` | fixed |
+| [query-07](bug-query-07.md) | a condition compares a method, not the variable of its name | wrong answer | `bugs/query-07-condition-compares-a-method.py` | open |
+| [query-08](bug-query-08.md) | a variable's name gives another that is spelt alike | wrong answer | `bugs/query-08-name-gives-another-variable.py` | open |
+| [query-09](bug-query-09.md) | `scan FILE.py` runs an imported condition | wrong answer | `bugs/query-09-scan-picks-another-condition.py` | open |
+| [query-16](bug-query-16.md) | a grid of records ignores their units | wrong answer | `bugs/query-16-grid-of-records-ignores-units.py` | open |
+| [reader-01](bug-reader-01.md) | dask's processes garble a Dataset's wind | wrong answer | `bugs/reader-01-dasks-processes-garble-a-datasets-wind.py` | open |
+| [reader-03](bug-reader-03.md) | an open result takes the values of the next run to the same path | wrong answer | `bugs/reader-03-a-result-takes-the-next-runs-values.py` | open |
+| [reader-04](bug-reader-04.md) | ICON's winds are traced on another vertical grid's heights | wrong answer | `bugs/reader-04-icons-heights-of-another-vertical-grid.py` | open |
+| [reader-05](bug-reader-05.md) | after CDO, ICON's w is half a level off | wrong answer | `bugs/reader-05-icons-w-is-half-a-level-off-after-cdo.py` | open |
+| [reader-06](bug-reader-06.md) | a recorded truth selects trajectories 0 and 1 | wrong answer | `bugs/reader-06-a-recorded-truth-selects-trajectories-0-and-1.py` | open |
+| [reader-07](bug-reader-07.md) | seeds' hemispheres and time zones are ignored | wrong answer | `bugs/reader-07-seeds-hemispheres-and-zones-are-ignored.py` | open |
+| [reader-09](bug-reader-09.md) | means of CAM and POP are traced half a period late | wrong answer | `bugs/reader-09-cams-means-are-traced-half-a-period-late.py` | open |
+| [reader-10](bug-reader-10.md) | a file's own `healpix_order` is ignored | wrong answer | `bugs/reader-10-healpix-order-of-the-whole-file-is-unheard.py` | open |
+| [reader-11](bug-reader-11.md) | seeds' degrees and level numbers become metres and pascals | wrong answer | `bugs/reader-11-seeds-degrees-and-level-numbers-become-metres-and-pascals.py` | open |
+| [reader-12](bug-reader-12.md) | Parquet's times are not marked as UTC | wrong answer | `bugs/reader-12-parquets-times-are-not-marked-as-utc.py` | open |
+| [reader-13](bug-reader-13.md) | going on from some variables resets the mass | wrong answer | `bugs/reader-13-going-on-from-some-variables-resets-the-mass.py` | open |
+| [reader-14](bug-reader-14.md) | hours in 32-bit days are a second off | wrong answer | `bugs/reader-14-hours-in-32-bit-days-are-seconds-off.py` | open |
+| [reader-15](bug-reader-15.md) | a step beside the wet end of a tripolar fold leaps across the ocean | wrong answer | `bugs/reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.py` | open |
+| [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
+| [record-02](bug-record-02.md) | a replaced coordinator confirms `drain --undo`, and the node goes on draining | wrong answer | `bugs/record-02-an-undo-is-confirmed-and-the-node-drains.py` | open |
+| [spec-01](bug-spec-01.md) | a message dated by its valid time gets its step added | wrong answer | `bugs/spec-01-grib-valid-time-gets-its-step-added.py` | open |
+| [spec-02](bug-spec-02.md) | a map with a signed western longitude is misplaced | wrong answer | `bugs/spec-02-grib-map-with-a-western-longitude-is-misplaced.py` | open |
+| [spec-03](bug-spec-03.md) | statistics of the wind are traced as wind | wrong answer | `bugs/spec-03-grib-statistics-of-the-wind-are-traced.py` | open |
+| [spec-04](bug-spec-04.md) | a staggered regular grid is half a cell off | wrong answer | `bugs/spec-04-staggered-regular-grib-is-half-a-cell-off.py` | open |
+| [step-01](bug-step-01.md) | rounding to float is dropped | wrong answer | `bugs/step-01-rounding-to-float-is-dropped.py` | open |
+| [step-02](bug-step-02.md) | a sum counts terms twice | wrong answer | `bugs/step-02-a-sum-counts-terms-twice.py` | open |
+| [step-03](bug-step-03.md) | an integer becomes minus zero | wrong answer | `bugs/step-03-an-integer-becomes-minus-zero.py` | open |
+| [step-05](bug-step-05.md) | large unsigned values are recorded negative | wrong answer | `bugs/step-05-unsigned-values-are-recorded-negative.py` | open |
+| [step-06](bug-step-06.md) | numpy's truths are added as integers | wrong answer | `bugs/step-06-numpys-truths-are-added-as-integers.py` | open |
+| [step-07](bug-step-07.md) | large integers lose digits where paths meet | wrong answer | `bugs/step-07-large-integers-lose-digits-where-paths-meet.py` | open |
+| [step-08](bug-step-08.md) | an integer zero is negated to minus zero | wrong answer | `bugs/step-08-an-integer-zero-is-negated-to-minus-zero.py` | open |
+| [step-09](bug-step-09.md) | a root of a negative number is NaN | wrong answer | `bugs/step-09-a-root-of-a-negative-number-is-nan.py` | open |
+| [step-10](bug-step-10.md) | a helper with a `__signature__` gets other defaults | wrong answer | `bugs/step-10-a-helper-gets-other-arguments.py` | open |
+| [step-12](bug-step-12.md) | AVX-512 code takes the wrong element | wrong answer | `bugs/step-12-avx512-takes-the-wrong-element.py` | open |
+| [step-14](bug-step-14.md) | a parameter after `*args` keeps its default | wrong answer | `bugs/step-14-a-parameter-does-not-reach-a-step.py` | open |
+| [step-15](bug-step-15.md) | a position is zeroed before it is read | wrong answer | `bugs/step-15-a-position-is-zeroed-before-it-is-read.py` | open |
+| [step-16](bug-step-16.md) | a loop keeps the wrong last value | wrong answer | `bugs/step-16-a-loop-keeps-the-wrong-last-value.py` | open |
+| [store-03](bug-store-03.md) | `verify` skips seeds | wrong answer | `bugs/store-03-verify-skips-seeds.py` | open |
+| [store-06](bug-store-06.md) | `verify` skips deeds | wrong answer | `bugs/store-06-verify-skips-deeds.py` | open |
+| [store-07](bug-store-07.md) | a cluster is healthy while a disk is unchecked | wrong answer | `bugs/store-07-healthy-while-a-disk-is-unchecked.py` | open |
+| [store-08](bug-store-08.md) | a cluster is healthy with one of two unnamed zones lost | wrong answer | `bugs/store-08-healthy-in-one-zone.py` | open |
+| [store-09](bug-store-09.md) | seeds on a hung disk count as a copy | wrong answer | `bugs/store-09-seeds-on-a-hung-disk-count.py` | open |
+| [store-10](bug-store-10-an-unreadable-disk-takes-copies.md) | a disk that failed every read took copies without end | wrong answer | `unit/store/doubt_test.cpp` | fixed |
+| [store-11](bug-store-11.md) | a cluster is healthy while a cancelled job's results are lost | wrong answer | `bugs/store-11-healthy-while-a-cancelled-job-is-lost.py` | open |
+| [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [user-05](bug-user-05-python-takes-a-depth-for-a-height.md) | Python takes a depth for a height | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [user-06](bug-user-06-the-units-of-labelled-seeds-are-ignored.md) | the units of labelled seeds are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [user-07](bug-user-07.md) | the sample on the page for Parcels' users reads the field off the path | wrong answer | `bugs/user-07-the-parcels-pages-sample-is-off-the-path.py` | open |
+| [user-08](bug-user-08-footprints-of-seeded-receptors-are-too-small.md) | footprints of seeded receptors are too small | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [user-09](bug-user-09-the-units-of-cape-are-not-read.md) | the units of CAPE are not read | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [user-13](bug-user-13.md) | receptors' names that are not UTF-8 are garbled | wrong answer | `bugs/user-13-receptors-names-are-garbled.py` | open |
+| [wind-01](bug-wind-01-a-seed-files-x-and-y-beat-its-lon.md) | a seed file's x and y beat its lon and lat | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [wind-02](bug-wind-02-grib-that-lacks-a-message-loses-its.md) | GRIB that lacks a message loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [wind-03](bug-wind-03-grib-that-is-split-by-height-loses.md) | GRIB that is split by height loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [wind-04](bug-wind-04.md) | after CDO, forecasts' starts pass for valid times | wrong answer | `bugs/wind-04-forecast-starts-pass-for-valid-times-after-cdo.py` | open |
+| [wind-05](bug-wind-05.md) | CMIP levels cut by CDO get other levels' coefficients | wrong answer | `bugs/wind-05-cmip-levels-cut-by-cdo-get-other-coefficients.py` | open |
+| [wind-06](bug-wind-06.md) | after `ncpdq`, land becomes a current | wrong answer | `bugs/wind-06-land-becomes-current-after-ncpdq.py` | open |
+| [wind-07](bug-wind-07-a-seeds-date-is-used-without-its-clock.md) | a seed's date is used without its clock | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [wind-08](bug-wind-08.md) | WRF winds that were already turned are turned again | wrong answer | `bugs/wind-08-turned-wrf-winds-are-turned-again.py` | open |
+| [wind-09](bug-wind-09.md) | terrain-following levels are traced at their nominal depths | wrong answer | `bugs/wind-09-nominal-depths-of-terrain-following-levels.py` | open |
+| [wind-10](bug-wind-10.md) | a packed `valid_range` on unpacked floats masks everything | wrong answer | `bugs/wind-10-packed-valid-range-on-unpacked-floats.py` | open |
+| [wind-11](bug-wind-11.md) | dropped columns are bridged | wrong answer | `bugs/wind-11-dropped-columns-are-bridged.py` | open |
+| [wind-12](bug-wind-12.md) | a reversed grid passes despite `COSALPHA` or `angle` | wrong answer | `bugs/wind-12-reversed-grid-despite-cosalpha-or-angle.py` | open |
+| [wind-13](bug-wind-13.md) | the loss of every other daily mean goes unnoticed | wrong answer | `bugs/wind-13-every-other-daily-mean-is-lost.py` | open |
+| [wind-14](bug-wind-14.md) | MITgcm's faces may be cut one cell off | wrong answer | `bugs/wind-14-mitgcm-faces-cut-one-cell-off.py` | open |
+| [wind-15](bug-wind-15.md) | a sea's depths called `z` point up | wrong answer | `bugs/wind-15-sea-depths-called-z-point-up.py` | open |
+| [wind-16](bug-wind-16.md) | longitude is taken for latitude, despite `long_name` | wrong answer | `bugs/wind-16-longitude-taken-for-latitude.py` | open |
+| [wind-17](bug-wind-17-release-times-in-numbers-are-ignored.md) | release times in numbers are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [wind-18](bug-wind-18.md) | regridded winds along a map pass for east and north | wrong answer | `bugs/wind-18-interpolated-map-winds-pass-for-east.py` | open |
+| [wind-19](bug-wind-19.md) | WRF's lowest levels may be cut away | wrong answer | `bugs/wind-19-wrf-lowest-levels-cut-away.py` | open |
+| [wind-20](bug-wind-20.md) | WRF's `Times` may contradict `XTIME` | wrong answer | `bugs/wind-20-wrf-times-contradict-xtime.py` | open |
+| [wind-21](bug-wind-21.md) | half levels of another model are accepted | wrong answer | `bugs/wind-21-half-levels-of-another-model.py` | open |
+| [wind-22](bug-wind-22.md) | `calendar_type` is ignored | wrong answer | `bugs/wind-22-calendar-type-is-ignored.py` | open |
+| [wind-23](bug-wind-23.md) | a map given by `proj4` or `crs_wkt` is taken for flat | wrong answer | `bugs/wind-23-a-map-is-taken-for-flat.py` | open |
+| [wind-24](bug-wind-24.md) | ROMS's land masks are ignored | wrong answer | `bugs/wind-24-roms-land-masks-are-ignored.py` | open |
+| [wind-25](bug-wind-25-a-seeds-depth-and-time-are-dropped.md) | a seed's depth and Time are dropped | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [wind-26](bug-wind-26.md) | the first of two surface pressures wins | wrong answer | `bugs/wind-26-first-of-two-surface-pressures-wins.py` | open |
+| [wind-27](bug-wind-27.md) | a C-grid's u and v may lie at different depths | wrong answer | `bugs/wind-27-c-grid-u-and-v-at-different-depths.py` | open |
+| [wind-28](bug-wind-28.md) | omega's comment "positive upward" is ignored | wrong answer | `bugs/wind-28-omega-said-to-be-positive-upward.py` | open |
+| [wind-29](bug-wind-29.md) | `etadot` is taken for levels a second | wrong answer | `bugs/wind-29-etadot-taken-for-levels-a-second.py` | open |
+| [wind-30](bug-wind-30.md) | a quarter of a HEALPix grid passes for a whole one | wrong answer | `bugs/wind-30-quarter-of-healpix-despite-its-nside.py` | open |
+| [wind-32](bug-wind-32.md) | following a refusal's advice gives a wrong answer | wrong answer | `bugs/wind-32-a-refusals-advice-gives-a-wrong-answer.py` | open |
+| [wind-33](bug-wind-33.md) | undeclared fill values are traced as wind | wrong answer | `bugs/wind-33-a-fill-value-blows-round-the-globe.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -290,6 +429,11 @@ Worst class first. Each entry names its test in full.
 | [clouds-01](bug-clouds-01-a-proxy-sees-metadata-credentials.md) | a proxy sees a container's token and an instance's keys | security | `system/test_credentials.py` | fixed |
 | [clouds-02](bug-clouds-02-an-endpoint-under-s3-is-ignored.md) | signed requests go past the endpoint under a profile's `s3` | security | `system/test_credentials.py` | fixed |
 | [clouds-03](bug-clouds-03-googles-token-in-the-clear.md) | Google's token goes in the clear to an endpoint without a scheme | security | `system/test_credentials.py` | fixed |
+| [cloud-09](bug-cloud-09.md) | secrets in URLs reach readers | security | `bugs/cloud-09-secrets-in-urls-reach-readers.py` | open |
+| [cloud-10](bug-cloud-10.md) | an unreadable AWS config changes the server | security | `bugs/cloud-10-unreadable-aws-config-changes-the-server.py` | open |
+| [cloud-11](bug-cloud-11.md) | AWS tokens go in the clear to an endpoint without a scheme | security | `bugs/cloud-11-aws-tokens-in-the-clear.py` | open |
+| [cloud-16](bug-cloud-16.md) | the password of a user named `default` goes to every host | security | `bugs/cloud-16-password-of-a-user-named-default.py` | open |
+| [cloud-17](bug-cloud-17.md) | dots in a URL pass by a bucket's profile | security | `bugs/cloud-17-dots-pass-by-a-buckets-profile.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -360,6 +504,39 @@ Worst class first. Each entry names its test in full.
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
 | [science-52](bug-science-52-an-endless-loop-in-turns.md) | an endless loop that reads the field never times out | hang or crash | `system/test_turns.py` | fixed |
 | [science-53](bug-science-53-a-late-table-for-each-lane.md) | a table of 40 MiB fails a job for lack of memory | hang or crash | `system/test_turns.py` | fixed |
+| [cloud-14](bug-cloud-14.md) | a listing that goes round never ends | hang or crash | `bugs/cloud-14-listing-that-goes-round-never-ends.py` | open |
+| [cloud-18](bug-cloud-18.md) | a changed file pauses its job for ever | hang or crash | `bugs/cloud-18-changed-file-pauses-for-ever.py` | open |
+| [cloud-22](bug-cloud-22.md) | a large chunk on a server without ranges pauses its job for ever | hang or crash | `bugs/cloud-22-large-chunk-without-ranges-pauses-for-ever.py` | open |
+| [flow-01](bug-flow-01.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
+| [flow-02](bug-flow-02.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
+| [flow-05](bug-flow-05.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
+| [keeper-03](bug-keeper-03.md) | an allocation stalls after a lost task and a crash | hang or crash | `bugs/keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.py` | open |
+| [keeper-05](bug-keeper-05.md) | one unwritable deed keeps a job running, with no reason | hang or crash | `bugs/keeper-05-one-unwritable-deed-keeps-a-job-running.py` | open |
+| [lead-07](bug-lead-07.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
+| [lead-14](bug-lead-14-a-passing-error-ends-a-node.md) | a passing error in reading the cluster file ended a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
+| [ops-08](bug-ops-08-a-restarting-node-keeps-a-cluster-empty.md) | one restarting node kept a moved cluster from restoring its jobs | hang or crash | `unit/control/arrivals_test.cpp` | fixed |
+| [ops-13](bug-ops-13.md) | the script waits for ever for a lost task | hang or crash | `bugs/ops-13-slurm-script-waits-for-ever-for-lost-tasks.py` | open |
+| [ops-17](bug-ops-17.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
+| [ops-20](bug-ops-20.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
+| [query-10](bug-query-10.md) | a parallel export of very long rows kills the nodes | hang or crash | `bugs/query-10-parallel-export-kills-the-nodes.py` | open |
+| [query-11](bug-query-11.md) | a key with 60,000 dots crashes the client | hang or crash | `bugs/query-11-long-dotted-key-crashes-the-client.py` | open |
+| [query-12](bug-query-12.md) | growing histories hang a scan | hang or crash | `bugs/query-12-growing-histories-hang-the-scan.py` | open |
+| [query-15](bug-query-15.md) | a parallel export kills a node that is short of descriptors | hang or crash | `bugs/query-15-parallel-export-without-descriptors.py` | open |
+| [record-06](bug-record-06.md) | a slow disk's only copies are hardly copied | hang or crash | `bugs/record-06-a-slow-disks-only-copies-are-never-copied.py` | open |
+| [record-08](bug-record-08.md) | one slow disk keeps a large seed file from being copied | hang or crash | `bugs/record-08-one-slow-disk-keeps-a-large-seed-file-from-being-copied.py` | open |
+| [stall-01](bug-stall-01.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
+| [stall-02](bug-stall-02.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
+| [stall-03](bug-stall-03.md) | an only copy on a restarting node is never copied | hang or crash | `bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py` | open |
+| [stall-04](bug-stall-04-a-sound-copy-is-forgotten.md) | a node forgot its second copy of a chunk | hang or crash | `unit/store/doubt_test.cpp` | fixed |
+| [stall-05](bug-stall-05.md) | after a suspension, lost particles wait for minutes | hang or crash | `bugs/stall-05-after-a-suspension-lost-particles-wait-minutes.py` | open |
+| [stall-06](bug-stall-06.md) | one node without the mesh pauses the job | hang or crash | `bugs/stall-06-one-node-without-the-mesh-pauses-the-job.py` | open |
+| [stall-07](bug-stall-07.md) | a pause of all nodes is charged to the job in hand | hang or crash | `bugs/stall-07-a-pause-is-charged-to-the-job-in-hand.py` | open |
+| [stall-08](bug-stall-08.md) | `drain` waits for a job's second leg | hang or crash | `bugs/stall-08-drain-waits-for-a-jobs-second-leg.py` | open |
+| [stall-09](bug-stall-09.md) | one restarting node blocks `drain` | hang or crash | `bugs/stall-09-one-restarting-node-blocks-drain-and-answers.py` | open |
+| [stall-10](bug-stall-10.md) | a repair never ends beside a restarting node | hang or crash | `bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py` | open |
+| [step-11](bug-step-11.md) | an endless Python loop holds the cluster | hang or crash | `bugs/step-11-an-endless-python-loop-holds-the-cluster.py` | open |
+| [store-05](bug-store-05-a-descriptor-for-each-job.md) | a node kept a file open for each stored job | hang or crash | `unit/platform/disk_test.cpp` | fixed |
+| [store-17](bug-store-17.md) | scattered damage in a long job stalls the cluster | hang or crash | `bugs/store-17-scattered-damage-stalls-the-cluster.py` | open |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -458,3 +635,45 @@ Worst class first. Each entry names its test in full.
 | [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
 | [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |
 | [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `system/test_stalling_seeds.py` | open |
+| [cloud-12](bug-cloud-12.md) | the cache fills a disk of its own | other promise | `bugs/cloud-12-cache-fills-its-own-disk.py` | open |
+| [cloud-13](bug-cloud-13.md) | a file's second restoration fails the job | other promise | `bugs/cloud-13-second-restoration-fails-the-job.py` | open |
+| [cloud-19](bug-cloud-19.md) | a throttled token service refuses the job | other promise | `bugs/cloud-19-throttled-token-service-refuses-the-job.py` | open |
+| [cloud-21](bug-cloud-21.md) | a second of odd answers fails the job | other promise | `bugs/cloud-21-a-second-of-odd-answers-fails-the-job.py` | open |
+| [field-14](bug-field-14.md) | axes named unlike their dimensions are not found | other promise | `bugs/field-14-axes-named-unlike-their-dimensions.py` | open |
+| [field-15](bug-field-15.md) | the refusal of a date in the year 0 names the wrong key | other promise | `bugs/field-15-year-zero-names-the-wrong-key.py` | open |
+| [flow-03](bug-flow-03.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
+| [flow-04](bug-flow-04.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
+| [keeper-06](bug-keeper-06.md) | one unreadable deed stops a move | other promise | `bugs/keeper-06-one-unreadable-deed-stops-a-move.py` | open |
+| [keeper-07](bug-keeper-07.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
+| [keeper-08](bug-keeper-08.md) | `up` takes a damaged member of etcd for another cluster's | other promise | `bugs/keeper-08-up-takes-a-damaged-member-for-a-stranger.py` | open |
+| [keeper-10](bug-keeper-10.md) | a move puts etcd on disks that results have filled | other promise | `bugs/keeper-10-a-move-puts-etcd-on-disks-that-results-filled.py` | open |
+| [lead-13](bug-lead-13.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `bugs/lead-13-a-long-repair-is-given-up-at-once.py` | open |
+| [lead-15](bug-lead-15.md) | a deleted job is served again after a move | other promise | `bugs/lead-15-a-deleted-job-is-served-again.py` | open |
+| [ops-09](bug-ops-09.md) | the script gives up when a machine is late | other promise | `bugs/ops-09-slurm-script-gives-up-when-a-machine-is-late.py` | open |
+| [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
+| [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
+| [ops-14](bug-ops-14.md) | a cluster is healthy before a restarted node has checked its disk | other promise | `bugs/ops-14-healthy-before-a-restarted-node-has-checked-its-disk.py` | open |
+| [ops-15](bug-ops-15.md) | `down` misses a moved folder behind a link | other promise | `bugs/ops-15-down-misses-a-moved-folder-behind-a-link.py` | open |
+| [ops-18](bug-ops-18.md) | the script submits a job twice if an allocation ends just after the first | other promise | `bugs/ops-18-slurm-script-forgets-a-job-that-it-submitted.py` | open |
+| [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
+| [outside-06](bug-outside-06.md) | S3's redirect is not followed | other promise | `bugs/outside-06-s3-redirect-not-followed.py` | open |
+| [paths-03](bug-paths-03.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
+| [query-13](bug-query-13-scan-and-export-refuse-a-mask-of-members.md) | scan and export refuse a mask of members | other promise | `system/test_typed_selections.py` | fixed |
+| [query-14](bug-query-14.md) | many alike names cannot be exported | other promise | `bugs/query-14-alike-names-cannot-be-exported.py` | open |
+| [query-17](bug-query-17.md) | the attribute `tidewright_times` is rounded | other promise | `bugs/query-17-times-attribute-is-rounded.py` | open |
+| [reader-02](bug-reader-02.md) | a job's Dataset denies its NaN | other promise | `bugs/reader-02-a-jobs-dataset-denies-its-nan.py` | open |
+| [reader-16](bug-reader-16.md) | some failures raise no `TidewrightError` | other promise | `bugs/reader-16-python-failures-that-are-not-tidewright-errors.py` | open |
+| [record-05](bug-record-05.md) | drain takes the member that joins the other two | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
+| [record-07](bug-record-07.md) | a reader swamps slow disks, and fails | other promise | `bugs/record-07-a-reader-swamps-slow-disks-and-fails.py` | open |
+| [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
+| [step-04](bug-step-04.md) | a NaN in the State fails a sound job | other promise | `bugs/step-04-a-nan-in-the-state-fails-the-job.py` | open |
+| [step-13](bug-step-13.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
+| [store-12](bug-store-12.md) | `verify` does not wait for a node that checks its disk | other promise | `bugs/store-12-verify-does-not-wait-for-a-check.py` | open |
+| [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
+| [store-15](bug-store-15.md) | cancel is confirmed on no disk | other promise | `bugs/store-15-cancel-is-confirmed-on-no-disk.py` | open |
+| [store-16](bug-store-16.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
+| [user-10](bug-user-10.md) | sound seed times are refused | other promise | `bugs/user-10-sound-seed-times-are-refused-in-python.py` | open |
+| [user-11](bug-user-11.md) | a `count` alone is refused on curvilinear grids for a false cause | other promise | `bugs/user-11-a-count-alone-is-refused-on-curvilinear-grids.py` | open |
+| [user-12](bug-user-12.md) | some files are taken by only one of two readers | other promise | `bugs/user-12-files-that-only-one-reader-takes.py` | open |
+| [user-14](bug-user-14.md) | the plot of a selection raises `KeyError` | other promise | `bugs/user-14-plot-of-a-selection-raises-keyerror.py` | open |
+| [wind-31](bug-wind-31.md) | four kinds of sound file are refused for a false cause | other promise | `bugs/wind-31-sound-files-refused-for-a-false-cause.py` | open |

@@ -1,0 +1,21 @@
+# stall-03: an only copy on a restarting node is never copied
+
+- Class: hang or crash
+- State: open
+- Test: `tests/bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py`, expected to fail
+- Found by: an independent test (stall)
+
+**How it showed.** A done job's only copy is neither copied nor traced again for as long as the node that has it keeps restarting.
+
+Of four nodes, one is lost with its disk, and its partner dies two seconds after each start and is started again after one, as
+the systemd unit does. Two sound nodes stay idle, and the job stays `repairing`, with its last copy on the sickest machine.
+To copy it would take milliseconds. The control, inline, leaves that node dead, and the job is done again within seconds.
+
+Promises: P32, P148 (lost copies are made again), P15, P218 (an only copy that cannot be copied for 45 s is traced again).
+
+**Cause.** two timers of 3 s, each of which the other's state resets. While the node lives the chunk is single, and
+Copies::mend waits `repair_grace` from `since`. While it is dead the chunk is missing, which resets `since` and `moved_at_`, and
+Supervisor::reconcile_done waits from `holed_at_`, which each return resets. Detector::admit forgets a node's absences at
+each start, so there is no probation either.
+
+**Fix.** None yet. The plan is to keep one deadline for each goal, which restarts and pauses do not extend.

@@ -1,0 +1,19 @@
+# stall-08: `drain` waits for a job's second leg
+
+- Class: hang or crash
+- State: open
+- Test: `tests/bugs/stall-08-drain-waits-for-a-jobs-second-leg.py`, expected to fail
+- Found by: an independent test (stall)
+
+**How it showed.** `drain` does not end while a running job has stored fewer than two legs, however long that is. Some jobs have only two.
+
+Two jobs of four legs have steps that are cheap at first and then dear, and minutes left in the leg in hand. With two legs stored,
+the node hands over its shards within seconds: that is the control, inline. With one leg stored, `drain --timeout 90` fails:
+the node "is handing over the shards that it traces". It is not, and will not before the second leg is stored.
+
+Promise: P226 (a draining node hands over its work). P228 lists when `drain` waits, and this is not among them.
+
+**Cause.** Homes::needs_home bears a slow or draining home for `leg_time_`. Supervisor::place_homes estimates that as the job's
+running time over max(legs stored, 1), so the deadline moves on as fast as time does. A slow home is kept likewise.
+
+**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
