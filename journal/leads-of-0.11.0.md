@@ -1,0 +1,235 @@
+# The leads of 0.11.0, and what became of them
+
+Independent tests of 0.11.0 left suspicions that had no script. Each is listed under its test's name. A reading of the journal and the manual gave the rest:
+those have an id, `known-NN` if the journal had none, and "(rest)" marks what remained of a bug that was recorded as fixed. [Older leads](leads.md) have their own page.
+
+Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothing for or against a lead.
+
+| From | Lead | Verdict |
+|---|---|---|
+| cloud | A redirect from HTTP to HTTPS to HTTP is followed, with the password. | Seen once. **Not tried** again. |
+| cloud | `.netrc`'s `default` password goes to any redirect's target. | Seen once. **Not tried** again. |
+| cloud | `AWS_NO_SIGN_REQUEST` is ignored for a bucket with its own profile. | Seen once. **Not tried** again. |
+| cloud | Refusals repeat a password if the URL has `**` or the password a slash, and a token put in `AWS_WEB_IDENTITY_TOKEN_FILE`. | Seen once. **Not tried** again. |
+| cloud | A nested Zarr 2 store without `dimension_separator` is traced as all fill. | Seen once. **Not tried** again. |
+| cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Not tried.** |
+| cloud | Pins in groups compare only whole seconds. | **Not tried.** |
+| cloud | cloud-02 should also lose `mask_rho`. | **Not tried.** |
+| flow | A repair may meet flow-05's circle when a home's disk is full. | **Not tried.** |
+| flow | If the earlier job is deleted while a continuation uploads, its seeds stay until the sweep. | Seen once. **Not tried** again. |
+| flow | `verify` of a running job with over 100,000 shards did not return in 25 s. | Seen twice. **Not tried** again. |
+| flow | With 993 kept jobs, each node held 800 to 940 descriptors. | **Fixed:** [store-05](bugs/bug-store-05-a-descriptor-for-each-job.md). |
+| flow | Submissions at the same moment passed the limit of unfinished jobs by one. | Seen once. **Not tried** again. |
+| flow | `drain` waits a minute for the shards of even a small paused job. | Seen once. **Not tried** again. |
+| flow | A grid job of 7,000 members was at 86% some 80 s after a disk was emptied, and still moving. | Seen once. **Not tried** again. |
+| flow | 256 members of 4,294,967,295 particles, just within 2⁴⁰, were refused. | Seen once. **Not tried** again. |
+| lead | With three of five disks hung, `submit` exited 0 after 37 s, with no warning. | Seen once. **Not tried** again. |
+| lead | A `cancel` and a `delete` were undone when only etcd's nodes had been up, and all lost their disks. | Seen once. With the other nodes up, both held in 2 of 2 runs. **Not tried** again. |
+| lead | Seeds above 4 GiB; a torn write that destroys synced bytes; file systems that lose a synced file in an unsynced folder; a second digest after durable-69. | **Not tried.** |
+| ops | Under Slurm, `cancel` fails. | **Breaks no promise.** It exited 1 after 12 s in 3 of 3 tries, blaming etcd, but the cancel held and the next allocation traced anew. |
+| ops | A first `move` without `--data` keeps the old etcd's 147 MiB, on disks that may be full. | **Did not repeat** as a hang. The files stay, but on filled disks of 4 GB members rejoined singly and after a stop of all. |
+| ops | Clients say "no node answers" of a running older cluster, and `move` takes it for stopped. | Seen once. **Not tried** again. |
+| ops | `move` from `FILE.before` exits 0 with a file that nodes refuse. | **Breaks no promise.** P249 is about a move that was stopped halfway. One more `move` mended it, and the job verified. |
+| ops | `up` exits 0 with a paused node. | Seen once. **Not tried** again. |
+| ops | `init` takes `0.0.0.0`. | Seen again. Nothing is lost or wrong, and it is at most a breach of P52. It has no test. |
+| ops | The systemd unit was never tried. | **Did not repeat**, but no systemd was run. Nodes that were run as the unit runs them left no process after ten ends, and sixteen faults at the start never gave exit 2. |
+| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Open:** [record-02](bugs/bug-record-02.md), [record-05](bugs/bug-record-05.md). |
+| ops | 0.4.0's folders, and real shared file systems. | **Not tried.** |
+| paths | Seeds by `height` differ from 0.8.0's by up to 200 Pa with noisy temperatures. | Seen once. **Not tried** again. |
+| paths | With gaps in the temperature, 7 particles end otherwise than in 0.8.0. | Seen once. **Not tried** again. |
+| paths | Extreme values in Zarr and Parquet, packing under faults, and heights for each point on ring grids, in GRIB or with Python physics. | **Not tried.** |
+| query | `~p.flag`, on a recorded truth, matches every record. | **Breaks no promise.** Plain Python does the same (P73). |
+| query | A lazy Dataset shows the values of the export that replaces its own. | **Open:** [reader-03](bugs/bug-reader-03.md). |
+| query | A recorded `id` or `member` hides the condition's own. | **Breaks no promise.** `p.NAME` is documented as a recorded variable. |
+| query | `--member 1 --members 2` gives both. | **Fixed:** the pair is refused. |
+| query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Open:** [reader-06](bugs/bug-reader-06.md). |
+| query | Two histories of 600 are refused, as "too many keywords". | Seen once. **Not tried** again. |
+| query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
+| query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen once. **Not tried** again. |
+| query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
+| query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | Seen once. **Not tried** again. |
+| query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Open:** [reader-16](bugs/bug-reader-16.md), [user-14](bugs/bug-user-14.md). Pickling was not tried. |
+| query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Open:** [reader-01](bugs/bug-reader-01.md), [reader-02](bugs/bug-reader-02.md). |
+| query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Open:** [record-01](bugs/bug-record-01.md). Lost copies were not tried. |
+| spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Not tried.** |
+| spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
+| spec | `regroup` and `load_burials` rely on files that they have not synced, and `sync_folder` fails on `EINVAL`. | **Not tried.** |
+| spec | No result of `curl_easy_setopt` is checked, so a libcurl before 7.75 would send the AWS secret as a password. | **Not tried.** |
+| spec | Weak ETags are taken for strong ones. | **Not tried.** |
+| spec | ecCodes ignores the decimal scale of a constant field. | Seen once. **Not tried** again. |
+| spec | `ECCODES_DEFINITION_PATH` may give `submit` and the nodes different names. | **Not tried.** |
+| stall | `CheckpointFinder` gives up after 25 ticks, whatever the size. | **Did not repeat.** With each read of seeds taking 6 s on both holders, the job was done in 23 s. Slow links were not tried. |
+| stall | All spares of a deed may go to the zone that has it. | **Did not repeat.** With zones of 14 and 2 nodes, one of the two frozen, all 16 submissions returned within 3 s. |
+| stall | Seeds do not wait for etcd's nodes while those are absent or checking. | **Open:** [keeper-04](bugs/bug-keeper-04.md). |
+| stall | A file that is mended in place may be ignored for hours. | **Fixed:** [store-14](bugs/bug-store-14-a-restored-file-goes-unseen.md). |
+| stall | With dear steps and few particles, the balancer cuts twice a second. | Seen once. **Not tried** again. |
+| step | A `seed` may put a particle beyond a side wall, where it is stepped. | **Not tried.** |
+| step | `np.where(n > 0, 5 / n, 0.0)` on numpy's integers, and `np.mod(n, 0)`, fail the job. | **Not tried.** |
+| step | `range` overflows near 2⁶³, and `/` and comparisons round integers beyond 2⁵³ first. | **Not tried.** |
+| step | `self.__name` in a helper's method is not mangled, and `np.maximum(-0.0, 0.0)` gives the other zero. | **Not tried.** |
+| step | A constructor that takes a non-const `tw::Parameters&` is passed over, with only a warning. | **Not tried.** |
+| step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Open:** [reader-02](bugs/bug-reader-02.md), [reader-13](bugs/bug-reader-13.md). |
+| store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Open:** [record-06](bugs/bug-record-06.md). |
+| store | A deed whose sync failed may count after a restart. | **Fixed:** [spec-05](bugs/bug-spec-05-an-unsynced-deed-counts.md). |
+| store | One unwritable deed may keep a job from being done. | **Open:** [keeper-05](bugs/bug-keeper-05.md). |
+| store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
+| store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
+| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-02](bugs/bug-paths-02.md), [paths-03](bugs/bug-paths-03.md). |
+| sums | `tuning.halo`. | **Not tried.** |
+| sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Open:** [reader-15](bugs/bug-reader-15.md). |
+| user | `to_netcdf` raises `TypeError` on a padded result in a 360-day calendar. | **Breaks no promise.** xarray fails loudly, and `job.export` works. |
+| user | `out="~/x.nc"` is refused. | Seen once. **Not tried** again. |
+| user | A job file that is not UTF-8 raises `UnicodeDecodeError`. | **Open:** [reader-16](bugs/bug-reader-16.md). |
+| user | A physics file ending in `.PY` goes to the C++ compiler. | Seen once. **Not tried** again. |
+| user, wind | Seeds' columns of hemispheres or time zones are ignored, and `2020-01-01_12-05` is 17:00. | **Open:** [reader-07](bugs/bug-reader-07.md). |
+| user | The tutorial's backward run traces nothing for three of its five days. | Seen once. **Not tried** again. |
+| user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Open:** [reader-14](bugs/bug-reader-14.md). The refusal did not repeat in the one file tried. |
+| wind | CMIP's `wmo` is left out. | **Breaks no promise.** It is a transport in kg/s, and no speed. |
+| wind | GRIB's ensemble spread is traced as wind. | **Open:** [spec-03](bugs/bug-spec-03.md). |
+| wind | A seed's `level` of 55 on model levels is 55 Pa. | **Open:** [reader-11](bugs/bug-reader-11.md). |
+| wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
+| wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | Seen once. **Not tried** again. |
+| wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
+| wind | CAM's and POP's means are dated at their end. | **Open:** [reader-09](bugs/bug-reader-09.md). |
+| wind | Geometric w on heights above the ground ignores slopes. Scalars were not run. | **Not tried.** |
+| wind | wrf-python's `dm` means decametres. | **Breaks no promise.** In CF's grammar it is decimetres. |
+| wind | ICON's NetCDF was never run. | About 65 variants gave two bugs. **Open:** [reader-04](bugs/bug-reader-04.md), [reader-05](bugs/bug-reader-05.md). A small region that was remapped to the globe is refused for a false cause, which has no test. |
+| stalling-seeds (a) | In simulator seed `950036285`, after torn files and emptied disks, no living node has part of an acknowledged job's seed file, so it pauses for good; a loss by the system's own fault is not ruled out. | No seeds were lost: a sound copy was forgotten. **Fixed:** [stall-04](bugs/bug-stall-04-a-sound-copy-is-forgotten.md). |
+| promises-01 (rest) | A job pauses for good if every copy of its seeds is lost, which etcd used to outlive up to 0.9.0; under `up`, emptying every data folder is enough. | **Open:** [lead-06](bugs/bug-lead-06.md). |
+| known-01 | `submit` stops waiting for extra copies of seeds after 30 s without a new one, etcd's nodes get no full copy above 4 GiB, and half-full disks may decline them, so a loss of disks that etcd outlives can still take the seeds. | **Open:** [lead-01](bugs/bug-lead-01.md). Seeds above 4 GiB were not tried. |
+| known-02 | A job that was not done may be forgotten, and a `cancel` or `delete` undone, if all of etcd's disks are lost within 10 s of it; the promise check lets this pass. | It was not limited to 10 s. **Open:** [lead-02](bugs/bug-lead-02.md). |
+| known-03 | If more than one of three (two of five) of etcd's disks are lost, the latest submissions may be lost. | **Open:** [lead-03](bugs/bug-lead-03.md). |
+| known-04 | `--trust-etcd-disk` on data that was restored from a copy can undo acknowledged writes. | **Not tried.** |
+| known-05 | `move` leaves the seeds of a job of 0.9.0 or before behind in the old etcd. | **Breaks no promise.** No later version may trace such a job (P246), so nothing reads its seeds. A done job of 0.8.0 was read, verified and exported after a move. |
+| known-06 | `move --data` empties every other data folder under that folder into the nodes' folders, a back-up kept there included. | **Fixed:** [lead-04](bugs/bug-lead-04-move-destroys-a-backup.md). |
+| known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | **Not tried.** |
+| known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Open:** [lead-05](bugs/bug-lead-05.md), [keeper-02](bugs/bug-keeper-02.md), [record-03](bugs/bug-record-03.md). |
+| known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
+| durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
+| durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07.md). |
+| durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
+| science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Open:** [reader-08](bugs/bug-reader-08.md). |
+| known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
+| durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Open:** [lead-08](bugs/bug-lead-08.md). With no such node left, it is still taken on trust. |
+| ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Open:** [wind-18](bugs/bug-wind-18.md). Without any sign it is still taken on trust. |
+| known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Open:** [lead-10](bugs/bug-lead-10.md). |
+| known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
+| known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12.md). |
+| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11.md). |
+| known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Not tried.** |
+| known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Open:** [lead-18](bugs/bug-lead-18.md), [lead-19](bugs/bug-lead-19.md). |
+| known-16 | A particle was stranded at eORCA1's fold; 40,000 more did not repeat it, and the case is lost. | **Did not repeat** as recorded, but eORCA1 itself was not run. With steps of a day or more, 12 particles in 74 jobs came to rest in corners of a coast. All began beside an end of the fold, so reader-15 is the likely cause. |
+| known-17 | One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. | **Not tried.** |
+| files-66 (rest) | `{**,x}/*.nc` and `**.nc` silently match only one level of folders, and files that lie only more than six levels down are not noticed. | **Breaks no promise.** All three forms miss files, but the manual says that `**` does not recurse. |
+| rings-01 (rest) | GRIB 1 maps from other centres that use NCEP's software are drawn on too small a sphere, which put NCEP's own 4.4 km off at a corner. | **Not tried.** |
+| rings-03 (rest) | A HEALPix order that is contradicted only by an attribute of the whole file is not noticed; a wrong order put particles 1,300 km off or more. | **Open:** [reader-10](bugs/bug-reader-10.md). |
+| heights-03 (rest) | `level_heights`, or an earlier job's z, measured from the ground with no sign of it pass for altitudes, and ring grids are not compared with the ground. | **Not tried.** |
+| heights-02 (rest) | Faces or half levels that were cut otherwise than their centres are misplaced if no coordinates show it. | For files that carry a sign: **Open:** [wind-14](bugs/bug-wind-14.md), [reader-05](bugs/bug-reader-05.md). The rest was not tried. |
+| science-43 (rest) | Renumbered model levels in a file that still names its centre get other levels' coefficients. | **Not tried.** |
+| known-18 | The lowest model levels may have been cut away unnoticed if no variable gives the ground. | For WRF's files, which carry a sign: **Open:** [wind-19](bugs/bug-wind-19.md). The rest was not tried. |
+| known-19 | Rows and columns reversed together under winds along the grid, and unmarked dimensions with x before y, are misread. | For files that carry a sign: **Open:** [wind-12](bugs/bug-wind-12.md), [wind-16](bugs/bug-wind-16.md). The rest was not tried. |
+| known-20 | A ring grid without coordinates whose cells were reordered, a Gaussian one that does not start at 0° east, and the first quarter of a finer HEALPix grid are misread. | For a quarter that names its nside: **Open:** [wind-30](bugs/bug-wind-30.md). The rest was not tried. |
+| known-21 | An unmarked `z` that is a depth, with an unmarked upward `w`, sends particles the wrong way. | For files that carry a sign: **Open:** [wind-15](bugs/bug-wind-15.md). The rest was not tried. |
+| known-22 | Lost files that leave an even series, such as the first or every other one, are not noticed. | For means with bounds: **Open:** [wind-13](bugs/bug-wind-13.md). The rest was not tried. |
+| clients-24 (rest) | A level, member or vertical wind that is lost under a wildcard, or a file that an index page omits, is not noticed. | **Not tried.** |
+| python-59 (rest) | In a Dataset that was joined while packed, or whose later files have their own missing-value markers, marks can be traced as wind or good values misread. | **Breaks no promise.** It was seen (108 km), but xarray made the wrong values, and P292 traces a Dataset's present ones. |
+| clients-25 (rest) | A fill value that arithmetic has changed, an unusual one in a Zarr 3 scalar, and a lost chunk in xarray's copy of an export are taken as data. | **Not tried.** |
+| science-49 (rest) | A value recorded without units goes on in other units than the next job expects, and only one particle is probed. | **Breaks no promise.** It was seen, but P314 converts no units. |
+| python-81 (rest) | Times written as plain numbers in a seed file are ignored, so all leave at the start, and a row of totals becomes a particle. | For the times: **Fixed:** [wind-17](bugs/bug-wind-17-release-times-in-numbers-are-ignored.md). A row of totals breaks no promise, since P303 makes row n particle n. |
+| known-23 | Seeds named `lon` and `lat` on a flat field are taken as metres. | **Open:** [reader-11](bugs/bug-reader-11.md). |
+| known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Open:** [lead-17](bugs/bug-lead-17.md). A plain v without members is as documented. |
+| files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Not tried.** |
+| clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Open:** [lead-16](bugs/bug-lead-16.md). |
+| known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Not tried.** |
+| known-26 | A vertical speed on pressure levels is converted without the change of pressure at a fixed height. | **Not tried.** |
+| known-27 | `ncdump` silently prints wrong numbers for Zarr exports, and plain xarray shows the padding of `time` as 1970-01-01 in a model calendar. | **Breaks no promise.** This `ncdump` prints wrong numbers for xarray's own compressed stores too. The padding was not tried. |
+| science-50, heights-01 | Results that earlier versions stored, and that are still served as done, may be wrong: a sound particle ended as `missing_data` (0.9.0), or a temperature without levels was misread (up to 0.10.0). | **Fixed** for new jobs before 0.12.0. The changelog says which stored results may be wrong. |
+| known-28 | Whoever has the cluster file can read, change or delete every job; there are no accounts, etcd's certificate never expires, and a leak needs a new cluster. | **Breaks no promise.** It is the design that [the manual](../docs/security.md) states. |
+| known-29 | `submit` runs `g++` or a Python physics unconfined, and `reference` confines nothing. | **Breaks no promise.** It is the design that [the manual](../docs/security.md) states. |
+| known-30 | A confined physics can read other jobs' wind in its node's cache, `stat` any path, and runs as the node's user. | **Not tried.** |
+| known-31 | All readers share one key that cannot be withdrawn; one can pose as a node to another, slow jobs, and see every job's file, physics and paths. | **Not tried.** |
+| known-32 | etcd has no limit on idle connections, and floods, cut connections and replayed first packets are not defended against, so a stranger can pause jobs. | **Not tried.** |
+| known-33 | If others can change a folder further up, there is only a warning, though they could swap the folder or replace the program. | **Not tried.** |
+| known-34 | A bundle's files in `libexec` trust the `lib` beside them if they are started or linked directly. | **Not tried.** |
+| durable-74 (rest) | etcd's folder is used by its path, so a swap between a check and the use is noticed only at the next check, and a stranger's folder there keeps etcd from returning after a stop of all. | **Not tried.** |
+| guest-25, guest-32 (rest) | In a folder that is not the user's own, a stranger who is hidden, as in another container, can still hold the lock. | **Not tried.** |
+| durable-73 (rest) | While a stranger holds the name of the file of deletions, the node cannot note any. | **Not tried.** |
+| known-35 | Results are not encrypted on disk, checksums catch only accidents, and OpenSSL is linked in, so a security update needs a rebuild. | **Not tried.** |
+| known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Open:** [cloud-16](bugs/bug-cloud-16.md). |
+| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Open:** [cloud-09](bugs/bug-cloud-09.md), [cloud-10](bugs/bug-cloud-10.md), [cloud-11](bugs/bug-cloud-11.md), [cloud-17](bugs/bug-cloud-17.md). Real clouds were not tried. |
+| stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05.md). |
+| stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
+| stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |
+| stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Breaks no promise.** Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit the seed passes, at 779 s. |
+| durable-58 | Five members of etcd do not come back from a stop of all if the fullest log is linked only to one that was rejoining; unfixed, and relabelled an allowed pause. | **Open:** [durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md). |
+| durable-66 | If a machine is lost for good while another member rejoins, `--trust-etcd-disk` does not bring etcd back; unfixed, and relabelled an allowed pause. | **Open:** [durable-66](bugs/bug-durable-66-trust-with-a-learner.md). |
+| core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Not tried.** |
+| durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | It repeats by way of `move`. **Open:** [keeper-10](bugs/bug-keeper-10.md). |
+| known-37 | After a stop of all, etcd waits until every member is there, so one lost machine, or one that cannot run etcd and has the fullest log, pauses the cluster until an operator acts. | **Not tried.** |
+| known-38 | If all of etcd is killed in its first second and only one of five members keeps its log, it gets no quorum. | **Not tried.** |
+| known-39 | With four of five members wiped, one that is frozen as it starts holds up the rest. | **Not tried.** |
+| known-40 | Under Slurm, if one task with a member of etcd is lost and another restarts, the allocation stalls. | **Open:** [keeper-03](bugs/bug-keeper-03.md). |
+| known-41 | With `copies = 3` and under three nodes, the Slurm script waits until its time runs out. | **Not tried.** |
+| core-22 (rest) | Two nodes that keep dying could pass a shard between them without end. | **Not tried.** |
+| known-42 | A coordinator that never lives for 3 s may never begin a repair. | **Not tried.** |
+| core-47 (rest) | A node that keeps restarting can put off the retracing of a done job's shard that cannot be copied. | **Open:** [stall-03](bugs/bug-stall-03.md), [stall-10](bugs/bug-stall-10.md). |
+| scale-03 (rest) | On a crowded machine, replacing a hung coordinator can take twenty minutes. | **Not tried.** |
+| known-43 | On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. | **Not tried.** |
+| known-44 | A coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time; the lead predates the seeds' move out of etcd. | **Not tried.** |
+| core-34 (rest) | A file that crashes nodes can take up to seven of twelve before its job is failed. | **Not tried.** |
+| core-42 (rest) | Beyond 256 full disks in a row a home stops searching, though others have room. | **Not tried.** |
+| races-02 (rest) | At 1,024 hanging reads on a node, other jobs pause too. | **Not tried.** |
+| known-45 | An accepted job may fill the disks and pause every job, since the estimate leaves out grids and running jobs, and counts absent nodes' room. | **Not tried.** |
+| guest-49 (rest) | If all nodes have a limit on memory, a physics that leaks pauses its job and never fails it. | **Not tried.** |
+| known-46 | A physics can keep its own job from ending, and one that loops for ever held `submit` for 55 s. | **Not tried.** |
+| known-47 | A passing error in reading the cluster file ends a node with exit 2, which neither systemd's unit nor Slurm's script restarts. | **Fixed:** [lead-14](bugs/bug-lead-14-a-passing-error-ends-a-node.md). |
+| known-48 | `up` exits 2 if one member's label, certificate and database were all emptied, and cannot start on a disk with no free inodes. | **Open:** [keeper-08](bugs/bug-keeper-08.md). A disk without inodes was not tried. |
+| known-49 | `verify` keeps an entry for every shard and leg, and waits long for a frozen disk. | **Breaks no promise.** P37 gives no time. A frozen disk did not delay `verify`, and hanging reads on one holder kept it over 40 s. |
+| durable-41 | Nodes that start while etcd is down serve no results; unfixed, and relabelled an allowed pause. | **Open:** [durable-41](bugs/bug-durable-41-nodes-that-start-without-etcd.md). |
+| core-46 | A node exceeds its stated memory with very many shards (159 MiB for 133 at 150,000), very large grids, or a large mesh beside other jobs. | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). |
+| P181 | `submit` refuses a job that would fit once packed; the promise was narrowed to excuse this, and then restored. | **Open:** `tests/system/test_admission.py`. |
+| known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
+| promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Not tried.** |
+| known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |
+| promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Open:** [lead-13](bugs/bug-lead-13.md). |
+| core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
+| known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15.md). |
+| known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
+| known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Open:** [lead-09](bugs/bug-lead-09.md). |
+| known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Not tried.** |
+| guest-49 (rest, 2) | Under strict overcommit, or on a null from `malloc`, a busy machine's lack of memory is blamed on the physics and fails a sound job. | **Not tried.** |
+| guest-26 (rest) | A node whose clock is set while it is down misjudges the age of its note of a crash. | **Not tried.** |
+| known-57 | A job is still taken while a minority of etcd has no room; its expected failure was dropped and not mended. | **Not tried.** |
+| known-58 | A lasting partition between a few nodes and most of the rest has healthy nodes called absent for some seconds, as may full links. | **Not tried.** |
+| known-59 | Wandering slowness, short pauses, or one node that loses a quarter of its packets hold up all the others. | **Not tried.** |
+| known-60 | With 4,790 kept jobs on crowded cores the lead changed 70 times, though all jobs ended. | **Not tried.** |
+| known-61 | Five large uploads at once, with room for one, were all refused and kept their room for ten minutes; the lead predates the seeds' move out of etcd. | **Not tried.** |
+| known-62 | A check of the disk that takes over a minute may cause needless copying, and third copies may take a disk past half full. | **Not tried.** |
+| operating-01, operating-02 (rest) | After a stop of all, a one-zone cluster gets a false warning and `forget --zone` misses absent nodes; two drains of etcd's members at once both exit 1 and leave their nodes draining. | The two drains **break no promise**: they do so in 3 of 3 runs, as P227 says. The first was not tried. |
+| known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Open:** [keeper-07](bugs/bug-keeper-07.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
+| known-64 | A C++ physics from g++ 13 or later, or from a newer glibc, may not load on the nodes, so its job pauses. | **Not tried.** |
+| known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Open:** [reader-16](bugs/bug-reader-16.md). The rest was not tried. |
+| python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |
+| science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | **Not tried.** |
+| known-66 | The brief's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried.** |
+| known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Not tried.** |
+| known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Not tried.** |
+| known-69 | Only three of the six stalling seeds have a test, any nonzero exit satisfies it, and `make test` runs the same first few thousand seeds, of which none is passed over. | **Not tried.** |
+| known-70 | `test_connections_are_reset_with_data_in_them[synthetic]` gave up after two minutes under load on a fresh Debian 12, as long resets cost etcd its quorum; it was not changed. | **Not tried.** |
+| known-71 | `test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again` failed in CI; commit 6d65fef3 mends two possible causes, by either of which the rig could pass a real crash as a kill. | **Not tried.** |
+| durable-22 | Its old script gave no verdict. | **Not tried.** |
+| scale-01 | Its script never ran on 0.11.0, for want of 12 cores; on 0.8.0 it had 4 changes of coordinator and 73 living nodes called absent, against one and none on 0.5.0. | **Not tried.** |
+| known-72 | Six scripts of old bugs (ocean-12, ocean-13, python-08, durable-09, durable-15, guest-17) pass only with a changed set-up, four of them because the product now refuses their jobs. | **Not tried.** |
+| known-73 | `test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns` first failed at 2 Mbit/s, and is in the suite at 8 with larger bricks; it is said to pass at 2 now, in 193 s. | **Not tried.** |
+| known-74 | Two tests that 0.9.0 weakened (`OneShard`, and the one of free text) are said to be restored; with the ledger's guard taken out, 300 simulator seeds had still passed. | **Not tried.** |
+| known-75 | The tests of harmed members now take seed files that they demanded be refused, and a test of power loss needs `overcommit=true`; the reviews judge them as strict. | **Not tried.** |
+| known-76 | The promise check counts zones only for jobs begun 5 s after all disks were mended, and never takes slowness for a failure. | **Not tried.** |
+| known-77 | The promise check is run by hand, has no `move`, Parquet, grids of records or Python queries, and judges by `reference`, which shares the kernel and the readers. | **Not tried.** |
+| known-78 | `test_meshes` failed once, and which of two causes it was is not known. | **Not tried.** |
+| known-79 | The test of a store that answers 503 failed once, and now allows for a stall of etcd. | **Not tried.** |
+| known-80 | Simulator seed `3000075070172` ran out of its processor time on 0.8.0, and passed alone. | **Not tried.** |
+| known-81 | Without root, the tests of namespaces, disks, other users and Slurm are skipped; so are 1,000 nodes under 24 cores and 60 GiB, and a refusal of seeds on a large free disk. | **Not tried.** |
+| known-82 | `make test` does not run the soaks, `large_clusters.py`, `odd_inputs.py` or `odd_jobs.py`, and the rig excuses a member of etcd that crashes while joining or on a harmed disk. | **Not tried.** |
+| known-83 | No test in `make test` guards faults at a memory bound, `--partial` exports under faults, most races of threads, faults under Python physics, or the systemd unit. | **Not tried.** |
+| known-84 | Neither a test nor the promise check is named for five promises on behaviour. | **Not tried.** |
