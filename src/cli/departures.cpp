@@ -80,7 +80,11 @@ Result<> await_drained(client::Client& client, const Addresses& addresses, std::
   const platform::Instant began = client.connection().clock().now();
   std::string told;
   for (platform::Duration told_at{};; client.connection().run_until([] { return false; }, 200ms)) {
-    const Result<control::Departure> departure = client.departure(addresses);
+    const platform::Instant asked_at = client.connection().clock().now();
+    const Result<control::Departure> departure = client.departure(addresses, [&] {
+      const platform::Instant now = client.connection().clock().now();
+      return !timeout_s || platform::seconds(now - began) < *timeout_s || now - asked_at < 5s;
+    });
     if (!departure && departure.error().kind != Error::Kind::unavailable)
       return tl::unexpected(departure.error());
     const std::string& hindrance = departure ? departure->hindrance : departure.error().message;

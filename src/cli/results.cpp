@@ -49,11 +49,33 @@ Result<> read(const Options& options, const client::Results& results) {
       options.id));
 }
 
+Result<> lack_beside_chunks(const client::Verification& found) {
+  if (found.seed_copies == 0U) {
+    return failure(
+        "some of the job's seeds are intact on no node that answers, so lost results could not be traced "
+        "again: "
+        "start the nodes that are away, or export the results, which are whole");
+  }
+  if (found.seed_copies) {
+    return unavailable(
+        fmt::format("some of the job's seeds have too few intact copies ({}); the cluster makes more by "
+                    "itself, so verify later",
+                    *found.seed_copies));
+  }
+  return unavailable(
+      fmt::format("the job's record has too few intact copies ({}), and a move would lose a job that has "
+                  "none; the cluster writes it "
+                  "again from etcd, so verify later, or export the results if etcd is lost",
+                  found.deed_copies.value_or(0)));
+}
+
 Result<> verify(const Options& options, const client::Results& results) {
   const Result<client::Verification> found = results.verify();
   TW_TRY(found);
   fmt::print("{} chunks: {} intact copies, {} damaged\n", found->chunks, found->intact_copies,
              found->damaged_copies);
+  if (found->damaged_seeds > 0) fmt::print("seeds: {} damaged copies of pieces\n", found->damaged_seeds);
+  if (found->damaged_deeds > 0) fmt::print("the job's record: {} damaged copies\n", found->damaged_deeds);
   for (const std::string& address : found->silent) fmt::print("no answer from the node at {}\n", address);
   std::fflush(stdout);
 
@@ -66,6 +88,7 @@ Result<> verify(const Options& options, const client::Results& results) {
         fmt::format("job {} is {}, not done", options.id, control::name_of(results.status().state)));
   }
   if (found->sound()) return {};
+  if (found->has_sound_chunks()) return lack_beside_chunks(*found);
   if (found->chunks_on_one_disk + found->chunks_missing == 0) {
     return unavailable(
         fmt::format("{} chunks lack the third copy that the job asks for; the cluster makes it by itself, so "

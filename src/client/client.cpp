@@ -6,6 +6,7 @@
 
 #include "base/stored.hpp"
 #include "base/wire.hpp"
+#include "client/audit.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "client/room.hpp"
@@ -190,7 +191,7 @@ Result<job::Job> Client::definition(JobId id) {
 }
 
 Result<Bytes> Client::outcomes(const JobStatus& done) {
-  const ask::Outcomes question{done.id, done.digest.value().low};
+  const ask::Outcomes question{done.id, done.results()};
   auto known = answer_in<control::Confirmed>(enquirer_->ask(question));
   if (known) return std::move(known->outcomes);
   if (known.error().kind != Error::Kind::unavailable || !enquirer_->has_heard())
@@ -204,10 +205,13 @@ Result<Bytes> Client::outcomes(const JobStatus& done) {
       "that are away");
 }
 
-Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
-  auto known = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard}));
+Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard,
+                                          bool seeds) {
+  auto known =
+      answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard, false, seeds}));
   while (known && known->more_from) {
-    auto page = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, *known->more_from, end_shard}));
+    auto page = answer_in<control::Locations>(
+        enquirer_->ask(ask::Locate{id, *known->more_from, end_shard, false, seeds}));
     if (page) {
       page->copies.insert(page->copies.begin(), known->copies.begin(), known->copies.end());
       page->nodes.merge(known->nodes);
@@ -219,7 +223,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   // With no coordinator's catalog to go by, each node is asked what it holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
-  control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard);
+  control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
   return all;
 }
@@ -316,11 +320,35 @@ Result<> Client::report(const job::Crash& crash) {
 }
 
 Result<> Client::set_service(std::vector<std::string> addresses, membership::Service service) {
+  reread_.clear();
   return acceptance_in(enquirer_->ask(ask::SetService{std::move(addresses), service}));
 }
 
-Result<control::Departure> Client::departure(std::vector<std::string> addresses) {
-  return answer_in<control::Departure>(enquirer_->ask(ask::Drained{std::move(addresses)}));
+Result<control::Departure> Client::departure(const std::vector<std::string>& addresses,
+                                             const std::function<bool()>& go_on) {
+  if (std::exchange(leaving_, addresses) != addresses) reread_.clear();
+  // The last word is the coordinator's, once it has heard of whatever the rereading found.
+  for (;;) {
+    auto departure = answer_in<control::Departure>(enquirer_->ask(ask::Drained{addresses}));
+    if (!departure || !departure->hindrance.empty()) return departure;
+    std::erase_if(departure->estates,
+                  [this](const control::Estate& each) { return reread_.contains(each.job); });
+    if (departure->estates.empty()) {
+      reread_.clear();
+      return departure;
+    }
+    for (const control::Estate& estate : departure->estates) {
+      const Result<bool> can = go_on() ? can_do_without(*this, estate, addresses, go_on) : false;
+      if (!can && can.error().kind != Error::Kind::bad_input) return tl::unexpected(can.error());
+      if (can.value_or(true))  // it may have been deleted
+        reread_.insert(estate.job);
+      else if (departure->hindrance.empty())
+        departure->hindrance =
+            fmt::format("the other copies of job {} are being reread, and made again where they are damaged",
+                        control::job_id_text(estate.job));
+    }
+    if (!departure->hindrance.empty()) return departure;
+  }
 }
 
 Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }

@@ -2,6 +2,8 @@
 // coordinator, and ends as `unavailable` after some seconds without an answer.
 #pragma once
 
+#include <set>
+
 #include "client/connection.hpp"
 #include "control/requests.hpp"
 
@@ -30,7 +32,8 @@ class Client {
   Result<Bytes> outcomes(const control::JobStatus& done);
   // Of shards [first_shard, end_shard). To read a finished job, ask for its status first, and then
   // treat a leg with no copy as an error or as a reason to ask again.
-  Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
+  Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard,
+                                    bool seeds = false);
 
   // What a reader must know of a job. It takes more care than `status` not to miss that the job is done.
   struct Snapshot {
@@ -50,8 +53,11 @@ class Client {
 
   // Drains nodes, takes that back, or forgets them. Returns once that is durable.
   Result<> set_service(std::vector<std::string> addresses, membership::Service service);
-  // Of nodes that are draining.
-  Result<control::Departure> departure(std::vector<std::string> addresses);
+  // Of nodes that are draining. There is no hindrance only once the copies that take the place of theirs have
+  // been reread, which goes on for as long as `go_on` allows. A later call resumes with the jobs that are
+  // left.
+  Result<control::Departure> departure(
+      const std::vector<std::string>& addresses, const std::function<bool()>& go_on = [] { return true; });
 
   Result<> cancel(JobId id);
   Result<> erase(JobId id);
@@ -66,6 +72,8 @@ class Client {
 
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Enquirer> enquirer_;
+  std::vector<std::string> leaving_;
+  std::set<JobId> reread_;  // the jobs that can do without those
 };
 
 }  // namespace tidewright::client

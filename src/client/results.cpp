@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/audit.hpp"
 #include "client/reader.hpp"
 #include "store/query/excerpt.hpp"
 #include "sums/parts.hpp"
@@ -11,9 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t shards_located_at_once = 4096;
-
-// Readers and verifiers give up by themselves.
+// Readers give up by themselves.
 void run_until(Connection& connection, const std::function<bool()>& done) {
   while (!connection.run_until(done, 1min)) {
   }
@@ -235,19 +234,16 @@ Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take, b
 }
 
 Result<Verification> Results::verify() const {
-  std::map<NodeId, membership::Member> holders;
-  store::Spread spread;
-  for (std::uint32_t first = 0; first < job_->shards(); first += shards_located_at_once) {
-    Result<control::Locations> locations =
-        client_->locate(status_.id, first, std::min(first + shards_located_at_once, job_->shards()));
-    TW_TRY(locations);
-    holders.merge(locations->nodes);
-    spread = locations->spread;
-  }
-  Connection& connection = client_->connection();
-  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, holders, spread);
-  run_until(connection, [&] { return verifier.finished(); });
-  return verifier.result();
+  // No other version traces the job again, so none needs its seeds.
+  const std::uint32_t seed_pieces = job_->engine == TIDEWRIGHT_VERSION ? control::seed_pieces_of(*job_) : 0;
+  const store::Stamp stamp =
+      complete() ? store::Stamp{store::Rank::finished, status_.results()} : store::Stamp{store::Rank::open};
+  const Result<> fetched = fetch_ends();
+  Result<Verification> found =
+      audit(*client_, {status_.id, job_->shards(), job_->legs(), seed_pieces, job_->copies, stamp},
+            proofs_->ends.value_or(store::Outcomes()));
+  if (found && found->sound()) TW_TRY(fetched);
+  return found;
 }
 
 }  // namespace tidewright::client

@@ -37,16 +37,21 @@ bool covers(std::span<const Copy> copies, const job::Job& job, const membership:
 
 }  // namespace
 
-control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
-  control::Locations all;
+control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard,
+                                    bool seeds) {
+  control::Locations all{.is_hearsay = true};
+  end_shard = std::max(end_shard, first_shard + 1);
   for (std::uint32_t first = first_shard, end = 0; first < end_shard; first = end) {
     end = end_shard;
     all.nodes.clear();  // a node counts only if it has told of every page
-    for (auto& answer : enquirer_.ask_each(addresses_, control::ask::Locate{id, first, end_shard, true})) {
+    for (auto& answer :
+         enquirer_.ask_each(addresses_, control::ask::Locate{id, first, end_shard, true, seeds})) {
       auto* own = std::get_if<control::Locations>(&answer);
       if (own == nullptr) continue;
       all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
       all.nodes.merge(own->nodes);
+      all.deeds.merge(own->deeds);
+      all.checking.merge(own->checking);
       all.may_be_done |= own->may_be_done;
       end = std::min(end, own->more_from.value_or(end));
     }
@@ -92,7 +97,10 @@ std::optional<bool> RollCall::has_its_copies(JobId id) {
   control::Locations held = locate(id, 0, at_once);
   const std::optional<job::Job> job = definition(id, held);
   if (!job) return std::nullopt;
-  membership::View view;
+  membership::View view = view_of(held);
+  std::vector<NodeId> deeds;
+  for (const auto& [node, member] : held.deeds) deeds.push_back(node);
+  if (store::count_copies(view, deeds, held.spread) < job->copies) return false;
   for (std::uint32_t shard = 0; shard < job->shards(); ++shard) {
     if (shard % at_once == 0) {
       if (shard > 0) held = locate(id, shard, shard + at_once);

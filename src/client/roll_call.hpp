@@ -12,7 +12,7 @@ class RollCall {
       : enquirer_(enquirer), addresses_(std::move(addresses)) {}
 
   // The copies are in no order. `nodes` has all that answered, be they holders or not.
-  control::Locations locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
+  control::Locations locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard, bool seeds = false);
   // Whether those that answer hold every leg as often as "done" needs. Nothing if none of those that
   // are asked knows how the job is cut.
   std::optional<bool> has_its_copies(JobId id);

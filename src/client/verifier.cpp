@@ -1,5 +1,7 @@
 #include "client/verifier.hpp"
 
+#include "control/inventory_feed.hpp"
+
 namespace tidewright::client {
 namespace {
 
@@ -13,15 +15,12 @@ constexpr std::uint32_t busy_ticks_max = 600;
 
 }  // namespace
 
-Verifier::Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+Verifier::Verifier(platform::Clock& clock, platform::Network& network, Subject subject,
                    const std::map<NodeId, membership::Member>& holders, store::Spread spread)
     : StoreChannel(clock, network),
-      id_(id),
-      shards_(job.shards()),
-      legs_(job.legs()),
-      wanted_(job.copies),
+      subject_(std::move(subject)),
       spread_(spread),
-      chunks_(std::size_t{shards_} * legs_),
+      chunks_(std::size_t{subject_.shards} * subject_.legs),
       alarm_(clock.alarm([this] { tick(); })) {
   for (const auto& [node, member] : holders) {
     unasked_[node] = member.address;
@@ -38,10 +37,15 @@ Verification Verifier::result() const {
     const std::uint32_t copies = store::count_copies(holders_, chunk.holders(), spread_);
     result.chunks_missing += copies == 0;
     result.chunks_on_one_disk += copies == 1;
-    result.chunks_without_third += copies == 2 && wanted_ > 2;
+    result.chunks_without_third += copies == 2 && subject_.wanted > 2;
     result.chunks_that_differ += chunk.differs;
   }
   return result;
+}
+
+std::uint32_t Verifier::copies(std::uint32_t shard, std::uint32_t leg) const {
+  return store::count_copies(holders_, chunks_.at(std::size_t{shard} * subject_.legs + leg).holders(),
+                             spread_);
 }
 
 void Verifier::on_message(platform::Peer, store::Message message) {
@@ -56,16 +60,23 @@ void Verifier::on_message(platform::Peer, store::Message message) {
   ask_more();
 }
 
-void Verifier::count(const store::Verified& report) {
+void Verifier::count(store::Verified report) {
+  if (subject_.deed) {
+    report.intact.assign(control::counts_as(report.deed, *subject_.deed) ? 1 : 0, {});
+    report.damaged = report.deed.defined ? 0 : 1;
+  }
   counts_.damaged_copies += report.damaged;
   const auto [place, is_unknown] = places_.try_emplace(report.disk, holders_.members.size());
   if (is_unknown) holders_.members.push_back({.disk = report.disk});
   for (const store::Verified::Copy& copy : report.intact) {
-    if (copy.shard >= shards_ || copy.leg >= legs_) continue;
+    if (copy.shard >= subject_.shards || copy.leg >= subject_.legs) continue;
     ++counts_.intact_copies;
-    Chunk& chunk = chunks_[std::size_t{copy.shard} * legs_ + copy.leg];
-    if (chunk.disks == 0) chunk.fingerprint = copy.fingerprint;
-    if (store::adds_to(holders_, chunk.holders(), place->second, spread_, store::copies_max))
+    Chunk& chunk = chunks_[std::size_t{copy.shard} * subject_.legs + copy.leg];
+    if (!std::exchange(chunk.is_seen, true)) chunk.fingerprint = copy.fingerprint;
+    const bool is_of_another_run = copy.leg + 1 == subject_.legs && !subject_.ends.empty() &&
+                                   !store::Outcomes::match(subject_.ends[copy.shard], copy.outcome);
+    if (!is_of_another_run &&
+        store::adds_to(holders_, chunk.holders(), place->second, spread_, store::copies_max))
       chunk.places.at(chunk.disks++) = place->second;
     if (copy.fingerprint != chunk.fingerprint) chunk.differs = true;
   }
@@ -77,13 +88,13 @@ void Verifier::begin(Call call) {
 }
 
 void Verifier::ask(std::uint64_t id, const Call& call) {
-  store::send(network_, network_.peer(call.address), store::Verify{id, call.from});
+  store::send(network_, network_.peer(call.address), store::Verify{id, call.from, subject_.deed.has_value()});
 }
 
 void Verifier::ask_more() {
   while (!unasked_.empty() && calls_.size() < calls_max) {
     const auto holder = unasked_.extract(unasked_.begin());
-    begin({holder.mapped(), {id_}});
+    begin({holder.mapped(), {subject_.id}});
   }
 }
 

@@ -1,5 +1,5 @@
-// Has every holder read its chunks of a job from its disk, and counts the intact copies.
-// Like Reader it never blocks. A holder drops what it finds damaged, and the cluster then repairs it.
+// Has every holder read its chunks of a job, its seeds or its deed from its disk, and counts the intact
+// copies. Like Reader it never blocks. A holder drops what it finds damaged, and the cluster then repairs it.
 #pragma once
 
 #include "client/store_channel.hpp"
@@ -15,19 +15,30 @@ struct Verification {
   std::uint64_t chunks_without_third = 0;  // if the job asks for one
   std::uint64_t chunks_that_differ = 0;    // from one copy to another
   std::vector<std::string> silent;         // addresses of holders that did not finish
+  // The fewest intact copies of any piece of its seeds, and those of its deed, if that is too few.
+  std::optional<std::uint32_t> seed_copies, deed_copies;
+  std::uint64_t damaged_seeds = 0, damaged_deeds = 0;  // copies
 
-  bool sound() const {
+  bool sound() const { return has_sound_chunks() && !seed_copies && !deed_copies; }
+  bool has_sound_chunks() const {
     return chunks_missing + chunks_on_one_disk + chunks_without_third + chunks_that_differ == 0;
   }
 };
 
 class Verifier : private StoreChannel {
  public:
-  Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+  struct Subject {
+    JobId id = 0;
+    std::uint32_t shards = 0, legs = 0, wanted = 2;
+    store::Outcomes ends;              // if there are any, a last leg counts only if it comes to its own
+    std::optional<store::Stamp> deed;  // the one chunk is the job's deed, which must say this much
+  };
+  Verifier(platform::Clock& clock, platform::Network& network, Subject subject,
            const std::map<NodeId, membership::Member>& holders, store::Spread spread = {});
 
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
+  std::uint32_t copies(std::uint32_t shard, std::uint32_t leg) const;  // found so far
 
  private:
   struct Chunk {
@@ -35,7 +46,7 @@ class Verifier : private StoreChannel {
     // Places in `holders_`: the first, and each that added a disk, a host or a zone.
     std::array<NodeId, 1 + 3 * (store::copies_max - 1)> places{};
     std::uint8_t disks = 0;
-    bool differs = false;
+    bool is_seen = false, differs = false;
 
     std::span<const NodeId> holders() const { return std::span(places).first(disks); }
   };
@@ -47,14 +58,13 @@ class Verifier : private StoreChannel {
 
   void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer) override {}
-  void count(const store::Verified& report);
+  void count(store::Verified report);
   void begin(Call call);
   void ask(std::uint64_t id, const Call& call);
   void ask_more();
   void tick();
 
-  const JobId id_;
-  const std::uint32_t shards_, legs_, wanted_;
+  const Subject subject_;
   const store::Spread spread_;
   std::vector<Chunk> chunks_;  // by shard, then leg
   std::map<NodeId, std::string> unasked_;

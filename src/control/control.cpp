@@ -13,20 +13,22 @@ namespace tidewright::control {
 class Control::Parts final : public platform::Network::Receiver {
  public:
   Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-        EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room)
+        EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room,
+        SeedVault* vault)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
         etcd_fault_(std::move(etcd_fault)),
         etcd_room_(std::move(etcd_room)),
+        vault_(vault),
         crashes_(std::move(crashes)),
         renewal_(std::move(renewal)),
         watch_(platform.clock),
         links_(platform.network),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
         worker_(platform.log, bulletin_, store, tracer),
-        intake_(platform.clock, store),
+        intake_(platform.clock, store, vault),
         tick_alarm_(platform.clock.alarm([this] { tick(); })),
         report_alarm_(platform.clock.alarm([this] { report(true); })) {
     self_.incarnation = platform.random() | 1;
@@ -247,8 +249,18 @@ class Control::Parts final : public platform::Network::Receiver {
     if (recognised_ && introduced_ && crashes_known && bulletin_.version() == pulse.news.version) {
       for (const Traced& traced : beat_.traced) bulletin_.refresh(traced.status);
       worker_.obey(pulse, *own);
+      intake_.recall(own->orders.reseed);
     }
+    if (vault_ != nullptr) clear_vault(pulse.news, own->orders);
     report(false);
+  }
+
+  void clear_vault(const News& news, const Orders& orders) {
+    std::vector<JobId> gone = orders.unseed;
+    std::erase_if(gone, [this](JobId job) { return bulletin_.jobs().contains(job); });
+    for (const auto& [job, entry] : news.jobs)
+      if (coordinator_ && entry.value.state == JobState::deleted) gone.push_back(job);
+    if (!gone.empty()) vault_->erase(std::move(gone));
   }
 
   void read(const News& news) {
@@ -308,6 +320,7 @@ class Control::Parts final : public platform::Network::Receiver {
     report.crashes = crashes_;
     for (job::Crash& crash : report.crashes) crash.at -= platform::seconds(platform_.clock.now() - began_);
     if (!recognised_) report.self = self_;
+    if (etcd_room_) report.etcd_room = etcd_room_();
     worker_.describe_store(report);
     intake_.take_troubles(report.store_troubles);
     if (!introduced_) {
@@ -317,7 +330,6 @@ class Control::Parts final : public platform::Network::Receiver {
     report.time_spent = tracer_.time_spent();
     report.control_messages = links_.messages();
     if (etcd_fault_) report.etcd_fault = etcd_fault_();
-    if (etcd_room_) report.etcd_room = etcd_room_();
     report.activities = worker_.activities();
     for (job::Activity& activity : report.activities) {
       if (activity.trouble) activity.trouble->message = abridged(std::move(activity.trouble->message));
@@ -364,13 +376,14 @@ class Control::Parts final : public platform::Network::Receiver {
     if (const auto* outcomes = std::get_if<ask::Outcomes>(&request.question);
         outcomes != nullptr && store_.deeds().contains(outcomes->job) &&
         store_.deeds().at(outcomes->job).stamp.is_for(outcomes->results)) {
-      return store_.read_deed(
-          outcomes->job, [this, from, request, results = outcomes->results](const store::Deed& deed) {
-            auto kept = stored::decode<KeptRecord>(deed.record);
-            if (!kept || kept->outcomes.empty() || !deed.stamp.is_for(results)) return pass_on(from, request);
-            links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
-                                     Confirmed{std::move(kept->outcomes)}});
-          });
+      return store_.read_deed(outcomes->job, [this, from, request,
+                                              results = outcomes->results](const store::Deed& deed) {
+        auto kept = stored::decode<KeptRecord>(deed.record);
+        if (!kept || kept->outcomes.empty() || !deed.stamp.is_for(results) || !kept->is_true_to(deed.stamp))
+          return pass_on(from, request);
+        links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
+                                 Confirmed{std::move(kept->outcomes)}});
+      });
     }
     pass_on(from, std::move(request));
   }
@@ -393,6 +406,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Tracer& tracer_;
   EtcdFault etcd_fault_;
   EtcdGauge etcd_room_;
+  SeedVault* vault_;
   std::vector<job::Crash> crashes_;
   const platform::Instant began_ = platform_.clock.now();
   Renewal renewal_;
@@ -428,9 +442,10 @@ class Control::Parts final : public platform::Network::Receiver {
 };
 
 Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room)
+                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room,
+                 SeedVault* vault)
     : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault),
-                                     std::move(crashes), std::move(renewal), std::move(etcd_room))) {}
+                                     std::move(crashes), std::move(renewal), std::move(etcd_room), vault)) {}
 
 Control::~Control() = default;
 

@@ -7,6 +7,7 @@
 
 #include "control/etcd_room.hpp"
 #include "control/reign.hpp"
+#include "control/seed_vault.hpp"
 #include "control/tracer.hpp"
 #include "job/crash.hpp"
 #include "platform/platform.hpp"
@@ -24,7 +25,7 @@ class Control {
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
   Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
           EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {}, Renewal renewal = {},
-          EtcdGauge etcd_room = {});
+          EtcdGauge etcd_room = {}, SeedVault* vault = nullptr);
   ~Control();
 
  private:

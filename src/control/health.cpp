@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace tidewright::control {
 namespace {
 
@@ -16,11 +18,37 @@ std::string name_jobs(const ClusterStatus& cluster, const auto& fit) {
 // Then copies in one zone count as enough, though the operator meant them to be in two.
 bool is_down_to_one_zone(const membership::View& view) {
   membership::View expected = view;
-  for (membership::Member& member : expected.members) {
-    // Of a node that is not back since all stopped, only the address is known. It may be of any zone.
-    if (!member.zone.empty() || member.host.empty()) member.standing = membership::Standing::present;
-  }
+  // Of a node that is not back since all stopped, only the address is known. It may be of any zone.
+  for (membership::Member& member : expected.members) member.standing = membership::Standing::present;
   return store::Spread::of(view).zones < 2 && store::Spread::of(expected).zones >= 2;
+}
+
+// A node that names no zone has its host for one. Of a node that is not back, the address tells the host.
+bool is_down_to_one_host(const membership::View& view) {
+  const auto machine_of = [](const membership::Member& member) {
+    return std::string_view(member.address).substr(0, member.address.rfind(':'));
+  };
+  std::set<std::string_view> hosts, machines;
+  for (NodeId node = 0; node < view.members.size(); ++node) {
+    if (!view.stays(node)) continue;
+    if (!view.members[node].zone.empty()) return false;
+    hosts.insert(view.members[node].host);
+    machines.insert(machine_of(view.members[node]));
+  }
+  return hosts.size() == 1 && std::ranges::any_of(view.members, [&](const membership::Member& member) {
+           return member.service == membership::Service::serving &&
+                  (member.host.empty() ? !machines.contains(machine_of(member))
+                                       : !hosts.contains(member.host));
+         });
+}
+
+std::string name_unchecked(const ClusterStatus& cluster) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (cluster.view.alive(node) && !cluster.nodes[node].ready) nodes.push_back(node);
+  if (nodes.empty()) return "";
+  return fmt::format("node {}", nodes[0]) +
+         (nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : "");
 }
 
 }  // namespace
@@ -48,13 +76,18 @@ Health Health::of(const ClusterStatus& cluster) {
   const auto seed_copies = [](const JobStatus& job) { return job.shortage.value_or(Shortage()).seed_copies; };
   warn([&](const JobStatus& job) { return seed_copies(job) == 0U; }, "some seeds have no living copy");
   warn([&](const JobStatus& job) { return seed_copies(job) > 0U; }, "some seeds have too few copies");
+  warn([](const JobStatus& job) { return job.shortage && job.shortage->deed_copies; },
+       "a job's record has too few copies");
   warn(is_uncounted, "copies are not counted until the nodes have checked their disks");
   if (std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
 
-  if (is_down_to_one_zone(cluster.view))
+  if (const std::string nodes = name_unchecked(cluster); !nodes.empty())
+    health.warnings.push_back(fmt::format("a disk is still being checked ({})", nodes));
+  if (is_down_to_one_zone(cluster.view) || is_down_to_one_host(cluster.view))
     health.warnings.emplace_back("only one zone is alive: start the others' nodes, or `forget` them");
   for (const std::string& member : cluster.etcd_lacks)
     health.warnings.push_back(fmt::format("etcd lacks its member at {}", member));
+  health.warnings.insert(health.warnings.end(), cluster.warnings.begin(), cluster.warnings.end());
   health.is_healthy = cluster.trouble.empty() && health.warnings.empty();
   return health;
 }

@@ -11,13 +11,21 @@ store::Holding as_holding(JobId job, const store::Filed& filed) {
           .shard = deed_shard,
           .first_leg = static_cast<std::uint32_t>(filed.stamp.rank),
           .end_leg = filed.defined ? 1U : 0U,
-          .tally = {.digest = {filed.stamp.results}}};
+          .tally = {.digest = {filed.stamp.results}},
+          .synced = !filed.doubted};
 }
 
 store::Filed filed_in(const std::vector<store::Holding>& holdings) {
   if (holdings.empty() || holdings[0].first_leg > static_cast<std::uint32_t>(store::Rank::deleted)) return {};
   return {holdings[0].end_leg > 0,
-          {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low}};
+          {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low},
+          !holdings[0].synced};
+}
+
+bool counts_as(const store::Filed& filed, store::Stamp needed) {
+  // A cancelled job's deed has a higher rank than a finished one's, but does not say as much.
+  const bool says_less = needed.rank == store::Rank::finished && filed.stamp.rank == store::Rank::stopped;
+  return filed.defined && !filed.doubted && !needed.replaces(filed.stamp) && !says_less;
 }
 
 void InventoryDelta::for_each_shard(

@@ -15,6 +15,8 @@ namespace tidewright::control {
 constexpr std::uint32_t deed_shard = ~0U;
 store::Holding as_holding(JobId job, const store::Filed& filed);
 store::Filed filed_in(const std::vector<store::Holding>& holdings);
+// Whether it is a sound copy of a deed that has come so far.
+bool counts_as(const store::Filed& filed, store::Stamp needed);
 
 struct InventoryDelta {
   using Key = store::ShardKey;

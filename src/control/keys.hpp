@@ -55,6 +55,11 @@ struct KeptRecord {
   JobRecord record;
   Bytes outcomes;  // of a done job, as Catalog::outcomes() gives them
 
+  // Whether the outcomes are surely those of the run that the deed's stamp names. Up to 0.11.0 a stamp left
+  // out the sums, so a run that was never confirmed may have the same one.
+  bool is_true_to(store::Stamp stamp) const {
+    return stamp.rank == store::Rank::done || record.outline.plan.sum_parts == 0 || record.status.sums;
+  }
   void fields(auto& visit) {
     visit(1, record);
     visit(2, outcomes);

@@ -63,9 +63,10 @@ struct Orders {
   std::vector<ledger::TraceOrder> trace;
   std::vector<std::pair<JobId, std::uint32_t>> abandon;  // shards
   std::vector<store::CopyOrder> copy;
-  std::vector<JobId> unseed;  // uploads that no job came of
+  std::vector<JobId> unseed;                            // uploads that no job came of
+  std::vector<std::pair<JobId, std::uint32_t>> reseed;  // pieces that no living node has
 
-  void serialize(auto& archive) { archive(trace, abandon, copy, unseed); }
+  void serialize(auto& archive) { archive(trace, abandon, copy, unseed, reseed); }
 };
 
 // The part of a pulse that is for one node.

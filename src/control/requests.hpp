@@ -43,8 +43,8 @@ struct DropSeeds {
 
   void serialize(auto& archive) { archive(job); }
 };
-// Answer: Accepted, once the registry has the job, two disks its deed, and its seeds the copies that it asks
-// for. Its plan must be complete.
+// Answer: Accepted, once the registry has the job, and its deed and its seeds are safe.
+// Its plan must be complete.
 struct Submit {
   JobId job = 0;
   job::Job definition;
@@ -78,7 +78,7 @@ struct Definition {
 // Answer: Confirmed. A node answers from its deed, if that is for the same results.
 struct Outcomes {
   JobId job = 0;
-  std::uint64_t results = 0;  // the lower half of the job's digest
+  std::uint64_t results = 0;  // as its status has them
 
   void serialize(auto& archive) { archive(job, results); }
 };
@@ -89,10 +89,11 @@ struct Locate {
   JobId job = 0;
   std::uint32_t first_shard = 0, end_shard = 0;
   bool own = false;
+  bool seeds = false;  // instead of its results: each piece is a shard of one leg
 
-  void serialize(auto& archive) { archive(job, first_shard, end_shard, own); }
+  void serialize(auto& archive) { archive(job, first_shard, end_shard, own, seeds); }
 };
-// Answer: Accepted, once two nodes have it in their deeds or have had a few seconds to.
+// Answer: Accepted, once that is safe in its deed; or after a few seconds, once one disk has it.
 struct Cancel {
   JobId job = 0;
 
@@ -141,10 +142,20 @@ struct Confirmed {
   void serialize(auto& archive) { archive(outcomes); }
 };
 
-struct Departure {
-  std::string hindrance;  // empty if the nodes are safe to stop
+// All that is stored of a job, and the copies that it should have.
+struct Estate {
+  JobId job = 0;
+  std::uint32_t shards = 0, legs = 0, seed_pieces = 0, copies = 0;
+  store::Stamp stamp;  // its deed must say this much
 
-  void serialize(auto& archive) { archive(hindrance); }
+  void serialize(auto& archive) { archive(job, shards, legs, seed_pieces, copies, stamp); }
+};
+
+struct Departure {
+  std::string hindrance;  // empty if the nodes are safe to stop, as long as what the others claim is true
+  std::vector<Estate> estates;  // of the jobs of which the nodes hold anything, once there is no hindrance
+
+  void serialize(auto& archive) { archive(hindrance, estates); }
 };
 
 // In bytes of one copy, for a job that asks for so many.

@@ -20,8 +20,41 @@ void SeedIntake::take(const ask::UploadSeeds& piece, Done done) {
   }
   if (known != uploads_.end() || uploads_.size() >= uploads_max)
     return done(Error{Error::Kind::unavailable, "other seeds are being stored"});
-  uploads_[piece.job] = {piece.piece, clock_.now(), std::move(done)};
-  store_.keep_seeds(piece.job, piece.piece, piece.rows, [this, job = piece.job] { finish(job, Accepted{}); });
+  uploads_[piece.job] = {piece.piece, clock_.now(), std::move(done),
+                         vault_ != nullptr ? piece.rows : Bytes()};
+  store_.keep_seeds(piece.job, piece.piece, piece.rows,
+                    std::bind_front(&SeedIntake::on_stored, this, piece.job, piece.piece));
+}
+
+// The store goes first, since it leaves etcd its room on a disk that they share.
+void SeedIntake::on_stored(JobId job, std::uint32_t piece) {
+  if (!uploads_.contains(job) || uploads_.at(job).rows.empty()) return finish(job, Accepted{});
+  vault_->keep(job, piece, uploads_.at(job).rows, [this, job, piece](const Result<>& kept) {
+    if (!uploads_.contains(job) || uploads_.at(job).piece != piece) return;
+    if (kept) return finish(job, Accepted{});
+    finish(job, Error{Error::Kind::failure,
+                      "the job's seeds cannot be kept beside etcd: " + kept.error().message});
+  });
+}
+
+void SeedIntake::recall(const std::vector<std::pair<JobId, std::uint32_t>>& pieces) {
+  if (vault_ == nullptr || !recalled_.empty()) return;
+  recalled_.assign(pieces.rbegin(), pieces.rend());
+  recall_next();
+}
+
+void SeedIntake::recall_next() {
+  if (recalled_.empty()) return;
+  vault_->fetch(recalled_.back().first, recalled_.back().second, [this](const Bytes& rows) {
+    const auto [job, piece] = recalled_.back();
+    const auto go_on = [this](const Answer&) {
+      recalled_.pop_back();
+      recall_next();
+    };
+    if (rows.empty() || uploads_.contains(job)) return go_on({});
+    uploads_[job] = {piece, clock_.now(), go_on};
+    store_.keep_seeds(job, piece, rows, std::bind_front(&SeedIntake::on_stored, this, job, piece));
+  });
 }
 
 void SeedIntake::take_troubles(std::map<JobId, Error>& troubles) {

@@ -1,7 +1,8 @@
-// Takes the pieces of seeds that clients upload, and answers each once it is on two disks.
+// Takes the pieces of seeds that clients upload, and answers each once it is on two disks and in the vault.
 #pragma once
 
 #include "control/requests.hpp"
+#include "control/seed_vault.hpp"
 #include "store/store.hpp"
 
 namespace tidewright::control {
@@ -10,10 +11,14 @@ class SeedIntake {
  public:
   using Done = std::function<void(Answer)>;
 
-  SeedIntake(platform::Clock& clock, store::Store& store) : clock_(clock), store_(store) {}
+  // There may be no vault.
+  SeedIntake(platform::Clock& clock, store::Store& store, SeedVault* vault)
+      : clock_(clock), store_(store), vault_(vault) {}
 
   // If the piece comes again meanwhile, only the later `done` is called.
   void take(const ask::UploadSeeds& piece, Done done);
+  // Stores these pieces again from the vault, unless it is still busy with others.
+  void recall(const std::vector<std::pair<JobId, std::uint32_t>>& pieces);
   // Takes the uploads' own troubles out of the store's, and gives up on those that have lasted.
   void take_troubles(std::map<JobId, Error>& troubles);
 
@@ -22,12 +27,17 @@ class SeedIntake {
     std::uint32_t piece = 0;
     platform::Instant since;
     Done done;
+    Bytes rows;  // while the vault lacks them
   };
+  void on_stored(JobId job, std::uint32_t piece);
+  void recall_next();
   void finish(JobId job, Answer answer);
 
   platform::Clock& clock_;
   store::Store& store_;
+  SeedVault* vault_;
   std::map<JobId, Upload> uploads_;
+  std::vector<std::pair<JobId, std::uint32_t>> recalled_;  // the last is under way
 };
 
 }  // namespace tidewright::control

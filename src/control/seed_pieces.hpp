@@ -13,6 +13,11 @@ constexpr std::size_t seeds_per_piece(std::size_t values) {
   return std::max<std::size_t>(seed_piece_bytes / job::packed_seed_bytes(values), 1);
 }
 
+inline std::uint32_t seed_pieces_of(const job::Job& job) {
+  const std::uint64_t rows = job.seeding.listed ? job.seed_rows() : 0;
+  return static_cast<std::uint32_t>(divide_up(rows, seeds_per_piece(job.seeding.columns.size())));
+}
+
 // The rows of one shard.
 struct SeedSpan {
   std::uint64_t first = 0, count = 0;

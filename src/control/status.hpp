@@ -32,11 +32,12 @@ std::optional<JobId> parse_job_id(std::string_view text);
 
 // Chunks that should have more copies on living nodes than they have. Those on their way are left out.
 struct Shortage {
-  std::uint64_t missing = 0;           // of a job that has been done, with no copy
+  std::uint64_t missing = 0;           // of a job that has ended, with no copy
   std::uint64_t under_replicated = 0;  // with fewer than the job asks for
   bool is_beyond_repair = false;       // some have long been missing, and cannot be traced again just now
-  // The fewest living copies of any of its seeds, if it has yet to be traced and asks for more.
+  // The fewest copies of any of its seeds, if they may be needed and are not safe.
   std::optional<std::uint32_t> seed_copies;
+  std::optional<std::uint32_t> deed_copies;  // if it is not safe
 
   bool operator==(const Shortage&) const = default;
   void fields(auto& visit) {
@@ -44,6 +45,7 @@ struct Shortage {
     visit(2, under_replicated);
     visit(3, is_beyond_repair);
     visit(100, seed_copies);
+    visit(101, deed_copies);
   }
 };
 
@@ -70,7 +72,11 @@ struct JobStatus {
   std::optional<double> share_stepped, seconds_left;
   std::optional<Shortage> shortage;  // only in a coordinator's answers, once it has counted
   std::int32_t priority = 0;
+  std::optional<std::uint64_t>
+      sums;  // a hash of its grids, which the digest leaves out, once it has been done
 
+  // Tells the run that was confirmed from any other.
+  std::uint64_t results() const { return digest.value_or(job::Digest()).low ^ sums.value_or(0); }
   double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
   // In a message, roughly.
   std::size_t bytes() const { return 256 + name.size() + reason.size() + printed.size(); }
@@ -98,6 +104,7 @@ struct JobStatus {
     visit(105, seconds_left);
     visit(120, shortage);
     visit(121, priority);
+    visit(122, sums);
   }
 };
 
@@ -119,9 +126,10 @@ struct ClusterStatus {
   std::string trouble;             // why no job can be taken or finished, or some are not listed; or empty
   std::optional<JobId> more_from;  // jobs from this id on did not fit
   std::vector<std::string> etcd_lacks;  // the addresses of its members that serve no reads
+  std::vector<std::string> warnings;    // that the rest does not show
 
   static constexpr std::size_t page_bytes = 2 * MiB;
-  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from, etcd_lacks); }
+  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from, etcd_lacks, warnings); }
 };
 
 // How busy each node was while jobs ran: the latest few hundred samples by the present coordinator.
@@ -152,10 +160,14 @@ struct Locations {
   store::Spread spread;                        // by which copies are counted
   std::optional<std::uint32_t> more_from;      // this shard and later ones must be asked for again
   bool may_be_done = false;                    // a node's own: its deed says that all was once stored twice
+  // The nodes that have the job's deed, and those that have yet to tell all that they hold. A coordinator
+  // names them only with the seeds.
+  std::map<NodeId, membership::Member> deeds, checking;
+  bool is_hearsay = false;  // a client has gathered it from the nodes that answered
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, may_be_done); }
+  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, may_be_done, deeds, checking); }
 };
 
 }  // namespace tidewright::control

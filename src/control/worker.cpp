@@ -204,7 +204,8 @@ Answer Worker::answer(const Question& question, NodeId self) const {
     if (known != remembered_.end()) return *known->job;
   } else if (const auto* where = std::get_if<ask::Locate>(&question); where != nullptr && where->own) {
     // One that is still checking its disk would seem to witness that a job has got no further.
-    if (self < bulletin_.view()->members.size() && store_.health().checked) return locate(*where, self);
+    if (self < bulletin_.view()->members.size() && (store_.is_checked() || where->seeds))
+      return locate(*where, self);
   } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
     ClusterStatus cluster{.view = *bulletin_.view()};
     cluster.nodes.resize(cluster.view.members.size());
@@ -226,8 +227,8 @@ Answer Worker::answer(const Question& question, NodeId self) const {
 Answer Worker::locate(const ask::Locate& question, NodeId self) const {
   Locations locations{.nodes = {{self, bulletin_.view()->members[self]}}};
   for (const store::Holding& holding : store_.readable()) {
-    if (holding.job == question.job && holding.shard >= question.first_shard &&
-        holding.shard < question.end_shard) {
+    if (holding.job == (question.seeds ? store::seeds_id(question.job) : question.job) &&
+        holding.shard >= question.first_shard && holding.shard < question.end_shard) {
       locations.copies.push_back({holding.shard, holding.first_leg, holding.end_leg, self, holding.synced});
     }
   }
@@ -235,7 +236,9 @@ Answer Worker::locate(const ask::Locate& question, NodeId self) const {
   if (const auto filed = store_.deeds().find(question.job); filed != store_.deeds().end()) {
     const store::Rank rank = filed->second.stamp.rank;
     locations.may_be_done = rank == store::Rank::finished || rank == store::Rank::done;
+    if (filed->second.defined && !filed->second.doubted) locations.deeds = locations.nodes;
   }
+  if (!store_.is_checked()) locations.checking = locations.nodes;
   return locations;
 }
 

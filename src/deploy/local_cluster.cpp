@@ -170,7 +170,8 @@ std::vector<Process> processes_in(const fs::path& folder, const Process::Census&
 
 // The folder may have been open to others once, or be from another version.
 Result<> check_contents(const fs::path& folder) {
-  for (const char* name : {"cluster.toml", "settings.toml", "up.log"}) TW_TRY(check_private(folder / name));
+  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "seeds"})
+    TW_TRY(check_private(folder / name));
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));
     for (const Process& process : processes_in(folder / kind)) {

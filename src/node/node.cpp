@@ -16,8 +16,8 @@ struct Node::Parts {
                  .field_memory_bytes = settings.field_memory_bytes,
                  .particle_memory_bytes = settings.particle_memory_bytes,
                  .zone = settings.zone},
-                store, tracing, settings.etcd_fault, settings.crashes, settings.renewal, settings.etcd_room) {
-  }
+                store, tracing, settings.etcd_fault, settings.crashes, settings.renewal, settings.etcd_room,
+                settings.seed_vault) {}
 
   store::Store store;
   Tracing tracing;

@@ -8,6 +8,7 @@
 
 #include "control/etcd_room.hpp"
 #include "control/reign.hpp"
+#include "control/seed_vault.hpp"
 #include "job/activity.hpp"
 #include "job/crash.hpp"
 #include "platform/platform.hpp"
@@ -31,6 +32,8 @@ struct Settings {
   std::vector<job::Crash> crashes;          // of its earlier runs
   control::Renewal renewal;
   control::EtcdGauge etcd_room;
+  std::string seed_folder;                   // beside etcd's members, if no node runs them
+  control::SeedVault* seed_vault = nullptr;  // the shell makes it of that
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
   supply::AwaitLoop await_loop;                             // the simulator has none

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
+#include "node/seed_folder.hpp"
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -63,6 +64,8 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
     anew |= !loop.stopped();
     loop.stop();
   };
+  const auto vault = settings.seed_folder.empty() ? nullptr : make_seed_vault(loop, settings.seed_folder);
+  settings.seed_vault = vault.get();
   settings.cluster_id = cluster.id();
   settings.visit_time_max = std::chrono::milliseconds(10);
   platform::Overlay overlay(*clock, **network, settings.address, 0);

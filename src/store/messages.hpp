@@ -6,6 +6,7 @@
 #include "base/wire.hpp"
 #include "platform/network.hpp"
 #include "store/inventory.hpp"
+#include "store/paper.hpp"
 
 namespace tidewright::store {
 
@@ -113,24 +114,28 @@ struct Slices {
 struct Verify {
   std::uint64_t id = 0;
   ChunkKey from;
+  bool deed = false;  // of that job, instead of its chunks
 
-  void serialize(auto& archive) { archive(id, from); }
+  void serialize(auto& archive) { archive(id, from, deed); }
 };
 
 struct Verified {
   struct Copy {
     std::uint32_t shard = 0, leg = 0;
-    std::uint64_t fingerprint = 0;
+    std::uint64_t fingerprint = 0, outcome = 0;
 
-    void serialize(auto& archive) { archive(shard, leg, fingerprint); }
+    void serialize(auto& archive) { archive(shard, leg, fingerprint, outcome); }
   };
   std::uint64_t id = 0;
   DiskId disk = 0;
   std::vector<Copy> intact;
   std::uint32_t damaged = 0;     // they have now left the inventory
   std::optional<ChunkKey> next;  // where to go on, if there are more
+  Filed deed;                    // as it was read, if it was asked for
 
-  void serialize(auto& archive) { archive(id, disk, intact, damaged, next); }
+  void serialize(auto& archive) {
+    archive(id, disk, intact, damaged, next, deed.defined, deed.stamp, deed.doubted);
+  }
 };
 
 // "Work out this question on the same slices of as many of these legs as you can, from the first on."

@@ -106,7 +106,10 @@ void Server::verify_next(platform::Peer to, JobId job, std::deque<ChunkKey> keys
   keys.pop_front();
   shelf_.read(key, [this, to, job, key, keys = std::move(keys),
                     report = std::move(report)](std::optional<Bytes> chunk) mutable {
-    if (chunk) report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
+    if (chunk) {
+      const auto header = load<ChunkHeader>(chunk->data());
+      report.intact.push_back({key.shard, key.leg, header.fingerprint, outcome_of(key.shard, header.tally)});
+    }
     verify_next(to, job, std::move(keys), std::move(report));
   });
 }

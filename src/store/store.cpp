@@ -2,6 +2,7 @@
 
 #include "store/checker.hpp"
 #include "store/checkpoint_finder.hpp"
+#include "store/paper_files.hpp"
 #include "store/papers.hpp"
 #include "store/query/answerer.hpp"
 #include "store/remakes.hpp"
@@ -82,7 +83,17 @@ struct Store::Parts final : platform::Network::Receiver {
   }
   void handle(platform::Peer from, const Verify& request) {
     if (request.from == ChunkKey{request.from.job}) papers.check(request.from.job);
-    server.serve(from, request);
+    if (!request.deed) return server.serve(from, request);
+    send(platform.network, from, Busy{request.id});
+    if (!papers.loaded()) return;
+    platform.disk.uncache(deed_name(request.from.job), 0, 64 * MiB);
+    papers.read(request.from.job, [this, from, request](const Deed& deed) {
+      const auto filed = papers.filed().find(request.from.job);
+      const Filed found{!deed.definition.empty(), deed.stamp,
+                        filed == papers.filed().end() || filed->second.doubted};
+      send(platform.network, from,
+           Verified{.id = request.id, .disk = shelf.log().disk().value_or(0), .deed = found});
+    });
   }
   void handle(platform::Peer, const auto& /*for_a_client*/) {}
 

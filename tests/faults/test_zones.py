@@ -90,6 +90,6 @@ def test_twelve_nodes_shrink_to_three(separate):
         destroy(trial, leaving)
         assert not lack(rig, done, rig.etcd_nodes, 2)
         assert rig.call("forget", *addresses).returncode == 0
-        assert [entry["node"] for entry in await_health(rig)["nodes"]] == rig.etcd_nodes
+        assert sorted(entry["node"] for entry in await_health(rig)["nodes"]) == rig.etcd_nodes
         trial.check_whole(done)
         trial.finish(running)

@@ -50,7 +50,7 @@ void Coordinator::on_join(Roster::Joined joined) {
     nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
-    deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_);
+    deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_, sites_);
     desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, seeds_, supervisors_,
                   outlook_);
     began_at_ = busy_at_ = watch_.now();
@@ -208,6 +208,7 @@ void Coordinator::pulse() {
   nodes_->judge();
   follow_roster();
   look_around();
+  sites_.survey(nodes_->census());
   deeds_->restore(outlook_.gathering, nodes_expected_ > 0);
   take_stock();
   OrdersByNode orders = reconcile();
@@ -290,7 +291,7 @@ void Coordinator::take_stock() {
 void Coordinator::provide_for(Supervisor& job) {
   const JobId id = job.id();
   if (informed_) deeds_->spread(job);
-  if (job.needs_outcomes()) {
+  if (job.needs_outcomes() || job.has_unproven_sums()) {
     if (const SharedBytes outcomes = book_.outcomes(id)) job.catalog().confirm(*outcomes);
   }
   if (job.wants_tracing() && seeds_.has_lacked(id, watch_.now())) {
@@ -370,9 +371,15 @@ OrdersByNode Coordinator::reconcile() {
     if (unfiled_.contains(id) && (deeds_->is_safe(id) || census.now - unfiled_.at(id) > filing_awaited_for))
       unfiled_.erase(id);
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
-    leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
+    leave.deed_is_safe =
+        supervisor.catalog().is_done() && deeds_->safety(id).copies >= supervisor.outline().copies;
     if (informed_ && supervisor.state() != JobState::deleted)
       seeds_.spread(id, supervisor.outline(), leave.checking && !supervisor.can_be_traced(), census, orders);
+    const auto seed_copies =
+        supervisor.may_need_seeds() ? seeds_.shortfall(id, supervisor.outline(), census.now) : std::nullopt;
+    leave.lacks_seed_copies = seed_copies > 0U && seed_copies < supervisor.outline().copies;
+    if (seed_copies == 0U && informed_ && !leave.checking)
+      seeds_.recall(id, supervisor.outline(), census, orders);
     supervisor.reconcile(
         census, leave,
         [&](std::uint32_t shard) {

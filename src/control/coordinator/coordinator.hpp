@@ -55,7 +55,8 @@ class Coordinator final : private Nodes::Listener {
   Tenure tenure_;
   Roster roster_;
   JobBook book_;
-  SeedFiles seeds_;
+  Sites sites_;
+  SeedFiles seeds_{sites_};
   std::optional<Nodes> nodes_;  // these three, once the roster is known
   std::optional<Deeds> deeds_;
   std::optional<Desk> desk_;

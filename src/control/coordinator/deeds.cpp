@@ -21,14 +21,16 @@ constexpr std::size_t slow_link_bytes_each_second = MiB;
 Stamp stamp_of(const JobStatus& status) {
   switch (status.state) {
     case JobState::deleted: return {Rank::deleted};
-    case JobState::done: return {Rank::done, status.digest.value_or(job::Digest()).low};
+    case JobState::done: return {Rank::done, status.results()};
     case JobState::failed:
     case JobState::cancelled: return {Rank::stopped};
     default: return {Rank::open};
   }
 }
 
-bool has(const store::Filed& filed, Stamp stamp) { return filed.defined && !stamp.replaces(filed.stamp); }
+bool has(const store::Filed& filed, Stamp stamp) {
+  return filed.defined && !filed.doubted && !stamp.replaces(filed.stamp);
+}
 
 }  // namespace
 
@@ -72,25 +74,35 @@ bool Deeds::is_returning(JobId id) const {
   return kept > Rank::finished && kept > stamp_of(record->status).rank;
 }
 
-bool Deeds::is_twice(JobId id, Stamp stamp, Counted counted) const {
-  if (!jobs_.contains(id)) return false;
-  const Census census = nodes_.census();
-  std::vector<NodeId> nodes;
-  for (const auto& [node, filed] : jobs_.at(id).filed) {
-    // A cancelled job's deed has a higher rank than a finished one's, but does not say as much.
-    const bool says_less = stamp.rank == Rank::finished && filed.stamp.rank == Rank::stopped;
-    if (!(census.view.*counted)(node) || !has(filed, stamp) || says_less) continue;
-    if (!nodes.empty() && store::stored_twice(census.view, std::array{nodes[0], node}, census.spread()))
-      return true;
-    nodes.push_back(node);
-  }
-  return store::stored_twice(census.view, nodes, census.spread());
-}
-
-bool Deeds::is_safe(JobId id, Counted counted) const {
+Stamp Deeds::needed(JobId id) const {
   Stamp stamp = stamp_of(book_.find(id)->status);
   if (stamp.rank == Rank::done) stamp.rank = Rank::finished;
-  return is_twice(id, stamp, counted);
+  return stamp;
+}
+
+Safety Deeds::safety(JobId id, Stamp stamp, Counted counted) const {
+  if (!jobs_.contains(id)) return {};
+  const Census census = nodes_.census();
+  std::vector<NodeId> nodes;
+  Safety safety;
+  for (const auto& [node, filed] : jobs_.at(id).filed) {
+    if (!(census.view.*counted)(node) || !counts_as(filed, stamp)) continue;
+    // Thousands may have it, and this is asked of every job at every pulse.
+    if (!store::adds_to(census.view, nodes, node, census.spread(), store::copies_max) &&
+        (safety.is_distant || !sites_.is_distant(node, census)))
+      continue;
+    nodes.push_back(node);
+    safety = sites_.safety_of(nodes, census);
+    if (safety.suffices(book_.find(id)->outline.copies)) break;
+  }
+  return safety;
+}
+
+bool Deeds::may_confirm(JobId id, Safety safety) const {
+  if (safety.copies < book_.find(id)->outline.copies) return false;
+  const std::optional<Duration>& since = jobs_.at(id).short_since;
+  const Census census = nodes_.census();
+  return safety.is_distant || (since && census.now - *since > distant_copy_awaited_for + census.pace.slack);
 }
 
 bool Deeds::is_on_a_living_node(JobId id) const {
@@ -99,13 +111,12 @@ bool Deeds::is_on_a_living_node(JobId id) const {
          });
 }
 
-std::uint32_t Deeds::copies(JobId id) const {
-  if (!jobs_.contains(id)) return 0;
-  const Census census = nodes_.census();
+std::vector<NodeId> Deeds::living_holders(JobId id) const {
   std::vector<NodeId> nodes;
+  if (!jobs_.contains(id)) return nodes;
   for (const auto& [node, filed] : jobs_.at(id).filed)
-    if (census.view.stays(node) && filed.defined) nodes.push_back(node);
-  return store::count_copies(census.view, nodes, census.spread());
+    if (nodes_.view().alive(node) && filed.defined) nodes.push_back(node);
+  return nodes;
 }
 
 // Those that have chunks, seeds or an earlier deed. If they are too few or too slow, others stand in.
@@ -118,7 +129,9 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   std::erase_if(involved, [&](NodeId node) { return !census.view.stays(node); });
   std::vector<NodeId> nodes(involved.begin(), involved.end());
   if (std::exchange(kept.short_of, stamp) != stamp) kept.short_since.reset();
-  if (is_twice(job.id(), stamp)) {
+  const std::uint32_t wanted = job.outline().copies;
+  const Safety so_far = safety(job.id(), stamp, &membership::View::stays);
+  if (so_far.suffices(wanted)) {
     kept.short_since.reset();
     return nodes;
   }
@@ -130,13 +143,26 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
     return census.nodes[node].status.disk.fault.empty() && !involved.contains(node);
   };
   const NodeId anchor = census.ring.node_at(job.id());
-  for (bool enough = store::stored_twice(census.view, nodes, census.spread()); !enough || spares-- > 0;) {
-    NodeId next = census.ring.next_holder(census.view, anchor, nodes, usable);
-    if (next == no_node) next = census.ring.next_holder(census.view, anchor, {}, usable);
-    if (next == no_node) break;
-    involved.insert(nodes.emplace_back(next));
-    enough = enough || store::stored_twice(census.view, nodes, census.spread());
+  std::vector<NodeId> able = nodes;
+  std::erase_if(able, [&](NodeId node) {
+    return !census.nodes[node].status.disk.fault.empty() &&
+           !(kept.filed.contains(node) && has(kept.filed.at(node), stamp));
+  });
+  const auto add = [&](const std::function<bool(NodeId)>& suits) {
+    NodeId next = census.ring.next_holder(census.view, anchor, able, suits);
+    if (next == no_node) next = census.ring.next_holder(census.view, anchor, {}, suits);
+    if (next != no_node) involved.insert(nodes.emplace_back(able.emplace_back(next)));
+    return next != no_node;
+  };
+  const auto distant = [&](NodeId node) { return usable(node) && sites_.is_distant(node, census); };
+  if (!sites_.safety_of(able, census).is_distant) add(distant);
+  const auto adds = [&](NodeId node) {
+    return usable(node) && store::adds_to(census.view, able, node, census.spread(), wanted);
+  };
+  while (sites_.safety_of(able, census).copies < wanted && add(adds)) {
   }
+  for (; spares > 0; --spares)
+    if (so_far.is_distant || !add(distant)) add(usable);
   return nodes;
 }
 
@@ -158,7 +184,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
     settled = false;
     const bool on_its_way = kept.sent.contains(node) && census.now < kept.sent.at(node).until;
     if (on_its_way && !stamp.replaces(kept.sent.at(node).stamp)) continue;
-    (filed.defined || on_its_way ? part : whole).nodes.push_back(node);
+    ((filed.defined && !filed.doubted) || on_its_way ? part : whole).nodes.push_back(node);
   }
   if (whole.nodes.empty() && part.nodes.empty()) return settled && !kept.short_since;
 
@@ -199,7 +225,7 @@ void Deeds::spread(const Supervisor& job) {
   if (record == nullptr || record->status.state == JobState::deleted || returning_.contains(job.id())) return;
   const Stamp stamp = stamp_of(record->status);
   const std::tuple state{stamp, nodes_.view().version,
-                         job.catalog().holder_changes() + seeds_.holder_changes(job.id())};
+                         job.catalog().holder_changes() + seeds_.holder_changes(job.id()) + sites_.changes()};
   const Kept& kept = jobs_[job.id()];
   if (jobs_sent_ >= jobs_per_pulse_max || bytes_sent_ >= bytes_per_pulse_max) return;
   if (kept.settled == state || (stamp.rank == Rank::open && job.is_covered())) return;
@@ -212,7 +238,7 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
   record.status = ending;
   const Stamp stamp{Rank::finished, stamp_of(ending).results};
   send(job, record, stamp);
-  return is_twice(job.id(), stamp);
+  return may_confirm(job.id(), safety(job.id(), stamp, &membership::View::stays));
 }
 
 void Deeds::restore(bool gathering, bool arriving) {
@@ -295,6 +321,7 @@ void Deeds::take(JobId id, const Fetch& got) {
   }
   if (record == nullptr || record->status.state == JobState::deleted) return;
   const bool is_done = record->status.state == JobState::done && got.kept &&
+                       got.kept->is_true_to(got.stamp) &&
                        got.stamp.results == stamp_of(record->status).results;
   const KeptRecord kept{*record, is_done ? got.kept->outcomes : Bytes()};
   const SharedBytes lost_definition = book_.has_lost(keys::definition(id)) ? got.definition : nullptr;

@@ -1,4 +1,4 @@
-// Sees that each job's deed lies beside its chunks, and on two disks at least; and gives the registry back
+// Sees that each job's deed lies beside its chunks, and is as safe as they are; and gives the registry back
 // whatever the nodes have and it lacks: a job, its end, or its deletion.
 #pragma once
 
@@ -10,8 +10,9 @@ namespace tidewright::control {
 
 class Deeds {
  public:
-  Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes, const SeedFiles& seeds)
-      : log_(log), links_(links), book_(book), nodes_(nodes), seeds_(seeds) {}
+  Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes, const SeedFiles& seeds,
+        const Sites& sites)
+      : log_(log), links_(links), book_(book), nodes_(nodes), seeds_(seeds), sites_(sites) {}
 
   void report(NodeId node, JobId id, const store::Filed& filed);
   void forget(NodeId node);
@@ -22,15 +23,19 @@ class Deeds {
   void restore(bool gathering, bool arriving);
   // Once a pulse for each job, after restore().
   void spread(const Supervisor& job);
-  // For a job that is about to be recorded as done. Returns whether two disks have that in its deed.
+  // For a job that is about to be recorded as done. Returns whether that is safe in its deed.
   bool spread_ending(const Supervisor& job, const JobStatus& ending);
 
-  // Whether two disks have its end, as the registry has it.
-  bool is_safe(JobId id) const { return is_safe(id, &membership::View::alive); }
+  // What a deed must say to count.
+  store::Stamp needed(JobId id) const;
+  // Of those that do, on living nodes.
+  Safety safety(JobId id) const { return safety(id, needed(id), &membership::View::alive); }
   // The same without the nodes that are draining.
-  bool outlasts_drain(JobId id) const { return is_safe(id, &membership::View::stays); }
+  Safety lasting_safety(JobId id) const { return safety(id, needed(id), &membership::View::stays); }
+  // Whether a client may be told that the job is taken, or has ended.
+  bool is_safe(JobId id) const { return may_confirm(id, safety(id)); }
   bool is_on_a_living_node(JobId id) const;
-  std::uint32_t copies(JobId id) const;  // of its definition, on nodes that stay
+  std::vector<NodeId> living_holders(JobId id) const;  // of its definition
   // Whether nodes know better than the registry, which is about to be put right.
   bool is_returning(JobId id) const;
   bool is_any_returning() const { return !returning_.empty(); }
@@ -44,7 +49,7 @@ class Deeds {
   struct Kept {
     std::map<NodeId, store::Filed> filed;
     std::map<NodeId, Sent> sent;
-    std::optional<Duration> short_since;  // of two copies, at `short_of`
+    std::optional<Duration> short_since;  // of safety, at `short_of`
     store::Stamp short_of;
     // All was as it should be at this stamp, version of the view and count of changes of holders.
     std::optional<std::tuple<store::Stamp, std::uint64_t, std::uint64_t>> settled;
@@ -59,9 +64,8 @@ class Deeds {
 
   const JobRecord* recorded(JobId id) const;
   store::Stamp best(JobId id) const;
-  using Counted = bool (membership::View::*)(NodeId) const;
-  bool is_safe(JobId id, Counted counted) const;
-  bool is_twice(JobId id, store::Stamp stamp, Counted counted = &membership::View::stays) const;
+  Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
+  bool may_confirm(JobId id, Safety safety) const;
   std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
   bool may_yet_fetch_outcomes(JobId id) const;
   bool send(const Supervisor& job, const JobRecord& record, store::Stamp stamp);
@@ -73,6 +77,7 @@ class Deeds {
   JobBook& book_;
   Nodes& nodes_;
   const SeedFiles& seeds_;
+  const Sites& sites_;
 
   std::map<JobId, Kept> jobs_;
   std::set<JobId> unjudged_;  // reported since the last pulse

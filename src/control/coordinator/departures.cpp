@@ -84,7 +84,7 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));
     if (seeds_.relies_on_leavers(id, job.outline(), census))
       other = fmt::format("the seeds of job {} are being copied", job_id_text(id));
-    if (job.needs_outcomes() || !deeds_.outlasts_drain(id))
+    if (job.needs_outcomes() || !deeds_.lasting_safety(id).suffices(job.outline().copies))
       other = fmt::format("the record of job {} is being copied", job_id_text(id));
   }
   if (shards == 0) return other;
@@ -94,6 +94,24 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (census.view.stays(node) && !fault.empty()) return text + "; " + of(node, "takes none: " + fault);
   }
   return text;
+}
+
+std::vector<Estate> Departures::estates(const ask::Drained& question) const {
+  const std::set<NodeId> ids = ids_of(question.addresses).value_or(std::set<NodeId>());
+  const auto any_leaves = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::any_of(nodes, [&](NodeId node) { return ids.contains(node); });
+  };
+  std::vector<Estate> all;
+  for (const auto& [id, job] : supervisors_) {
+    if (job.state() == JobState::deleted) continue;
+    const job::Job& outline = job.outline();
+    const std::uint32_t shards = any_leaves(job.catalog().holders()) ? outline.shards() : 0;
+    const std::uint32_t pieces =
+        any_leaves(seeds_.living_holders(id, nodes_.view())) ? seed_pieces_of(outline) : 0;
+    if (shards > 0 || pieces > 0 || any_leaves(deeds_.living_holders(id)))
+      all.push_back({id, shards, outline.legs(), pieces, outline.copies, deeds_.needed(id)});
+  }
+  return all;
 }
 
 }  // namespace tidewright::control

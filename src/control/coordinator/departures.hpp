@@ -18,6 +18,7 @@ class Departures {
 
   // What is yet to be done before these nodes may stop; or nothing, if all that nodes have claimed is true.
   Result<std::string> hindrance(const ask::Drained& question) const;
+  std::vector<Estate> estates(const ask::Drained& question) const;
 
  private:
   Result<std::set<NodeId>> ids_of(const std::vector<std::string>& addresses) const;

@@ -8,6 +8,7 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t waiting_max = 4096;  // beyond that a request is dropped, and its client asks again
+constexpr std::uint64_t small_job_bytes = 4 * KiB;
 constexpr Duration linger_max = 200ms;
 constexpr Duration erasure_max = 3s;
 constexpr Duration outcomes_sought_for = 4s;
@@ -133,6 +134,13 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
                                     job_id_text(*id))});
     return true;
   }
+  if (id && record == nullptr && !outlook_.awaited.empty()) {
+    reply(
+        ticket,
+        not_now(fmt::format("cannot tell whether there is a job {}: {}", job_id_text(*id), outlook_.awaited)),
+        false);
+    return true;
+  }
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
     if (tenure_.held_at() > ticket.came_at) {
@@ -157,8 +165,11 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const auto* drained = std::get_if<ask::Drained>(&question);
   std::optional<Answer> answer =
       drained != nullptr ? judge_departure(ticket, *drained) : look_up(question, waited);
-  const bool advancing =
-      std::holds_alternative<ask::Submit>(question) && seeds_.is_advancing(*id, nodes_.census());
+  const auto awaits_distant_deed = [&] {
+    return deeds_.safety(*id).copies >= record->outline.copies && !deeds_.is_safe(*id);
+  };
+  const bool advancing = std::holds_alternative<ask::Submit>(question) &&
+                         (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed());
   if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
   return answer.has_value();
 }
@@ -187,11 +198,10 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
     return status_of(supervisor, nodes_.census());
   }
-  if (std::holds_alternative<ask::Cancel>(question) && supervisor.state() == JobState::cancelled) {
-    const bool is_kept = deeds_.is_safe(id) || waited > erasure_max || !outlook_.trouble.empty();
-    return is_kept ? std::optional<Answer>(Accepted{}) : std::nullopt;
-  }
+  if (std::holds_alternative<ask::Cancel>(question) && supervisor.state() == JobState::cancelled)
+    return judge_cancellation(id, waited);
   if (const auto* where = std::get_if<ask::Locate>(&question)) {
+    if (where->seeds) return locate_seeds(*where);
     if (supervisor.differs()) return Locations();
     return supervisor.catalog().locate(where->first_shard, where->end_shard, nodes_.view());
   }
@@ -218,21 +228,47 @@ std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration wai
   // Seeds are of no use without the deed.
   const bool needs_seeds = job.is_open() && job.outline().seeding.listed;
   if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
-      (!needs_seeds || (deeds_.copies(job.id()) >= job.outline().copies &&
+      (!needs_seeds || (deeds_.lasting_safety(job.id()).copies >= job.outline().copies &&
                         seeds_.confirm_copies(job.id(), job.outline(), census))))
     return Accepted{};
   if (waited < fresh_for) return std::nullopt;
+  const std::uint32_t copies = needs_seeds ? seeds_.needed(job.outline()) : job.outline().copies;
   return not_now(outlook_.trouble.empty()
-                     ? fmt::format("the job is not yet on {} nodes' disks",
-                                   needs_seeds && job.outline().copies > 2 ? "three" : "two")
+                     ? fmt::format("the job is not yet on {} nodes' disks", copies > 2 ? "three" : "two")
                      : outlook_.trouble);
 }
 
 JobStatus Desk::status_of(const Supervisor& job, const Census& census) const {
   JobStatus status = job.status(census);
-  if (status.shortage && job.can_be_traced())
+  if (!status.shortage) return status;
+  if (job.may_need_seeds())
     status.shortage->seed_copies = seeds_.shortfall(job.id(), job.outline(), census.now);
+  if (const Safety deed = deeds_.safety(job.id()); !deed.suffices(job.outline().copies))
+    status.shortage->deed_copies = deed.copies;
   return status;
+}
+
+Locations Desk::locate_seeds(const ask::Locate& question) const {
+  const Census census = nodes_.census();
+  Locations locations = seeds_.locate(question.job, question.first_shard, question.end_shard, census);
+  for (const NodeId node : deeds_.living_holders(question.job))
+    locations.deeds[node] = census.view.members[node];
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && !census.nodes[node].status.ready)
+      locations.checking[node] = census.view.members[node];
+  return locations;
+}
+
+// Any one deed that says so keeps the job from running again.
+std::optional<Answer> Desk::judge_cancellation(JobId id, Duration waited) const {
+  if (deeds_.is_safe(id)) return Accepted{};
+  const bool is_noted = deeds_.safety(id).copies > 0;
+  if (waited <= erasure_max && (!is_noted || outlook_.trouble.empty())) return std::nullopt;
+  if (is_noted) return Accepted{};
+  return not_now(fmt::format(
+      "job {} is cancelled in etcd, but no disk has noted that, so it may run again after a move or if "
+      "etcd is lost: free some space on a node, or mend its disk, and it is noted",
+      job_id_text(id)));
 }
 
 // Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
@@ -262,7 +298,7 @@ std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Dra
   const Census census = nodes_.census();
   for (NodeId node = 0; hindrance->empty() && node < census.nodes.size(); ++node)
     if (census.view.alive(node) && census.nodes[node].as_of <= ticket.came_in) return std::nullopt;
-  return Departure{*hindrance};
+  return Departure{*hindrance, hindrance->empty() ? departures_.estates(question) : std::vector<Estate>()};
 }
 
 bool Desk::is_erased(JobId id) const {
@@ -298,6 +334,9 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   if (status.trouble.empty() && deeds_.is_any_returning())
     status.trouble = "etcd has lost jobs, or their ends, and is getting them back: some are not listed yet";
   const Census census = nodes_.census();
+  if (!outlook_.awaited.empty()) status.warnings.push_back(outlook_.awaited);
+  if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
+    status.warnings.push_back(room.error().message);
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
   std::multimap<std::uint64_t, JobStatus> by_place;
   std::size_t bytes = 0;

@@ -14,6 +14,7 @@ class Desk {
     bool gathering = true;  // some node may yet tell of a job that the registry has lost
     bool registry_lost = false;
     std::string trouble;
+    std::string awaited;  // which nodes have not come since a move, and may hold jobs that no other knows of
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
@@ -38,8 +39,10 @@ class Desk {
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited) const;
+  std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
+  Locations locate_seeds(const ask::Locate& question) const;
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
   ClusterStatus cluster(JobId first_job) const;

@@ -53,6 +53,17 @@ std::uint64_t seed_bytes_of(const JobRecord& record) {
   return record.seed_bytes > 0 ? record.seed_bytes : record.seed_pieces * piece_bytes;
 }
 
+// One of them, if most members of etcd lack that room.
+std::optional<NodeId> short_of(const Census& census, std::uint64_t wanted) {
+  std::uint32_t lacking = 0;
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const EtcdRoom& room = census.nodes[node].etcd_room;
+    if (!census.view.alive(node) || room.disks == 0 || room.bytes >= wanted) continue;
+    if (++lacking > room.disks / 2) return node;
+  }
+  return std::nullopt;
+}
+
 auto busy() { return unavailable("etcd is still writing this job"); }
 
 }  // namespace
@@ -189,18 +200,9 @@ Result<> JobBook::check_room(JobId id, const JobRecord& record) const {
 }
 
 // A member whose disk is full dies, and without most of them no job can be deleted to make room.
-Result<> JobBook::claim_disks(const Census& census, std::uint64_t bytes) {
-  std::uint64_t needed = bytes + margin_bytes;
-  const auto short_of = [&](std::uint64_t wanted) -> std::optional<NodeId> {
-    std::uint32_t lacking = 0;
-    for (NodeId node = 0; node < census.nodes.size(); ++node) {
-      const EtcdRoom& room = census.nodes[node].etcd_room;
-      if (!census.view.alive(node) || room.disks == 0 || room.bytes >= wanted) continue;
-      if (++lacking > room.disks / 2) return node;
-    }
-    return std::nullopt;
-  };
-  if (const std::optional<NodeId> node = short_of(needed)) {
+Result<> JobBook::check_disks(const Census& census, std::uint64_t bytes) {
+  const std::uint64_t needed = bytes + margin_bytes;
+  if (const std::optional<NodeId> node = short_of(census, needed)) {
     const std::uint64_t lacking = needed - census.nodes[*node].etcd_room.bytes;
     return failure(
         fmt::format("there is no room for a job on the disk of etcd at node {} ({}): free up to {} MiB for "
@@ -208,10 +210,16 @@ Result<> JobBook::claim_disks(const Census& census, std::uint64_t bytes) {
                     "(`up` keeps three in its folder, and `run` in TMPDIR), or delete any old jobs",
                     *node, census.view.members[*node].address, divide_up(2 * lacking + log_file_bytes, MiB)));
   }
+  return {};
+}
+
+Result<> JobBook::claim_disks(const Census& census, std::uint64_t bytes) {
+  TW_TRY(check_disks(census, bytes));
+  std::uint64_t needed = bytes + margin_bytes;
   while (!lately_written_.empty() && census.now - lately_written_.front().first > reported_within)
     lately_written_.pop_front();
   for (const auto& [at, written] : lately_written_) needed += 2 * written;
-  if (short_of(needed)) return unavailable("other uploads are taking the room on etcd's disks");
+  if (short_of(census, needed)) return unavailable("other uploads are taking the room on etcd's disks");
   lately_written_.emplace_back(census.now, bytes);
   return {};
 }

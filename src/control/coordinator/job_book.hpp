@@ -39,6 +39,9 @@ class JobBook {
   // Writes what nodes have kept. The definition may be null if the registry has the job.
   void restore(const KeptRecord& kept, SharedBytes definition, Done done);
 
+  // Fails if the members' disks have no room for a job of so many bytes.
+  static Result<> check_disks(const Census& census, std::uint64_t bytes);
+
   // These return nothing at first, and fetch it.
   SharedBytes definition(JobId id);
   SharedBytes outcomes(JobId id);

@@ -8,19 +8,14 @@ namespace {
 // Between these, a file has as many copies as come to `pieces_each_node`, which is about 16 MiB.
 constexpr std::size_t copies_min = 4, copies_max = 16, pieces_each_node = 32;
 constexpr std::size_t pieces_each_round = 16384, orders_each_round = 2048, orders_each_node = 64;
+constexpr std::size_t pieces_counted_each_pulse = 4096;
 constexpr Duration round_time = 1s;
 constexpr std::uint32_t rounds_each_target = 3;  // the link to it may be cut
 constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s;
 // Since the last copy was made. Those on etcd's nodes, and the first `copies_min`, matter most.
-constexpr Duration copies_awaited_for = 3s, first_copies_awaited_for = 30s;
+constexpr Duration copies_awaited_for = 3s, first_copies_awaited_for = distant_copy_awaited_for;
 constexpr std::uint64_t small_share = 16;  // a file is small for a disk that has room for so many
 constexpr std::size_t pieces_on_etcd_nodes_max = 4 * GiB / seed_piece_bytes;
-
-std::uint64_t pieces_of(const job::Job& outline) {
-  return outline.seeding.listed
-             ? divide_up(outline.seed_rows(), seeds_per_piece(outline.seeding.columns.size()))
-             : 0;
-}
 
 // They get all of a file that is not huge. Then whatever etcd outlives, and so the job, its seeds do too.
 std::vector<NodeId> etcd_nodes(std::size_t pieces, const Census& census) {
@@ -40,6 +35,7 @@ bool SeedFiles::report(NodeId node, store::ShardKey key, std::span<const store::
   Piece& piece = file.pieces[key.second];
   const std::size_t had = std::erase_if(piece, [&](const Copy& copy) { return copy.node == node; });
   file.held[node] -= had;
+  ++file.changes;
   if (!holdings.empty()) {
     piece.push_back({node, holdings[0].synced});
     if (++file.held[node] == 1) ++file.holder_changes;
@@ -54,6 +50,7 @@ bool SeedFiles::report(NodeId node, store::ShardKey key, std::span<const store::
 void SeedFiles::forget(NodeId node) {
   for (auto& [id, file] : files_) {
     if (file.held.erase(node) == 0) continue;
+    ++file.changes;
     for (auto& [number, piece] : file.pieces)
       std::erase_if(piece, [&](const Copy& copy) { return copy.node == node; });
     std::erase_if(file.pieces, [](const auto& each) { return each.second.empty(); });
@@ -68,11 +65,20 @@ std::vector<NodeId> SeedFiles::living(const Piece& piece, const membership::View
   return nodes;
 }
 
-std::vector<NodeId> SeedFiles::counted(const Piece& piece, const membership::View& view) {
+std::vector<NodeId> SeedFiles::counted(const Piece& piece, const membership::View& view, Counted on) {
   std::vector<NodeId> nodes;
   for (const Copy& copy : piece)
-    if (copy.synced && view.stays(copy.node)) nodes.push_back(copy.node);
+    if (copy.synced && (view.*on)(copy.node)) nodes.push_back(copy.node);
   return nodes;
+}
+
+Safety SeedFiles::safety_of(const Piece& piece, const Census& census, Counted on) const {
+  return sites_.safety_of(counted(piece, census.view, on), census);
+}
+
+// Whatever loss of disks the job outlives in etcd, its seeds must outlive too.
+std::uint32_t SeedFiles::needed(const job::Job& outline) const {
+  return std::max(outline.copies, sites_.copies_like_etcd());
 }
 
 bool SeedFiles::has_all(JobId id, const job::Job& outline,
@@ -84,22 +90,29 @@ bool SeedFiles::has_all(JobId id, const job::Job& outline,
     if (number != in_a_row || !will_do(piece)) break;
     ++in_a_row;
   }
-  return in_a_row >= pieces_of(outline);
+  return in_a_row >= seed_pieces_of(outline);
 }
 
 bool SeedFiles::confirm_copies(JobId id, const job::Job& outline, const Census& census) {
+  bool is_distant = true;
   const bool has_them = has_all(id, outline, [&](const Piece& piece) {
-    return store::count_copies(census.view, counted(piece, census.view), census.spread()) >= outline.copies;
+    const Safety safety = safety_of(piece, census);
+    is_distant &= safety.is_distant;
+    return safety.copies >= needed(outline);
   });
-  if (has_them && files_.contains(id)) files_.at(id).fewest = files_.at(id).fewest_so_far = outline.copies;
-  return has_them;
+  if (!has_them || !files_.contains(id)) return has_them;
+  File& file = files_.at(id);
+  file.least = {needed(outline), is_distant};
+  file.least_so_far = {store::copies_max, true};
+  return true;
 }
 
 std::optional<std::uint32_t> SeedFiles::shortfall(JobId id, const job::Job& outline, Duration now) const {
   if (!outline.seeding.listed) return std::nullopt;
-  if (has_lacked(id, now) || !files_.contains(id) || files_.at(id).pieces.size() < pieces_of(outline))
+  if (has_lacked(id, now) || !files_.contains(id) || files_.at(id).pieces.size() < seed_pieces_of(outline))
     return 0;
-  return files_.at(id).fewest < outline.copies ? std::optional(files_.at(id).fewest) : std::nullopt;
+  const Safety least = files_.at(id).least;
+  return least.suffices(needed(outline)) ? std::nullopt : std::optional(least.copies);
 }
 
 bool SeedFiles::claim(JobId id, const job::Job& outline, const Census& census) {
@@ -118,12 +131,28 @@ std::vector<NodeId> SeedFiles::living_holders(JobId id, const membership::View& 
   return nodes;
 }
 
+Locations SeedFiles::locate(JobId id, std::uint32_t first_piece, std::uint32_t end_piece,
+                            const Census& census) const {
+  Locations locations{.spread = census.spread()};
+  if (!files_.contains(id)) return locations;
+  const auto& pieces = files_.at(id).pieces;
+  for (auto each = pieces.lower_bound(first_piece); each != pieces.end() && each->first < end_piece; ++each) {
+    for (const Copy& copy : each->second) {
+      if (!census.view.alive(copy.node)) continue;
+      locations.copies.push_back({each->first, 0, 1, copy.node, copy.synced});
+      locations.nodes.try_emplace(copy.node, census.view.members[copy.node]);
+    }
+  }
+  locations.cut_to_page();
+  return locations;
+}
+
 bool SeedFiles::relies_on_leavers(JobId id, const job::Job& outline, const Census& census) const {
   const membership::View& view = census.view;
   const auto leaves = [&](const Copy& copy) { return view.alive(copy.node) && !view.stays(copy.node); };
   return files_.contains(id) && std::ranges::any_of(files_.at(id).pieces, [&](const auto& each) {
            return std::ranges::any_of(each.second, leaves) &&
-                  store::count_copies(view, counted(each.second, view), census.spread()) < outline.copies;
+                  !safety_of(each.second, census).suffices(needed(outline));
          });
 }
 
@@ -145,7 +174,7 @@ bool SeedFiles::has_lacked(JobId id, Duration now) const {
 }
 
 std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std::uint32_t copies,
-                                       std::span<const NodeId> members, const Census& census) {
+                                       std::span<const NodeId> members, const Census& census) const {
   const membership::View& view = census.view;
   const std::vector<NodeId> sources = living(piece, view);
   if (sources.empty() || census.ring.size() == 0) return {};
@@ -159,16 +188,18 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
         !census.nodes[copy.node].status.disk.checked)
       planned.push_back(copy.node);
   const auto held = std::ssize(planned);
-  // Copies that the job has not asked for never take a disk past half full, unless they are small.
-  const auto has_room = [&](NodeId node) {
-    const NodeStatus& status = census.nodes[node].status;
-    const store::DiskHealth& disk = status.disk;
-    return status.ready && disk.fault.empty() &&
-           (disk.free_bytes >
-                disk.reserve_bytes +
-                    std::min(disk.held_bytes, small_share * file.pieces.size() * seed_piece_bytes) ||
-            store::count_copies(view, planned, census.spread()) < copies);
+  const auto can_take = [&](NodeId node) {
+    return census.nodes[node].status.ready && census.nodes[node].status.disk.fault.empty();
   };
+  // Copies that are not needed never take a disk past half full, unless it has room for so many of the file.
+  const auto has_room_for = [&](NodeId node, std::uint64_t times) {
+    const store::DiskHealth& disk = census.nodes[node].status.disk;
+    return can_take(node) &&
+           (disk.free_bytes > disk.reserve_bytes +
+                                  std::min(disk.held_bytes, times * file.pieces.size() * seed_piece_bytes) ||
+            sites_.safety_of(planned, census).copies < copies);
+  };
+  const auto has_room = [&](NodeId node) { return has_room_for(node, small_share); };
   const NodeId anchor = census.ring.after(view, sources[0], file.rounds / rounds_each_target);
   // After a move, or a change of zones, there may be enough copies and all in one place.
   const auto apart = static_cast<std::uint32_t>(std::min<std::size_t>(wanted, store::copies_max));
@@ -179,8 +210,13 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
     planned.push_back(target);
   }
   for (const NodeId member : members)
-    if (view.stays(member) && std::ranges::count(planned, member) == 0 && has_room(member))
+    if (view.stays(member) && std::ranges::count(planned, member) == 0 && has_room_for(member, 2))
       planned.push_back(member);
+  if (!sites_.safety_of(planned, census).is_distant) {
+    const auto suits = [&](NodeId node) { return can_take(node) && sites_.is_distant(node, census); };
+    const NodeId target = census.ring.next_holder(view, anchor, {}, suits);
+    if (target != no_node) planned.push_back(target);
+  }
   return {planned.begin() + held, planned.end()};
 }
 
@@ -200,18 +236,35 @@ bool SeedFiles::awaits_copies(JobId id, const job::Job& outline, const Census& c
   for (auto each = file.pieces.lower_bound(file.awaited);
        each != file.pieces.end() && !file.is_awaited && still_for <= first_copies_awaited_for; ++each) {
     file.awaited = each->first;
-    const std::vector<NodeId> lacking = targets(file, each->second, outline.copies, members, census);
+    const std::vector<NodeId> lacking = targets(file, each->second, needed(outline), members, census);
     file.is_awaited = !lacking.empty() && (still_for <= copies_awaited_for ||
                                            counted(each->second, census.view).size() < copies_min ||
+                                           !safety_of(each->second, census).is_distant ||
                                            std::ranges::find_first_of(lacking, members) != lacking.end());
   }
   return file.is_awaited;
+}
+
+void SeedFiles::recount(File& file, const Census& census) const {
+  const std::array as_of{census.view.version, sites_.changes(), file.changes};
+  if (file.next_counted == 0 && std::exchange(file.counted_as_of, as_of) == as_of) return;
+  auto each = file.pieces.lower_bound(file.next_counted);
+  for (std::size_t looked = 0; each != file.pieces.end() && looked < pieces_counted_each_pulse;
+       ++each, ++looked) {
+    const Safety safety = safety_of(each->second, census, &membership::View::alive);
+    const bool is_only_readable = safety.copies == 0 && !living(each->second, census.view).empty();
+    file.least_so_far.copies = std::min(file.least_so_far.copies, is_only_readable ? 1 : safety.copies);
+    file.least_so_far.is_distant &= safety.is_distant;
+  }
+  file.next_counted = each == file.pieces.end() ? 0 : each->first;
+  if (each == file.pieces.end()) file.least = std::exchange(file.least_so_far, {store::copies_max, true});
 }
 
 void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const Census& census,
                        OrdersByNode& orders) {
   if (!files_.contains(id)) return;
   File& file = files_.at(id);
+  recount(file, census);
   if (census.now < file.due || (can_wait && !file.awaited_since)) return;
   file.due = census.now + round_time + census.pace.slack;
   const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);
@@ -221,20 +274,30 @@ void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const C
   auto each = file.pieces.lower_bound(file.next);
   for (; each != file.pieces.end() && looked++ < pieces_each_round && tried < orders_each_round; ++each) {
     const std::vector<NodeId> sources = living(each->second, census.view);
-    file.fewest_so_far =
-        std::min(file.fewest_so_far, store::count_copies(census.view, sources, census.spread()));
     if (sources.empty()) continue;
     const NodeId source = sources[(each->first + file.rounds) % sources.size()];
     if (given[source] >= orders_each_node) continue;
-    for (const NodeId target : targets(file, each->second, outline.copies, members, census)) {
+    for (const NodeId target : targets(file, each->second, needed(outline), members, census)) {
       orders[source].copy.push_back({store::seeds_id(id), each->first, 0, 1, target});
       ++given[source];
       ++tried;
     }
   }
   file.next = each == file.pieces.end() ? 0 : each->first;
-  if (each == file.pieces.end()) file.fewest = std::exchange(file.fewest_so_far, store::copies_max);
   file.rounds += tried > 0 ? 1 : 0;
+}
+
+void SeedFiles::recall(JobId id, const job::Job& outline, const Census& census, OrdersByNode& orders) {
+  if (!recalled_at_.try_emplace(id, census.now).second) return;
+  const auto is_held = [&](std::uint32_t number) {
+    return files_.contains(id) && files_.at(id).pieces.contains(number) &&
+           !living(files_.at(id).pieces.at(number), census.view).empty();
+  };
+  auto& reseed = orders[census.view.coordinator].reseed;
+  const std::size_t size_max = std::min(reseed.size() + orders_each_node, orders_each_round);
+  for (std::uint32_t number = 0; number < seed_pieces_of(outline) && reseed.size() < size_max; ++number)
+    if (!is_held(number)) reseed.emplace_back(id, number);
+  if (reseed.size() == orders_each_round) recalled_at_.erase(id);  // its turn comes at the next pulse
 }
 
 void SeedFiles::abandon(JobId id) {
@@ -243,6 +306,7 @@ void SeedFiles::abandon(JobId id) {
 
 void SeedFiles::sweep(const std::function<bool(JobId)>& is_known, const Census& census,
                       OrdersByNode& orders) {
+  std::erase_if(recalled_at_, [&](const auto& each) { return census.now - each.second > round_time; });
   std::erase_if(lacked_at_, [&](const auto& each) { return !has_lacked(each.first, census.now); });
   for (auto& [id, file] : files_) {
     if ((!file.is_abandoned && census.now - file.grown_at < upload_given_up_after) || is_known(id)) continue;

@@ -137,7 +137,9 @@ bool Supervisor::owes_pulse(const Census& census) {
 
 bool Supervisor::take_stock(const Census& census) {
   if (catalog_.refresh(census.view, census.spread()))
-    differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 && *recorded_.digest != digest();
+    differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 &&
+               (*recorded_.digest != digest() || (recorded_.sums && recorded_.sums != sums()));
+  if (!is_open()) legs_kept_ = std::max(legs_kept_, catalog_.totals().legs_traced);
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
     return traced_ && owes_pulse(census);
@@ -152,6 +154,13 @@ job::Digest Supervisor::digest() const {
   for (std::uint32_t shard = 0; shard < outline_.particle_shards(); ++shard)
     sum += catalog_.cover(shard).tally.digest;
   return sum;
+}
+
+std::optional<std::uint64_t> Supervisor::sums() const {
+  std::optional<std::uint64_t> all;
+  for (std::uint32_t shard = outline_.particle_shards(); shard < outline_.shards(); ++shard)
+    all = all.value_or(0) + store::outcome_of(shard, catalog_.cover(shard).tally);
+  return all;
 }
 
 std::optional<std::string> Supervisor::reason_to_fail() const {
@@ -174,6 +183,16 @@ bool Supervisor::needs_outcomes() const {
          (recomputing_ || differs_ || catalog_.conflict());
 }
 
+bool Supervisor::has_unproven_sums() const {
+  return recorded_.state == JobState::done && outline_.plan.sum_parts > 0 && !recorded_.sums &&
+         !catalog_.is_confirmed();
+}
+
+bool Supervisor::may_need_seeds() const {
+  return outline_.seeding.listed && (is_open() || recorded_.state == JobState::done) &&
+         outline_.engine == TIDEWRIGHT_VERSION;
+}
+
 // Done is never taken back: whatever goes wrong with a repair, the nodes that hold the results may return.
 std::optional<JobStatus> Supervisor::ending(const Census& census) const {
   if (!is_open()) return std::nullopt;
@@ -182,6 +201,7 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
     ended.state = state;
     ended.reason = std::move(reason);
     ended.digest = state == JobState::done ? std::optional(digest()) : std::nullopt;
+    ended.sums = state == JobState::done ? sums() : std::nullopt;
     return ended;
   };
   if (auto reason = reason_to_fail()) return end_as(JobState::failed, std::move(*reason));
@@ -293,19 +313,21 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   if (missing == 0 || !leave.informed) holed_at_.reset();
   if (leave.informed && !leave.checking && (is_as_confirmed() || catalog_.is_confirmed()))
     copies_.compare_leftovers(catalog_, census, orders);
-  if (short_of_two == 0 && (differs_ || !leave.deed_is_safe)) {
+  const bool lacks_third = catalog_.wanted() > 2 && short_of_three > 0;
+  if (short_of_two == 0 && (differs_ || ((!leave.deed_is_safe || leave.lacks_seed_copies) && !lacks_third))) {
     traced_ = recomputing_ = false;
     state_ = JobState::repairing;
     reason_ = differs_ ? "the nodes hold other results than those that were confirmed: bring back those that "
                          "held the job when it was done"
-              : leave.trouble.empty() ? "its record is not yet on two nodes' disks"
+              : leave.trouble.empty() ? fmt::format("its {} not yet on {} nodes' disks",
+                                                    leave.deed_is_safe ? "seeds are" : "record is",
+                                                    catalog_.wanted() > 2 ? "three" : "two")
                                       : leave.trouble;
     return;
   }
   if (short_of_two == 0) {
     if (state_ == JobState::repairing) copies_.note_mended();
     traced_ = recomputing_ = false;
-    const bool lacks_third = catalog_.wanted() > 2 && short_of_three > 0;
     state_ = lacks_third ? JobState::repairing : JobState::done;
     reason_ = !lacks_third ? ""
               : census.ring.size() < catalog_.wanted()
@@ -409,12 +431,24 @@ JobStatus Supervisor::status() const {
   return status;
 }
 
+// What an open job lacks is traced. One that was stopped had what its record says, and each leg before any
+// other.
+std::uint64_t Supervisor::legs_expected() const {
+  const std::uint64_t all = std::uint64_t{outline_.shards()} * outline_.legs();
+  if (is_open()) return 0;
+  if (recorded_.state == JobState::done) return all;
+  std::uint64_t reached = 0;
+  for (const auto& [legs, reach] : catalog_.totals().by_reached) reached += legs * reach.shards;
+  const auto recorded =
+      static_cast<std::uint64_t>(std::llround(recorded_.share_done * static_cast<double>(all)));
+  return std::max({recorded, reached, legs_kept_});
+}
+
 JobStatus Supervisor::status(const Census& census) const {
   JobStatus told = status();
   const Catalog::Totals& totals = catalog_.totals();
   Shortage shortage{.is_beyond_repair = is_beyond_repair_};
-  if (recorded_.state == JobState::done)
-    shortage.missing = std::uint64_t{outline_.shards()} * outline_.legs() - totals.legs_traced;
+  shortage.missing = std::max(legs_expected(), totals.legs_traced) - totals.legs_traced;
   // A running job's latest chunks always have copies on their way.
   if (state_ != JobState::running || copies_.is_overdue(census) || copies_.is_top_up_stalled(census))
     shortage.under_replicated = totals.legs_short;

@@ -22,9 +22,10 @@ class Supervisor {
     bool checking = false;    // some node is still checking its disk
     bool spare_time = false;  // no done job waits for a second copy
     bool may_move_homes = true;
-    bool deed_is_safe = false;  // two disks have the job's end in its deed
-    std::string trouble;        // of the cluster, which pauses any job
-    Duration repaired_at{};     // when a shard of some done job last got its second copy back
+    bool deed_is_safe = false;       // the deed has the job's end, and its copies
+    bool lacks_seed_copies = false;  // which can be made
+    std::string trouble;             // of the cluster, which pauses any job
+    Duration repaired_at{};          // when a shard of some done job last got its second copy back
   };
 
   // `age` is how long ago the job was submitted.
@@ -55,6 +56,10 @@ class Supervisor {
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
+  // So should it if the job was done up to 0.11.0, whose records do not tell one run's sums from another's.
+  bool has_unproven_sums() const;
+  // It may be traced yet, or again.
+  bool may_need_seeds() const;
   bool wants_tracing() const { return is_open() || recomputing_; }
   // It wants that, and this version of the nodes can do it without crashing.
   bool can_be_traced() const;
@@ -114,6 +119,8 @@ class Supervisor {
   JobStatus progress() const;
   double stored_until() const;
   job::Digest digest() const;
+  std::optional<std::uint64_t> sums() const;
+  std::uint64_t legs_expected() const;
 
   JobStatus recorded_;
   const job::Job outline_;
@@ -146,6 +153,7 @@ class Supervisor {
   bool traced_ = false, recomputing_ = false, differs_ = false, mending_ = false;
   bool is_counted_ = false;  // every living node has told what it holds
   bool is_beyond_repair_ = false;
+  std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped
   std::string loss_;
   JobState state_;
   std::string reason_;

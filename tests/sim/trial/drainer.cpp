@@ -46,7 +46,8 @@ User::Script drainer(const Stage& stage, Findings& findings, Dice dice) {
     for (bool waits = client.set_service(addresses, Service::draining).has_value(); waits;
          sleep(client, 100ms)) {
       const auto jobs = stage.onlooker.jobs();
-      const Result<control::Departure> departure = client.departure(addresses);
+      const Result<control::Departure> departure =
+          client.departure(addresses, [&] { return stage.world.now() < until; });
       const bool is_safe = departure && departure->hindrance.empty();
       if (is_safe) judge_safety(stage, leaving, jobs, findings);
       waits = !is_safe && stage.world.now() < until;

@@ -105,7 +105,8 @@ class Reading : public testing::TestWithParam<bool> {
   }
 
   Verification verify() {
-    Verifier verifier(client.clock, client.network, sample::id, cluster.job,
+    Verifier verifier(client.clock, client.network,
+                      {sample::id, cluster.job.shards(), cluster.job.legs(), cluster.job.copies},
                       {{0, {"n0:1"}}, {1, {"n1:1"}}, {2, {"n2:1"}}, {3, {"n3:1"}}});
     EXPECT_TRUE(cluster.world.run_until([&] { return verifier.finished(); }, 10s));
     return verifier.result();

@@ -59,6 +59,7 @@ class PretendTracer final : public Tracer {
   std::vector<ledger::TraceOrder> orders;
   std::optional<Error> trouble;
   std::uint64_t skew = 0;           // gives other results, as if the wind had changed
+  std::uint64_t sum_skew = 0;       // gives other sums alone
   std::map<JobId, Error> troubles;  // of single jobs
 
  private:
@@ -75,7 +76,7 @@ class PretendTracer final : public Tracer {
     const store::ChunkKey key{order.job, order.shard, leg};
     const std::uint64_t size = job.trajectories_of(key.shard).size();
     store::Checkpoint checkpoint = store::sample::checkpoint(job, key);
-    checkpoint.tally.digest = {key.shard + 1U + skew, leg};
+    checkpoint.tally.digest = {key.shard + 1U + skew + (size == 0 ? sum_skew : 0), leg};
     checkpoint.tally.finished = leg + 1 == job.legs() ? size : 0;
     work.steps += size * job.plan.leg_steps;
     store_.keep(key, store::sample::without_records(job, key, checkpoint), [this, key, end = order.end_leg] {

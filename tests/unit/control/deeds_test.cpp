@@ -439,10 +439,6 @@ TEST(Repair, APausedJobKeepsNoOtherFromItsThirdCopy) {
   EXPECT_EQ(cluster.least_copies(2, shards, legs), 3);
 }
 
-void set_latency(Cluster& cluster, std::size_t node, std::chrono::duration<double> latency) {
-  cluster.nodes[node].machine->running()->disk.slow_down(latency / cluster.world.conditions.disk.latency);
-}
-
 TEST(Repair, CopiesOnADiskThatHangsDoNotCountUntilItAnswers) {
   Cluster cluster(3);
   const job::Digest digest = finish(cluster, 1);

@@ -64,6 +64,10 @@ inline void damage(Cluster& cluster, const std::string& prefix) {
   cluster.world.registry.go_back_to(backup);
 }
 
+inline void set_latency(Cluster& cluster, std::size_t node, std::chrono::duration<double> latency) {
+  cluster.nodes[node].machine->running()->disk.slow_down(latency / cluster.world.conditions.disk.latency);
+}
+
 inline void remove_files(Cluster::Node& node, std::string_view suffix) {
   sim::Drive::Files files = node.machine->drive.files();
   std::erase_if(files, [&](const auto& file) { return file.first.ends_with(suffix); });

@@ -28,7 +28,8 @@ TEST(ManySeeds, TwoBillionGetTheirCopiesEvenlyInBoundedRounds) {
   job.field.members = 50;
   const auto pieces = static_cast<std::uint32_t>(divide_up(job.seed_rows(), seeds_per_piece(1)));
 
-  SeedFiles seeds;
+  const Sites sites;
+  SeedFiles seeds(sites);
   std::vector<int> held(ids);
   const auto store_on = [&](NodeId node, std::uint32_t piece) {
     const store::Holding holding{store::seeds_id(id), piece, 0, 1, store::seeds_tally(1)};

@@ -1,0 +1,32 @@
+#include "control/coordinator/safety.hpp"
+
+namespace tidewright::control {
+
+Sites::Distance Sites::distance_of(NodeId node, const Census& census) const {
+  if (census.nodes[node].etcd_room.disks > 0) return Distance::same_disk;
+  return hosts_.contains(census.view.members[node].host) ? Distance::same_host : Distance::other_host;
+}
+
+void Sites::survey(const Census& census) {
+  const std::set<std::string> hosts = std::exchange(hosts_, {});
+  const Distance furthest = std::exchange(furthest_, Distance::same_disk);
+  std::uint32_t disks = 0;
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    if (census.nodes[node].etcd_room.disks == 0) continue;
+    disks = census.nodes[node].etcd_room.disks;
+    hosts_.insert(census.view.members[node].host);
+  }
+  for (NodeId node = 0; node < census.nodes.size() && furthest_ < Distance::other_host; ++node) {
+    if (census.view.stays(node) && census.nodes[node].status.disk.fault.empty())
+      furthest_ = std::max(furthest_, distance_of(node, census));
+  }
+  copies_like_etcd_ = std::min(disks / 2 + 1, static_cast<std::uint32_t>(census.ring.size()));
+  changes_ += hosts != hosts_ || furthest != furthest_ ? 1 : 0;
+}
+
+Safety Sites::safety_of(std::span<const NodeId> sound_holders, const Census& census) const {
+  return {store::count_copies(census.view, sound_holders, census.spread()),
+          std::ranges::any_of(sound_holders, [&](NodeId node) { return is_distant(node, census); })};
+}
+
+}  // namespace tidewright::control
