@@ -7,6 +7,7 @@
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
 #include "dataset/parallel.hpp"
+#include "platform/url.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -86,6 +87,7 @@ Result<> check_double_stars(platform::Objects& objects, const Request& request, 
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern) {
+  TW_TRY(platform::check_pattern(pattern));
   Result<platform::Globbed> found = glob(objects, request, pattern);
   if (!found || found->paths.empty() || found->missing.empty()) return found;
   return bad_input(fmt::format(
@@ -105,6 +107,7 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
     if (const auto more = request.more_patterns.find(member); more != request.more_patterns.end())
       patterns.insert(patterns.end(), more->second.begin(), more->second.end());
     for (const std::string& pattern : patterns) {
+      TW_TRY(platform::check_pattern(pattern));  // before any message repeats it
       TW_TRY(check_double_stars(objects, request, pattern));
       Result<platform::Globbed> found = expand(objects, request, pattern);
       TW_TRY(found);

@@ -14,7 +14,7 @@ namespace {
 
 using Found = Pin::Found;
 
-constexpr std::uint64_t exact_bytes = 16, group_bytes = 11;  // as stored
+constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, group_bytes = 11;  // as stored
 constexpr std::uint64_t objects_max = 1 << 25, few_objects = 4096, objects_at_once = 32'768;
 constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max;
 // A listing gives about this many objects for the price of asking about one.
@@ -155,7 +155,9 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   if (count > objects_max)
     return bad_input(
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
-  if (count * exact_bytes > needed.pin_bytes_max)
+  const bool is_web = platform::is_url(grid.folder) && !platform::is_in_bucket(grid.folder);
+  Found largest;
+  if (count * (exact_bytes + (is_web ? edition_bytes : 0)) > needed.pin_bytes_max)
     pin.group_size_ = std::min(
         divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / group_bytes, 1)), group_size_max);
 
@@ -171,11 +173,16 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
       else if (i % each == 0)
         pin.groups_.push_back(summary_of(std::span(*found).subspan(i, std::min(each, found->size() - i)),
                                          platform::is_url(grid.folder)));
+      if (pin.group_size_ == 0 && is_web) pin.editions_.push_back(object ? object->edition : 0);
+      if (object && (!largest || object->bytes > largest->bytes)) largest = object;
       if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
       pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
                          : hash_of(0, 0, pin.hash_);
     }
   }
+  // A server that ignores ranges serves only small objects, and no node would ever read this one.
+  if (std::byte first{}; largest && platform::is_url(grid.folder) && largest->bytes > 64 * MiB)
+    TW_TRY(objects.read(*largest, 0, {&first, 1}));
   return pin;
 }
 
@@ -230,7 +237,9 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   const std::uint64_t number = number_of(within, count_);
   const auto range = std::ranges::upper_bound(absent_, number, {}, [](auto& pair) { return pair.second; });
   if (range != absent_.end() && range->first <= number) return std::nullopt;
-  if (number < exact_.size()) return platform::Object{path, exact_[number].first, exact_[number].second};
+  if (number < exact_.size())
+    return platform::Object{path, exact_[number].first, exact_[number].second,
+                            number < editions_.size() ? editions_[number] : 0};
   if (group_size_ == 0 || group_size_ > group_size_max || number / group_size_ >= groups_.size())
     return failure(path + " was pinned by an earlier version; submit the job again");
 

@@ -84,6 +84,22 @@ TEST_F(FileStore, WaitsForAFileThatIsBeingRestored) {
   EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::failure);
 }
 
+TEST_F(FileStore, EachRestorationHasItsOwnTime) {
+  objects = make_objects({1ms, 1ms});
+  const Object pinned = pin(write("a", "0123"));
+  const fs::path whole = folder.path / "whole", part = write("part", "01");
+  fs::rename(pinned.path, whole);
+  for (int restoration = 0; restoration < 2; ++restoration) {
+    fs::create_symlink(part, pinned.path);
+    EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::unavailable);
+    fs::remove(pinned.path);
+    fs::create_symlink(whole, pinned.path);
+    EXPECT_EQ(read(pinned, 0, 4), bytes("0123"));
+    fs::remove(pinned.path);
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
 TEST_F(FileStore, AFileThatStaysShortHasChanged) {
   objects = make_objects({1ms, 1ms});
   const Object pinned = pin(write("a", "0123"));

@@ -52,16 +52,38 @@ void set_time(const Descriptor& file, std::pair<std::int64_t, std::int64_t> time
   ::futimens(file.get(), times.data());
 }
 
-std::uint64_t excess(std::uint64_t a, std::uint64_t b) { return a - std::min(a, b); }
-
+// What the cache may grow by, or must shrink by.
 struct Room {
-  std::uint64_t bytes = 0, files = 0;
+  std::int64_t bytes = 0, files = 0;
 };
 
-Room room_in(const fs::path& folder) {
-  struct statvfs status {};
-  if (::statvfs(folder.c_str(), &status) != 0) return {};
-  return {status.f_bavail * status.f_frsize, status.f_files == 0 ? UINT32_MAX : status.f_favail};
+std::uint64_t grown(std::uint64_t held, std::int64_t room) {
+  return std::max<std::int64_t>(static_cast<std::int64_t>(held) + room, 0);
+}
+
+Room room_on(const struct statvfs& disk, std::uint64_t free_bytes_min, std::uint64_t free_files_min) {
+  const auto less = [](std::uint64_t a, std::uint64_t b) {
+    constexpr std::uint64_t most = std::uint64_t{1} << 61;
+    return static_cast<std::int64_t>(std::min(a, most)) - static_cast<std::int64_t>(std::min(b, most));
+  };
+  return {less(disk.f_bavail * disk.f_frsize, free_bytes_min),
+          less(disk.f_files == 0 ? UINT32_MAX : disk.f_favail, free_files_min)};
+}
+
+// The limits are for the disk of the results, which the folder lies in. It may be a disk of its own, or only
+// seem so, as a volume of a pool does.
+Room room_for(const fs::path& folder, const CachedRanges::Limits& limits) {
+  struct statvfs outer {
+  }, own{};
+  ::statvfs(folder.parent_path().c_str(), &outer);
+  const Room shared = room_on(outer, limits.free_bytes_min, limits.free_files_min);
+  struct stat above {
+  }, within{};
+  if (::stat(folder.parent_path().c_str(), &above) != 0 || ::stat(folder.c_str(), &within) != 0 ||
+      above.st_dev == within.st_dev || ::statvfs(folder.c_str(), &own) != 0)
+    return shared;
+  const Room its = room_on(own, std::min<std::uint64_t>(own.f_blocks * own.f_frsize / 8, GiB), 0);
+  return {std::min(shared.bytes, its.bytes), std::min(shared.files, its.files)};
 }
 
 bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT; }
@@ -207,10 +229,9 @@ void CachedRanges::evict() { erase(ranges_.find(ranks_.begin()->second)); }
 // Results come first, so here even what a running job has used makes way.
 void CachedRanges::shrink() {
   if (ranges_.empty()) return;
-  const Room free = room_in(folder_.parent_path());
-  const std::uint64_t bytes = std::min(bytes_max_, excess(bytes_ + free.bytes, limits_.free_bytes_min));
-  const std::uint64_t count =
-      std::min(ranges_max_, excess(ranges_.size() + free.files, limits_.free_files_min));
+  const Room room = room_for(folder_, limits_);
+  const std::uint64_t bytes = std::min(bytes_max_, grown(bytes_, room.bytes));
+  const std::uint64_t count = std::min(ranges_max_, grown(ranges_.size(), room.files));
   while (bytes_ > bytes || ranges_.size() > count) {
     const fs::path folder = path_of(ranks_.begin()->second, 0).parent_path();
     evict();
@@ -285,7 +306,7 @@ bool CachedRanges::load(const Place& range, std::uint64_t range_bytes, std::uint
 // Another thread may have kept some of these bytes meanwhile.
 void CachedRanges::keep(Place place, ByteView bytes, std::int64_t pass, Loan& loan) {
   for (std::uint64_t size = 0; !bytes.empty(); place.offset += size, bytes = bytes.subspan(size)) {
-    const Room free = room_in(folder_.parent_path());
+    const Room room = room_for(folder_, limits_);
     std::unique_lock lock = lock_index();
     size = std::min<std::uint64_t>(bytes.size(), range_bytes_max);
     if (const auto next = at_or_after(place); next != ranges_.end()) {
@@ -293,8 +314,8 @@ void CachedRanges::keep(Place place, ByteView bytes, std::int64_t pass, Loan& lo
       size = std::min(size, next->first.offset + (is_kept ? next->second.bytes : 0) - place.offset);
       if (is_kept) continue;
     }
-    const std::uint64_t could_hold = excess(bytes_ + free.bytes, limits_.free_bytes_min);
-    const std::uint64_t could_count = excess(ranges_.size() + free.files, limits_.free_files_min);
+    const std::uint64_t could_hold = grown(bytes_, room.bytes);
+    const std::uint64_t could_count = grown(ranges_.size(), room.files);
     while (bytes_ + disk_bytes(size) > std::min(bytes_max_, could_hold) ||
            ranges_.size() >= std::min(ranges_max_, could_count)) {
       if (ranks_.empty() || ranks_.begin()->first.first >= pass) return;

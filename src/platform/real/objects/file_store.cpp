@@ -48,14 +48,6 @@ auto unreadable(const std::string& path, int error = errno) {
   return unavailable(fmt::format("{} cannot be read: {}", path, std::generic_category().message(error)));
 }
 
-// After a call on the path has failed: an error, unless that shows for certain that it does not exist.
-// A dangling link is something that is away, and must not pass for something that never was.
-Result<> check_absence(const std::string& path, int error = errno) {
-  if (error != ENOENT && error != ENOTDIR) return unreadable(path, error);
-  if (leads_through_dangling_link(path)) return unreadable(path, ENOENT);
-  return {};
-}
-
 // The name that a part of a pattern stands for, unless it has a wildcard.
 std::optional<std::string> plain_name(std::string_view part) {
   std::string name;
@@ -107,6 +99,12 @@ Result<std::vector<std::string>> match(const std::string& pattern) {
 
 }  // namespace
 
+Result<> check_absence(const std::string& path, int error) {
+  if (error != ENOENT && error != ENOTDIR) return unreadable(path, error);
+  if (leads_through_dangling_link(path)) return unreadable(path, ENOENT);
+  return {};
+}
+
 Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) {
@@ -137,6 +135,7 @@ Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<s
   }
   TW_TRY(check(object, file.get()));  // it may have changed while we read
   if (!to.empty()) return unavailable(object.path + " cannot be read: it ends early");
+  restorations_.note_whole(object);
   return {};
 }
 

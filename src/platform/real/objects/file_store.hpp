@@ -5,6 +5,10 @@
 
 namespace tidewright::platform {
 
+// After a call on the path has failed: an error, unless that shows for certain that it does not exist.
+// A dangling link is something that is away, and must not pass for something that never was.
+Result<> check_absence(const std::string& path, int error = errno);
+
 class FileStore final : public Objects {
  public:
   explicit FileStore(RestorePatience patience) : restorations_(patience) {}

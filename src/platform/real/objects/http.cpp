@@ -1,5 +1,6 @@
 #include "platform/real/objects/http.hpp"
 
+#include <arpa/inet.h>
 #include <curl/curl.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
@@ -9,7 +10,9 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <charconv>
+#include <cstring>
+
+#include "platform/real/objects/netrc.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -68,11 +71,72 @@ const char* ca_file_for(const HttpRequest& request) {
   return nullptr;
 }
 
+// Clouds hand out a machine's credentials at these addresses: those of its own link, and a few more.
+bool is_of_a_metadata_service(in_addr address) {
+  const std::uint32_t number = ntohl(address.s_addr);
+  return number >> 16 == 0xa9fe || number == 0x646464c8 || number == 0xa83f8110;
+}
+
+bool is_of_a_metadata_service(const in6_addr& address) {
+  const std::uint32_t first = ntohl(address.s6_addr32[0]);
+  return IN6_IS_ADDR_V4MAPPED(&address)
+             ? is_of_a_metadata_service(in_addr{address.s6_addr32[3]})
+             : IN6_IS_ADDR_LINKLOCAL(&address) || first == 0xfd000ec2 || first == 0xfd2000ce;
+}
+
+std::string without_brackets(const std::string& host) {
+  return boost::trim_copy_if(host, boost::is_any_of("[]"));
+}
+
+// By the host as it is written, since a proxy may look it up.
+bool is_of_a_metadata_service(const Url& url) {
+  std::string host =
+      boost::trim_right_copy_if(percent_decoded(without_brackets(url.host)), boost::is_any_of("."));
+  host = host.substr(0, host.find('%'));  // an interface
+  if (in_addr address{}; ::inet_aton(host.c_str(), &address) != 0) return is_of_a_metadata_service(address);
+  if (in6_addr address{}; ::inet_pton(AF_INET6, host.c_str(), &address) == 1)
+    return is_of_a_metadata_service(address);
+  return host == "metadata" || host == "metadata.google.internal" || host == "instance-data";
+}
+
+curl_socket_t open_ordinary_socket(void* is_barred, curlsocktype /*purpose*/, curl_sockaddr* to) {
+  const void* address = &to->addr;
+  if ((to->family == AF_INET &&
+       is_of_a_metadata_service(static_cast<const sockaddr_in*>(address)->sin_addr)) ||
+      (to->family == AF_INET6 &&
+       is_of_a_metadata_service(static_cast<const sockaddr_in6*>(address)->sin6_addr))) {
+    *static_cast<bool*>(is_barred) = true;
+    return CURL_SOCKET_BAD;
+  }
+  return ::socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
+}
+
+constexpr const char* to_a_metadata_service = "it leads to an address of a cloud's metadata service";
+
+bool is_amazons_s3(const Url& url) {
+  const std::string host = "." + url.host;
+  return url.scheme == "https" && (host.ends_with(".amazonaws.com") || host.ends_with(".amazonaws.com.cn")) &&
+         (host.find(".s3.") != host.npos || host.find(".s3-") != host.npos) &&
+         host.find(".elb.") == host.npos;
+}
+
+// Empty if a request for `named` may go on from one URL to the next.
+std::string objection_to(const HttpRequest& request, const Url& named, const Url& from, const Url& to) {
+  if (!request.browses)
+    return !to.has_login && (to.has_origin_of(named) || (is_amazons_s3(named) && is_amazons_s3(to)))
+               ? ""
+               : "it would take the keys to another server";
+  if (to.scheme != "http" && to.scheme != "https") return "it leads to no web server";
+  if (to.scheme == "http" && from.scheme == "https" && !to.has_origin_of(named))
+    return "it leads from https:// to http://";
+  return to.host != named.host && is_of_a_metadata_service(to) ? to_a_metadata_service : "";
+}
+
 struct Transfer {
   CURL* handle;
   const BodySink& sink;
   HttpResponse response;
-  bool ended_by_sink = false;
+  bool ended_by_sink = false, is_barred = false;
 };
 
 std::size_t on_header(char* text, std::size_t /*one*/, std::size_t size, void* context) {
@@ -95,10 +159,17 @@ std::size_t on_body(char* bytes, std::size_t /*one*/, std::size_t size, void* co
 }
 
 // The handle is new, or was reset. Returns the list of headers, which must outlive the transfer.
-curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* cookies) {
-  const auto set = [&](CURLoption option, auto value) { curl().easy_setopt(transfer.handle, option, value); };
+curl_slist* configure(const HttpRequest& request, bool is_named, Transfer& transfer, CURLSH* cookies) {
+  const auto set = [&](CURLoption option, auto value) {
+    return curl().easy_setopt(transfer.handle, option, value);
+  };
   set(CURLOPT_URL, request.url.c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
+  set(CURLOPT_DEFAULT_PROTOCOL, "https");
+  if (!is_named) {
+    set(CURLOPT_OPENSOCKETFUNCTION, open_ordinary_socket);
+    set(CURLOPT_OPENSOCKETDATA, &transfer.is_barred);
+  }
   set(CURLOPT_NOBODY, long{request.head});
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_USERAGENT, "tidewright");
@@ -118,7 +189,11 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* co
   }
   if (request.browses) {
     TW_CHECK(request.headers.empty() && !request.signing);
-    set(CURLOPT_NETRC, long{CURL_NETRC_OPTIONAL});
+    const Url url(request.url);
+    if (const auto login = url.has_login ? std::nullopt : login_for(without_brackets(url.host), is_named)) {
+      set(CURLOPT_USERNAME, login->user.c_str());
+      set(CURLOPT_PASSWORD, login->password.c_str());
+    }
     set(CURLOPT_COOKIEFILE, "");  // turns cookies on
   }
   set(CURLOPT_SHARE, request.browses ? cookies : nullptr);
@@ -136,9 +211,11 @@ curl_slist* configure(const HttpRequest& request, Transfer& transfer, CURLSH* co
   for (const std::string& header : request.headers) add(header);
   if (request.signing) {
     const auto& [service, region, keys] = *request.signing;
-    set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:{}", region, service).c_str());
-    set(CURLOPT_USERNAME, keys.id.c_str());
-    set(CURLOPT_PASSWORD, keys.secret.c_str());
+    // A library that cannot sign would send the secret as a password.
+    if (set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:{}", region, service).c_str()) == CURLE_OK) {
+      set(CURLOPT_USERNAME, keys.id.c_str());
+      set(CURLOPT_PASSWORD, keys.secret.c_str());
+    }
     if (body.empty()) add(fmt::format("x-amz-content-sha256: {}", empty_body_sha256));
     if (!keys.session_token.empty()) add("x-amz-security-token: " + keys.session_token);
   }
@@ -187,26 +264,26 @@ void* Http::take_handle() {
 }
 
 Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& sink) {
-  Result<HttpResponse> response = ask(request, sink);
+  Result<HttpResponse> response = ask(request, true, sink);
   // Each hop is a request of its own, since libcurl 7.88 takes one host's password along to the next.
-  for (int hop = 0; hop < redirects_max && request.browses && response && response->status / 100 == 3;
-       ++hop) {
+  for (int hop = 0; hop < redirects_max && response && response->status / 100 == 3; ++hop) {
+    if (!request.browses && !(request.is_for_s3 && response->status == 307)) break;
     HttpRequest next = request;
     next.url = encoded_url(response->next_url.substr(0, response->next_url.find('#')));
-    if (!next.url.starts_with("https://") &&
-        (!next.url.starts_with("http://") || request.url.starts_with("https:")))
-      break;
-    response = ask(next, sink);
+    const Url named(request.url), to(next.url);
+    response->not_followed = objection_to(request, named, Url(response->final_url), to);
+    if (!response->not_followed.empty()) break;
+    response = ask(next, to.host == named.host, sink);
   }
   return response;
 }
 
-Result<HttpResponse> Http::ask(const HttpRequest& request, const BodySink& sink) {
+Result<HttpResponse> Http::ask(const HttpRequest& request, bool is_named, const BodySink& sink) {
   if (!curl().usable)
     return unavailable("libcurl cannot be loaded; install " TIDEWRIGHT_CURL_SONAME ", or use the bundle");
   Transfer transfer{take_handle(), sink};
   TW_CHECK(transfer.handle != nullptr);
-  curl_slist* headers = configure(request, transfer, jar_->share);
+  curl_slist* headers = configure(request, is_named, transfer, jar_->share);
   std::array<char, CURL_ERROR_SIZE> reason{};
   curl().easy_setopt(transfer.handle, CURLOPT_ERRORBUFFER, reason.data());
   const CURLcode code = curl().easy_perform(transfer.handle);
@@ -221,6 +298,8 @@ Result<HttpResponse> Http::ask(const HttpRequest& request, const BodySink& sink)
   response.next_url = next_url != nullptr ? next_url : "";
   if (code != CURLE_OK && !transfer.ended_by_sink)
     response.broken = reason[0] != 0 ? reason.data() : curl().easy_strerror(code);
+  if (code != CURLE_OK && transfer.is_barred)
+    response.broken = fmt::format("a redirect is not followed, as {}", to_a_metadata_service);
   curl_off_t retry_after = 0;
   curl().easy_getinfo(transfer.handle, CURLINFO_RETRY_AFTER, &retry_after);
   response.retry_after = std::chrono::seconds(retry_after);
@@ -240,7 +319,8 @@ std::string HttpResponse::error_code() const {
 }
 
 std::string HttpResponse::summary() const {
-  return boost::trim_copy(fmt::format("HTTP {} {}", status, error_code()));
+  return boost::trim_copy(fmt::format("HTTP {} {}", status, error_code())) +
+         (not_followed.empty() ? "" : ", which is not followed, as " + not_followed);
 }
 
 std::string xml_element(std::string_view document, std::string_view name) {
@@ -248,33 +328,6 @@ std::string xml_element(std::string_view document, std::string_view name) {
   if (tag == document.npos) return "";
   document.remove_prefix(tag + name.size() + 2);
   return boost::trim_copy(std::string(document.substr(0, document.find('<'))));
-}
-
-std::string percent_encoded(std::string_view text, std::string_view kept) {
-  std::string encoded;
-  for (const char c : text) {
-    const auto code = static_cast<unsigned char>(c);
-    const bool is_plain = (code < 128 && std::isalnum(code) != 0) ||
-                          std::string_view("-._~").find(c) != std::string_view::npos ||
-                          kept.find(c) != std::string_view::npos;
-    encoded += is_plain ? std::string(1, c) : fmt::format("%{:02X}", code);
-  }
-  return encoded;
-}
-
-std::string encoded_url(std::string_view url) { return percent_encoded(url, "%:/?[]@!$&'()*+,;="); }
-
-std::string percent_decoded(std::string_view text) {
-  std::string decoded;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    const std::string_view digits = text.substr(at + 1, 2);
-    unsigned char code = 0;
-    const bool is_escape = text[at] == '%' && digits.size() == 2 &&
-                           std::from_chars(digits.begin(), digits.end(), code, 16).ptr == digits.end();
-    decoded += is_escape ? static_cast<char>(code) : text[at];
-    if (is_escape) at += 2;
-  }
-  return decoded;
 }
 
 }  // namespace tidewright::platform

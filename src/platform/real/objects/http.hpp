@@ -12,6 +12,8 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "platform/real/objects/tries.hpp"
+#include "platform/url.hpp"
 
 namespace tidewright::platform {
 
@@ -32,6 +34,7 @@ struct HttpRequest {
   // It follows redirects, and gives each host its own cookies and its password from ~/.netrc. It must then
   // have no headers or signing, which would go along.
   bool browses = true;
+  bool is_for_s3 = false;  // which may send it, keys and all, to another of its own addresses
   std::vector<std::string> headers;
   std::optional<AwsSigning> signing;
   bool avoids_proxies = false;
@@ -43,7 +46,8 @@ struct HttpResponse {
   long status = 0;
   std::map<std::string, std::string> headers;  // by name, in lower case
   std::string final_url, next_url;             // the latter, if it is a redirect
-  std::string broken;  // why the transfer did not reach its end, unless it did or the caller ended it
+  std::string broken;        // why the transfer did not reach its end, unless it did or the caller ended it
+  std::string not_followed;  // why, if it is a redirect
   bool timed_out = false;
   std::chrono::seconds retry_after{};
   std::string error_body;  // its beginning. It may repeat a secret, so it must not be shown
@@ -62,17 +66,20 @@ using BodySink = std::function<bool(const HttpResponse&, ByteView)>;
 // Safe on any thread, and in a child process after a fork.
 class Http {
  public:
-  Http() = default;
+  explicit Http(std::chrono::seconds while_throttled) : throttles_(while_throttled) {}
   ~Http();
   Http(const Http&) = delete;
 
   // Fails only if libcurl cannot be had.
   Result<HttpResponse> perform(const HttpRequest& request, const BodySink& sink);
+  Throttles& throttles() { return throttles_; }
 
  private:
-  Result<HttpResponse> ask(const HttpRequest& request, const BodySink& sink);  // with no redirect
+  // With no redirect. Its host `is_named` by the user, or else only by a server.
+  Result<HttpResponse> ask(const HttpRequest& request, bool is_named, const BodySink& sink);
   void* take_handle();
 
+  Throttles throttles_;
   std::mutex mutex_;
   std::vector<void*> idle_;
   struct Jar;
@@ -80,10 +87,6 @@ class Http {
   int process_ = 0;     // that made them
 };
 
-// As in a URL. Only letters, digits, "-._~" and `kept` stay as they are.
-std::string percent_encoded(std::string_view text, std::string_view kept = "");
-std::string encoded_url(std::string_view url);  // leaves what a URL may have
-std::string percent_decoded(std::string_view text);
 // The text of the first element of that name, as it stands, or "". The document may be cut short.
 std::string xml_element(std::string_view document, std::string_view name);
 

@@ -16,10 +16,8 @@ class AllStores final : public Objects {
     return store_of(prefix).list(prefix);
   }
   Result<Globbed> glob(const std::string& pattern) override {
-    const std::size_t end = pattern.find("://");
-    if (!has_scheme(pattern) || is_url(pattern)) return store_of(pattern).glob(pattern);
-    return bad_input("field.files: " + pattern.substr(0, end) +
-                     ":// is not supported; give a path, or an http://, https://, s3:// or gs:// URL");
+    TW_TRY(check_pattern(pattern));
+    return store_of(pattern).glob(pattern);
   }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     return store_of(object.path).read(object, offset, to);

@@ -14,6 +14,10 @@ class Restorations {
 
   // `found` differs from its pin. `unavailable` while it may yet come to match. Safe on any thread.
   Result<> wait_for(const Object& pinned, const Object& found);
+  // The same for what a server says. It is given the longer time if it `may_be_excuse`.
+  Result<> wait_for_server(const Object& pinned, Object found, bool may_be_excuse);
+  // It has been read as it was pinned, so whatever was seen before has passed.
+  void note_whole(const Object& pinned);
 
  private:
   struct Sighting {

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "platform/pulse.hpp"
 

@@ -1,7 +1,12 @@
 // When to ask a server again, and when to give up.
 #pragma once
 
-#include "platform/real/objects/http.hpp"
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/result.hpp"
 
 namespace tidewright::platform {
 

@@ -13,7 +13,7 @@ namespace tidewright::platform {
 namespace {
 
 // An excuse can look just like a changed object, but it passes.
-constexpr int signs_of_change_min = 3;
+constexpr int signs_of_change_min = 3, overlong_bodies_max = 8;
 constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB;
 // From a server that ignores ranges, an object is read from its start each time.
 constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
@@ -26,19 +26,35 @@ std::optional<std::uint64_t> number(std::string_view text) {
 
 // What a response says about its object, and about where in it the body begins.
 struct Claim {
-  std::int64_t stamp = 0;
-  std::optional<std::uint64_t> first, object_bytes;
+  std::int64_t etag, time;                                // as stamps
+  std::optional<std::uint64_t> first, end, object_bytes;  // no `first` if it contradicts itself
 
-  explicit Claim(const HttpResponse& response) {
-    const std::string etag = response.header("etag"), range = response.header("content-range");
-    stamp = stamp_of(etag.empty() ? response.header("last-modified") : etag);
+  explicit Claim(const HttpResponse& response)
+      : etag(stamp_of(response.header("etag"))), time(stamp_of(response.header("last-modified"))) {
+    const std::string range = response.header("content-range");
+    const std::optional<std::uint64_t> length = number(response.header("content-length"));
     if (range.starts_with("bytes ")) {
-      first = number(std::string_view(range).substr(6, range.find('-') - 6));
-      object_bytes = number(std::string_view(range).substr(range.find('/') + 1));
+      const std::size_t dash = range.find('-'), slash = range.find('/');
+      const auto from = number(std::string_view(range).substr(6, dash - 6)),
+                 last = number(std::string_view(range).substr(dash + 1, slash - dash - 1));
+      object_bytes = number(std::string_view(range).substr(slash + 1));
+      if (from && last && *from <= *last && *last < object_bytes.value_or(UINT64_MAX) &&
+          length.value_or(0) <= *last - *from + 1)
+        first = from, end = *last + 1;
     } else if (range.empty() && response.status == 200) {
       first = 0;
-      object_bytes = number(response.header("content-length"));
+      object_bytes = length;
     }
+  }
+
+  std::int64_t stamp() const { return etag != 0 ? etag : time; }
+  bool has_stamp_of(const Object& object) const {
+    return stamp() == object.stamp || (time != 0 && time == object.stamp);
+  }
+  // A time says nothing against an ETag.
+  bool has_other_stamp_than(const Object& object) const {
+    const bool is_by_etag = is_in_bucket(object.path) || (object.edition & Object::by_etag) != 0;
+    return !has_stamp_of(object) && (is_by_etag ? etag : stamp()) != 0;
   }
 };
 
@@ -143,18 +159,43 @@ Result<std::uint64_t> vet(const HttpResponse& response, ByteView body, const Obj
   const bool is_note = may_be_note(response) && claim.object_bytes != object.bytes &&
                        (response.status == 200 || is_note_for(object.path, response, body));
   if (!is_web_page(response) && !is_note &&
-      ((claim.stamp != 0 && claim.stamp != object.stamp) ||
-       (size_differs && !response.header("content-range").empty())))
+      (claim.has_other_stamp_than(object) || (size_differs && !response.header("content-range").empty())))
     return failure(
         fmt::format("{} has changed since the job was submitted (its {} differs); submit again once the "
                     "objects are final",
                     object.path, size_differs ? "size" : "ETag or time"));
-  if (!claim.first || *claim.first > offset || size_differs || claim.stamp != object.stamp ||
-      (!claim.object_bytes && claim.stamp == 0) || is_encoded(response))
+  if (!claim.first || *claim.first > offset || size_differs || !claim.has_stamp_of(object) ||
+      (!claim.object_bytes && claim.stamp() == 0) || is_encoded(response))
     return unavailable("the server answered with something other than the bytes asked for");
   if (response.header("content-range").empty() && object.bytes > unranged_bytes_max)
     return unavailable("the server ignores ranges, and the object is too large to read whole each time");
   return *claim.first;
+}
+
+// An ETag tells apart only the states of one URL, and some servers just count those. So the time, and where a
+// redirect led, make the edition. They are no part of the pin, since mirrors differ in them.
+Object object_in(const HttpResponse& response, const std::string& path, bool is_astray) {
+  const Claim claim(response);
+  Object object{path, *claim.object_bytes, claim.stamp()};
+  if (is_in_bucket(path) && object.stamp != 0) return object;  // as a listing gives it
+  object.edition = (claim.etag != 0 ? Object::by_etag : 0) | (is_astray ? Object::under_another_name : 0);
+  const std::string place = response.final_url.substr(0, response.final_url.find('?'));
+  object.set_edition(object.stamp == 0 ? std::random_device()()
+                                       : static_cast<std::uint32_t>(
+                                             XXH3_64bits_withSeed(place.data(), place.size(), claim.time)));
+  return object;
+}
+
+// libcurl resolves ".." once the bucket's keys have been chosen.
+bool leaves_its_bucket(const std::string& key) {
+  std::vector<std::string> parts;
+  boost::split(parts, key, boost::is_any_of("/"));
+  int depth = 0;
+  for (const std::string& part : parts) {
+    depth += part == ".." ? -1 : part.empty() || part == "." ? 0 : 1;
+    if (depth < 0) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -171,19 +212,6 @@ std::int64_t stamp_of(std::string_view etag_or_date) {
   return bare.empty() ? 0 : static_cast<std::int64_t>(XXH3_64bits(bare.data(), bare.size()) | 1);
 }
 
-Result<> check_for_secrets(std::string_view url) {
-  const std::string rest = boost::to_lower_copy(std::string(url.substr(url.find("//") + 2)));
-  const std::string query = rest.substr(std::min(rest.find('?'), rest.size()));
-  bool has_secret = rest.find('@') < rest.find('/');
-  for (const char* name : {"signature=", "sig=", "token=", "credential=", "key=", "password="})
-    has_secret |= query.find(name) != std::string::npos;
-  if (!has_secret) return {};
-  return bad_input(
-      "field.files: a URL holds a password or a signature, which would be stored with the job; put the "
-      "password "
-      "in ~/.netrc on each machine, or use s3:// or gs:// with their usual variables or files");
-}
-
 Cloud* WebStore::cloud_of(const std::string& path) {
   if (!is_in_bucket(path)) return nullptr;
   return path.starts_with("s3://") ? static_cast<Cloud*>(&aws_) : &google_;
@@ -192,6 +220,8 @@ Cloud* WebStore::cloud_of(const std::string& path) {
 Result<HttpRequest> WebStore::request_for(const std::string& path) {
   TW_TRY(check_for_secrets(path));
   const auto [bucket, key] = bucket_and_key(path);
+  if (is_in_bucket(path) && leaves_its_bucket(key))
+    return bad_input(path + R"( leads out of its bucket by ".."; name the bucket itself in [field] files)");
   Result<HttpRequest> request =
       is_in_bucket(path) ? cloud_of(path)->request(bucket, key) : HttpRequest{encoded_url(path)};
   if (!request) return unavailable(fmt::format("{} cannot be read: {}", path, request.error().message));
@@ -270,9 +300,9 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
              is_success(*response) && claim.object_bytes && response->broken.empty()) {
       // A note may have any type. So what is as small, and has no stamp, must come twice with the same size.
       const bool is_first = !last_bytes;
-      if (claim.stamp != 0 || *claim.object_bytes > note_bytes_max ||
+      if (claim.stamp() != 0 || *claim.object_bytes > note_bytes_max ||
           std::exchange(last_bytes, claim.object_bytes) == claim.object_bytes)
-        return Object{path, *claim.object_bytes, claim.stamp, claim.stamp == 0 ? std::random_device()() : 0};
+        return object_in(*response, path, is_astray);
       if (is_first) continue;
       tries.note("the server gives it another size each time", true);
     }
@@ -287,16 +317,24 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
-  int signs_of_change = 0;
+  int signs_of_change = 0, overlong_bodies = 0;
   for (Tries tries(object.path, throttles_); !to.empty();) {
     Result<HttpRequest> request = request_for(object.path);
     TW_TRY(request);
     request->range = fmt::format("{}-{}", offset, offset + to.size() - 1);
     std::optional<Result<std::uint64_t>> position;  // of the body's next byte in the object
+    const std::pair asked{offset, to};
+    std::uint64_t end = 0;  // of the body in the object, as it is stated
+    bool is_overlong = false;
     const auto take = [&](const HttpResponse& response, ByteView body) {
-      if (!is_success(response) || to.empty()) return false;
-      if (!position) position = vet(response, body, object, offset);
+      if (!is_success(response)) return false;
+      if (!position) {
+        position = vet(response, body, object, offset);
+        end = Claim(response).end.value_or(object.bytes);
+      }
       if (!*position) return false;
+      is_overlong = **position + body.size() > end;
+      if (is_overlong || to.empty()) return false;
       const std::size_t skipped = std::min<std::uint64_t>(offset - **position, body.size());
       const std::size_t taken = std::min(body.size() - skipped, to.size());
       std::copy_n(body.data() + skipped, taken,
@@ -309,25 +347,35 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     };
     const auto response = attempt(object.path, *request, take, tries);
     TW_TRY(response);
-    if (response->status == 416) position = vet(*response, {}, object, offset);  // it may have shrunk
+    if (is_overlong) {
+      std::tie(offset, to) = asked;
+      tries.note("the server's answer is longer than the range that it states",
+                 ++overlong_bodies < overlong_bodies_max);
+    }
+    // It may have shrunk, even to nothing.
+    if (response->status == 416 || (!position && is_success(*response) && response->broken.empty()))
+      position = vet(*response, {}, object, offset);
+    Result<> if_it_lasts;
     if (position && !*position) {
       // An excuse may be a plain file, which is served in ranges and with an ETag of its own.
       const Claim claim(*response);
-      if (!keeps_name(*request, *response) && claim.object_bytes != object.bytes) {
+      const bool is_astray = !keeps_name(*request, *response);
+      if (is_astray && claim.object_bytes != object.bytes &&
+          (object.edition & Object::under_another_name) == 0) {
         tries.note("the server redirects to something of another size", true);
-      } else if (position->error().kind == Error::Kind::failure && ++signs_of_change >= signs_of_change_min) {
-        // S3 shows only whole objects. An answer about a short one may lack its stamp.
-        const std::uint64_t bytes = claim.object_bytes.value_or(object.bytes);
-        if (!is_in_bucket(object.path))
-          TW_TRY(
-              restorations_.wait_for(object, {object.path, bytes, bytes < object.bytes ? 0 : claim.stamp}));
-        return tl::unexpected(position->error());
       } else {
         tries.note(position->error().message, true);
+        if (position->error().kind == Error::Kind::failure && ++signs_of_change >= signs_of_change_min) {
+          const Object found{object.path, claim.object_bytes.value_or(object.bytes), claim.stamp()};
+          const bool may_be_excuse = found.bytes != object.bytes && (is_astray || response->status == 200);
+          if_it_lasts = restorations_.wait_for_server(object, found, may_be_excuse);
+          if (if_it_lasts) if_it_lasts = tl::unexpected(position->error());
+        }
       }
     }
-    if (!to.empty() && !tries.rest()) return tries.error();
+    if (!to.empty() && !tries.rest()) return if_it_lasts ? tries.error() : if_it_lasts;
   }
+  restorations_.note_whole(object);
   return {};
 }
 

@@ -13,7 +13,7 @@ namespace tidewright::platform {
 class WebStore final : public Objects {
  public:
   WebStore(RestorePatience patience, std::chrono::seconds while_throttled)
-      : restorations_(patience), throttles_(while_throttled) {}
+      : http_(while_throttled), restorations_(patience) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override;
   Result<std::vector<Object>> list(const std::string& prefix) override;
@@ -44,13 +44,11 @@ class WebStore final : public Objects {
   Aws aws_{http_};
   Google google_{http_};
   Restorations restorations_;
-  Throttles throttles_;
+  Throttles& throttles_ = http_.throttles();
 };
 
 // Of an s3:// or gs:// URL.
 std::pair<std::string, std::string> bucket_and_key(const std::string& path);
 std::int64_t stamp_of(std::string_view etag_or_date);
-// `bad_input`, with a message that does not repeat it, if the URL holds a password or a signature.
-Result<> check_for_secrets(std::string_view url);
 
 }  // namespace tidewright::platform

@@ -25,8 +25,7 @@ Result<std::string> url_of(const std::string& bucket, const AwsProfile& profile,
                            region, aws_domain(region));
   }
   if (!is_in_host) return fmt::format("{}/{}", endpoint, bucket);
-  const std::size_t scheme = endpoint.find("://");
-  return endpoint.insert(scheme == endpoint.npos ? 0 : scheme + 3, bucket + ".");
+  return endpoint.insert(endpoint.find("://") + 3, bucket + ".");
 }
 
 bool is_about_the_token(const HttpResponse& response) {
@@ -74,9 +73,11 @@ Result<HttpRequest> Aws::request(const std::string& bucket, const std::string& k
   const std::string region = region_of(bucket, profile);
   const Result<std::string> url = url_of(bucket, profile, region);
   TW_TRY(url);
-  HttpRequest request{
-      .url = *url + "/" + percent_encoded(key, "/"), .browses = false, .ca_file = profile.ca_file()};
-  if (is_true(profile.variable({"AWS_NO_SIGN_REQUEST"}))) return request;
+  HttpRequest request{.url = *url + "/" + percent_encoded(key, "/"),
+                      .browses = false,
+                      .is_for_s3 = true,
+                      .ca_file = profile.ca_file()};
+  if (is_true(first_variable({"AWS_NO_SIGN_REQUEST"}))) return request;
 
   Keys& held = keys_of(**present, profile);
   const std::lock_guard lock(held.mutex);

@@ -1,5 +1,5 @@
 // s3:// URLs. A bucket is read under the profile called "s3://BUCKET" if there is one, and no variable
-// overrules that, so one server's keys never go to another.
+// overrules that, so one server's keys never go to another. Only AWS_NO_SIGN_REQUEST holds for all.
 #pragma once
 
 #include "platform/real/objects/clouds/aws_config.hpp"

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <fstream>
+#include <sstream>
 
 #include "platform/real/objects/clouds/secrets.hpp"
 
@@ -17,7 +17,11 @@ Result<Sections> read_sections(const char* variable, const char* name_at_home) {
   std::string path = first_variable({variable});
   if (path.empty()) path = std::string("~/.aws/") + name_at_home;
   if (path.starts_with("~/")) path = first_variable({"HOME"}) + path.substr(1);
-  std::ifstream file(path);
+  const Result<std::string> text = settings_in_file(path);
+  if (!text)
+    return unavailable(
+        fmt::format("{}; mend that, or set {}=/dev/null to do without it", text.error().message, variable));
+  std::istringstream file(*text);
   Sections sections;
   AwsSection* section = nullptr;
   std::string line, outer;
@@ -104,7 +108,8 @@ std::string AwsProfile::endpoint(const std::string& service) const {
         value_in(config.services, setting("services"), service + ".endpoint_url"),
         setting(service + ".endpoint_url"),  // within the profile, as awscli-plugin-endpoint has it
         setting("endpoint_url")})
-    if (!url.empty()) return url.substr(0, url.find_last_not_of('/') + 1);
+    if (!url.empty())
+      return (Url(url).scheme.empty() ? "https://" : "") + url.substr(0, url.find_last_not_of('/') + 1);
   return "";
 }
 

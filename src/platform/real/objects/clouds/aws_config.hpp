@@ -19,7 +19,7 @@ struct AwsConfig {
   std::map<std::string, AwsSection> profiles;  // of both files; the credentials file overrules the other
   std::map<std::string, AwsSection> credentials, services;
 
-  // A file that is not there is empty.
+  // A file that is not there is empty. One that cannot be read is an error.
   static Result<AwsConfig> read();
   bool operator==(const AwsConfig&) const = default;
 };

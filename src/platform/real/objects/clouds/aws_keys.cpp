@@ -73,8 +73,9 @@ Found from_container(Http& http, const std::string& url) {
     return unavailable(
         "set AWS_CONTAINER_CREDENTIALS_FULL_URI to the containers' agent, or to an https:// URL");
   const std::string file = first_variable({"AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"});
-  const Result<std::string> token =
-      file.empty() ? first_variable({"AWS_CONTAINER_AUTHORIZATION_TOKEN"}) : secret_in_file(file);
+  const Result<std::string> token = file.empty()
+                                        ? first_variable({"AWS_CONTAINER_AUTHORIZATION_TOKEN"})
+                                        : secret_in_file("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", file);
   TW_TRY(token);
   HttpRequest request{.url = url, .avoids_proxies = true};
   if (!token->empty()) request.headers = {"Authorization: " + *token};
@@ -86,7 +87,9 @@ std::string instance_endpoint(const AwsProfile& profile) {
   if (is_true(first_variable({"AWS_EC2_METADATA_DISABLED"}))) return "";
   const std::string url =
       profile.setting("ec2_metadata_service_endpoint", {"AWS_EC2_METADATA_SERVICE_ENDPOINT"});
-  return url.substr(0, url.find_last_not_of('/') + 1);
+  // That service speaks nothing else.
+  return (url.empty() || !Url(url).scheme.empty() ? "" : "http://") +
+         url.substr(0, url.find_last_not_of('/') + 1);
 }
 
 // By version 2 of its protocol.
@@ -135,7 +138,8 @@ class Chain {
       return assume_role(profile);
     const std::string file = profile.setting("web_identity_token_file", {"AWS_WEB_IDENTITY_TOKEN_FILE"});
     if (file.empty()) return without_role(profile);
-    const Result<std::string> token = secret_in_file(file);
+    const Result<std::string> token =
+        secret_in_file("AWS_WEB_IDENTITY_TOKEN_FILE or web_identity_token_file", file);
     TW_TRY(token);
     return ask_sts(http_, chosen_, profile,
                    {{"Action", "AssumeRoleWithWebIdentity"},

@@ -20,7 +20,8 @@ class Cloud {
 
 // It becomes part of a URL to which credentials are sent.
 inline Result<> check_bucket_name(const std::string& bucket, std::string_view more_signs = "") {
-  if (!bucket.empty() && percent_encoded(bucket, more_signs) == bucket && bucket.find('~') == bucket.npos)
+  if (bucket.find_first_not_of('.') != bucket.npos && percent_encoded(bucket, more_signs) == bucket &&
+      bucket.find('~') == bucket.npos)
     return {};
   return bad_input(
       R"(a bucket's name may have only letters, digits, ".", "-" and "_"; correct [field] files)");

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/pem.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -37,15 +36,12 @@ std::string endpoint() {
 
 // Empty if there is none.
 Result<std::string> read_credentials() {
-  if (const std::string named = first_variable({"GOOGLE_APPLICATION_CREDENTIALS"}); !named.empty()) {
-    // People put the credentials themselves there, so it is not repeated.
-    if (Result<std::string> text = secret_in_file(named)) return text;
-    return unavailable("GOOGLE_APPLICATION_CREDENTIALS names no file that can be read");
-  }
+  if (const std::string named = first_variable({"GOOGLE_APPLICATION_CREDENTIALS"}); !named.empty())
+    return secret_in_file("GOOGLE_APPLICATION_CREDENTIALS", named);
   std::string path = first_variable({"CLOUDSDK_CONFIG"});
   if (path.empty()) path = first_variable({"HOME"}) + "/.config/gcloud";
   path += "/application_default_credentials.json";
-  return ::access(path.c_str(), F_OK) == 0 ? secret_in_file(path) : "";
+  return settings_in_file(path);
 }
 
 std::string base64url(const std::string& bytes) {

@@ -13,6 +13,7 @@
 
 #include "base/c_strings.hpp"
 #include "platform/real/files.hpp"
+#include "platform/real/objects/file_store.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -63,8 +64,15 @@ std::string text_in(const nlohmann::json& object, const char* member) {
   return object.contains(member) && object[member].is_string() ? object[member].get<std::string>() : "";
 }
 
-Result<std::string> secret_in_file(const std::string& path) {
-  return read_text(path).map([](const std::string& text) { return boost::trim_copy(text); });
+Result<std::string> secret_in_file(const std::string& setting, const std::string& path) {
+  if (const Result<std::string> text = read_text(path)) return boost::trim_copy(*text);
+  return unavailable(setting + " names no file that can be read");
+}
+
+Result<std::string> settings_in_file(const std::string& path) {
+  if (struct stat status{}; ::stat(path.c_str(), &status) == 0) return read_text(path);
+  TW_TRY(check_absence(path));
+  return "";
 }
 
 Result<std::string> secret_from_command(const std::string& source, const std::vector<std::string>& command) {
@@ -100,7 +108,11 @@ Result<std::string> secret_from_command(const std::string& source, const std::ve
 Result<std::string> secret_from_server(const std::string& source, Http& http, HttpRequest request) {
   request.browses = false;
   request.silence_max = 5s;
-  for (int tries = 1;; ++tries) {
+  const std::string server = Url(request.url).host + ":" + Url(request.url).port;
+  const auto throttled = [&] { return unavailable(source + " is throttling requests"); };
+  Tries while_throttled(server, http.throttles());
+  for (int tries = 1;;) {
+    if (!while_throttled.wait_for_turn()) return throttled();
     std::string text;
     const Result<HttpResponse> response = http.perform(request, [&](const HttpResponse&, ByteView body) {
       text.append(reinterpret_cast<const char*>(body.data()), body.size());
@@ -108,13 +120,23 @@ Result<std::string> secret_from_server(const std::string& source, Http& http, Ht
     });
     TW_TRY(response);
     const long status = response->status;
-    if (status == 200 && response->broken.empty() && text.size() <= secret_bytes_max) return text;
+    if (status == 200 && response->broken.empty() && text.size() <= secret_bytes_max) {
+      http.throttles().note_served(server);
+      return text;
+    }
+    const std::string code = response->error_code();
+    if (status == 429 || (status == 503 && response->headers.contains("retry-after")) ||
+        code.starts_with("Throttling") || code == "SlowDown" || code == "RequestLimitExceeded") {
+      while_throttled.note_throttled("", response->retry_after);
+      if (while_throttled.rest()) continue;
+      return throttled();
+    }
     if (tries == tries_max || (status < 500 && status != 429)) {
       if (!response->broken.empty())
         return unavailable(fmt::format("{} cannot be reached: {}", source, response->broken));
       return unavailable(fmt::format("{} gave no credentials ({})", source, response->summary()));
     }
-    std::this_thread::sleep_for(200ms * tries);
+    std::this_thread::sleep_for(200ms * tries++);
   }
 }
 

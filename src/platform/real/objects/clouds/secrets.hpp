@@ -17,8 +17,11 @@ std::string first_variable(std::initializer_list<const char*> names);
 bool is_true(const std::string& setting);
 // Empty unless it is an object, and that member is text.
 std::string text_in(const nlohmann::json& object, const char* member);
-// Without the white space around it.
-Result<std::string> secret_in_file(const std::string& path);
+// Without the white space around it. People give the secret itself for the path, so errors name only the
+// `setting` that has the path.
+Result<std::string> secret_in_file(const std::string& setting, const std::string& path);
+// Empty if it is certain that there is no such file.
+Result<std::string> settings_in_file(const std::string& path);
 // What the command prints. `source` names it in errors.
 Result<std::string> secret_from_command(const std::string& source, const std::vector<std::string>& command);
 // The body of a good answer. It follows no redirect.

@@ -1,0 +1,155 @@
+#include "platform/url.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <vector>
+
+#include "platform/objects.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+using Words = std::initializer_list<std::string_view>;
+
+bool is_digit(unsigned char c) { return std::isdigit(c) != 0; }
+bool is_sign(unsigned char c) { return std::isalnum(c) == 0; }
+
+bool names_a_secret(std::string name) {
+  boost::to_lower(name);
+  const auto has = [&](std::string_view word) { return name.find(word) != name.npos; };
+  if (std::ranges::any_of(
+          Words{"passw",    "passphrase", "passcode", "secret",    "token",  "credential", "signature",
+                "hmac",     "jwt",        "bearer",   "session",   "sessid", "ticket",     "cookie",
+                "authoriz", "authoris",   "authent",  "accesskey", "apikey", "accesscode", "access_code"},
+          has) ||
+      std::ranges::any_of(Words{"key", "sig", "auth", "pwd"},
+                          [&](auto word) { return name.ends_with(word); }))
+    return true;
+  std::vector<std::string> words;
+  boost::split(words, name, is_sign);
+  const Words whole{"pass", "pw",   "psk",   "otp",   "sas",  "sign",
+                    "mac",  "auth", "authz", "authn", "cred", "creds"};
+  return std::ranges::find_first_of(words, whole) != words.end();
+}
+
+// A long run of letters and digits is a token, under any name but those that tell which data is meant.
+bool looks_like_a_token(const std::string& name, const std::string& value) {
+  constexpr std::size_t run_min = 20;
+  const auto ends = [&](std::string_view word) { return boost::iends_with(name, word); };
+  if (!boost::iequals(name, "sid") &&
+      std::ranges::any_of(
+          Words{"id", "version", "rev", "revision", "commit", "ref", "snapshot", "etag", "checksum", "sha",
+                "sha1", "sha256", "file", "files", "dir", "path", "name", "dataset"},
+          ends))
+    return false;
+  std::vector<std::string> runs;
+  boost::split(runs, value, is_sign);
+  return std::ranges::any_of(runs, [](const std::string& run) {
+    return run.size() >= run_min && std::ranges::any_of(run, is_digit) && !std::ranges::all_of(run, is_digit);
+  });
+}
+
+// A login with a slash in it seems to be a host and a path.
+bool has_login(const Url& url) {
+  const std::size_t at = url.rest.find('@');
+  if (url.has_login || at == url.rest.npos) return url.has_login;
+  if (at < url.rest.find('/') || !std::ranges::all_of(url.port, is_digit)) return true;
+  const std::size_t slash = url.rest.find('/', at);
+  return url.scheme.starts_with("http") && url.host.find_first_of(".[") == url.host.npos &&
+         url.host != "localhost" && slash != url.rest.npos && url.rest.find('.', at) < slash;
+}
+
+bool has_secret_parameter(const Url& url) {
+  const std::size_t start = url.rest.find_first_of("?#;");
+  if (start == url.rest.npos) return false;
+  std::vector<std::string> parameters;
+  // A value may be a URL, or a list of parameters.
+  boost::split(parameters, percent_decoded(url.rest.substr(start)), boost::is_any_of("?#;&~,"));
+  for (const std::string& parameter : parameters) {
+    if (parameter.starts_with("eyJ")) return true;  // a JSON Web Token
+    std::vector<std::string> parts;
+    boost::split(parts, parameter, boost::is_any_of("="));
+    for (std::size_t i = 1; i < parts.size(); ++i) {
+      const std::string name = parts[i - 1].substr(parts[i - 1].rfind('/') + 1);  // "?" is a wildcard too
+      if (names_a_secret(name) || (url.scheme.starts_with("http") && looks_like_a_token(name, parts[i])))
+        return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Url::Url(std::string_view text) {
+  if (const std::size_t end = text.find("://"); end != text.npos && end < text.find('/')) {
+    scheme = boost::to_lower_copy(std::string(text.substr(0, end)));
+    text.remove_prefix(end + 3);
+  }
+  std::string_view server = text.substr(0, text.find_first_of("/?#"));
+  rest = text.substr(server.size());
+  has_login = server.find('@') != server.npos;
+  server.remove_prefix(server.rfind('@') + 1);
+  const std::size_t colon = server.find(':', server.starts_with('[') ? server.find(']') : 0);
+  host = boost::to_lower_copy(std::string(server.substr(0, colon)));
+  if (colon != server.npos) port = server.substr(colon + 1);
+}
+
+Result<> check_for_secrets(std::string_view text) {
+  // Braces may hold several.
+  const auto start_of_url = [&](std::size_t from) {
+    std::size_t at = text.find("://", from);
+    while (at != text.npos && at > from && !is_sign(text[at - 1])) --at;
+    return at;
+  };
+  for (std::size_t at = start_of_url(0), next = 0; at != text.npos; at = next) {
+    next = start_of_url(text.find("://", at) + 3);
+    // One that is a parameter of another is followed by the other's parameters.
+    while (next != text.npos && text[next - 1] != ',' && text[next - 1] != '{' &&
+           !Url(text.substr(next, text.find('/', text.find("://", next) + 3) - next)).has_login)
+      next = start_of_url(text.find("://", next) + 3);
+    if (const Url url(text.substr(at, next - at)); has_login(url) || has_secret_parameter(url))
+      return bad_input(
+          "field.files: a URL holds a password, a token or a signature, which would be stored with the job; "
+          "put the "
+          "password in ~/.netrc on each machine, or use s3:// or gs:// with their usual variables or files");
+  }
+  return {};
+}
+
+Result<> check_pattern(const std::string& pattern) {
+  if (!has_scheme(pattern) || is_url(pattern)) return check_for_secrets(pattern);
+  return bad_input("field.files: " + pattern.substr(0, pattern.find("://")) +
+                   ":// is not supported; give a path, or an http://, https://, s3:// or gs:// URL");
+}
+
+std::string percent_encoded(std::string_view text, std::string_view kept) {
+  std::string encoded;
+  for (const char c : text) {
+    const auto code = static_cast<unsigned char>(c);
+    const bool is_plain = (code < 128 && std::isalnum(code) != 0) ||
+                          std::string_view("-._~").find(c) != std::string_view::npos ||
+                          kept.find(c) != std::string_view::npos;
+    encoded += is_plain ? std::string(1, c) : fmt::format("%{:02X}", code);
+  }
+  return encoded;
+}
+
+std::string encoded_url(std::string_view url) { return percent_encoded(url, "%:/?[]@!$&'()*+,;="); }
+
+std::string percent_decoded(std::string_view text) {
+  std::string decoded;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const std::string_view digits = text.substr(at + 1, 2);
+    unsigned char code = 0;
+    const bool is_escape = text[at] == '%' && digits.size() == 2 &&
+                           std::from_chars(digits.begin(), digits.end(), code, 16).ptr == digits.end();
+    decoded += is_escape ? static_cast<char>(code) : text[at];
+    if (is_escape) at += 2;
+  }
+  return decoded;
+}
+
+}  // namespace tidewright::platform

@@ -1,0 +1,154 @@
+"""No byte is kept before it is vetted, and only a change that lasts fails a job."""
+
+import itertools
+import os
+import shutil
+import time
+
+import pytest
+import stores
+from harness import Cluster, until
+from other_formats import write_zarr
+from plain_winds import by_hour, end_of, flat, job_for, last_place, refusal
+
+
+def at_speed(u):
+    return pytest.approx([1e5 + u * 7200, 107_200, 0], rel=1e-5)
+
+
+@pytest.fixture
+def server(tmp_path):
+    with stores.unreliable(tmp_path) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Only its nodes send a password."""
+    home = tmp_path_factory.mktemp("home")
+    (home / ".netrc").write_text("machine 127.0.0.1 login node password made-up\n")
+    running = Cluster(home / "cluster").up(2, 1, env={"HOME": str(home)}, cache_disk="64MiB")
+    yield running
+    running.down()
+    shutil.rmtree(home)
+
+
+def answer(request, path, **headers):
+    whole = path.read_bytes()
+    if "Range" not in request.headers:
+        return request.reply(200, whole, **headers)
+    first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+    part = whole[first : last + 1]
+    return request.reply(206, part, Content_Range=f"bytes {first}-{first + len(part) - 1}/{len(whole)}", **headers)
+
+
+@pytest.mark.parametrize("has_length", [True, False])
+def test_a_body_that_is_longer_than_its_range_is_not_taken(server, tmp_path, has_length):
+    chunk = (
+        write_zarr(
+            tmp_path / "w.zarr", flat(u=by_hour([10, 20, 30]), points=64), 2, chunks=(3, 64, 64), compressors=None
+        )
+        / "u/0.0.0"
+    )
+    whole, turns = chunk.read_bytes(), {}
+
+    def whole_file(request):
+        asked = request.headers.get("Range", "bytes=0-").removeprefix("bytes=")
+        if (
+            not request.path.endswith("u/0.0.0")
+            or asked.startswith("0-")
+            or next(turns.setdefault(asked, itertools.cycle([0, 1])))
+        ):
+            return False
+        request.close_connection = True
+        head = f'HTTP/1.1 206 OK\r\nConnection: close\r\nETag: "{chunk.stat().st_mtime_ns}"\r\nContent-Range: bytes {asked}/{len(whole)}\r\n'
+        return request.wfile.write((head + f"Content-Length: {len(whole)}\r\n" * has_length + "\r\n").encode() + whole)
+
+    server.intercept = whole_file
+    assert end_of(job_for(tmp_path, f"{server.url}/w.zarr")) == at_speed(20)
+    assert turns
+
+
+@pytest.mark.parametrize("name", ["w.nc", "w.zarr"])
+def test_the_cache_tells_apart_runs_whose_etags_are_equal(cluster, server, tmp_path, name):
+    for u in (10, 30):
+        write_zarr(tmp_path / f"{u}/w.zarr", flat(u), compressors=None)
+        flat(u).to_netcdf(tmp_path / f"{u}/w.nc", format="NETCDF3_64BIT")
+
+        def latest(request, u=u):
+            if request.path.startswith("/latest/"):
+                return request.reply(302, Location=request.path.replace("latest", str(u)))
+            return (path := tmp_path / request.path[1:]).is_file() and answer(request, path, ETag='"1"')
+
+        server.intercept = latest
+        cluster.wait(job := cluster.submit(job_for(tmp_path, f"{server.url}/latest/{name}")))
+        assert last_place(cluster.read(job)) == at_speed(u)
+
+
+@pytest.mark.parametrize("odd", ["note", "note with an ETag", "no ETag"])
+def test_a_moment_of_odd_answers_is_no_change(server, tmp_path, odd):
+    (tmp_path / "wind").mkdir()
+    flat().to_netcdf(path := tmp_path / "wind/w.nc")
+    left, headers = (
+        iter(range(5)),
+        {"Last_Modified": "Wed, 01 Jan 2020 00:00:00 GMT"} | ({"ETag": "note"} if "an ETag" in odd else {}),
+    )
+
+    def gateway(request):
+        if request.command == "HEAD" or next(left, None) is None:
+            return False
+        return (
+            answer(request, path, **headers)
+            if odd == "no ETag"
+            else request.reply(200, b"Back in a moment.", **headers)
+        )
+
+    server.intercept = gateway
+    assert end_of(job_for(tmp_path, "s3://wind/w.nc", source="netcdf"), {"AWS_ENDPOINT_URL": server.url}) == at_speed(
+        10
+    )
+
+
+def test_a_change_that_lasts_fails_the_job_however_it_is_served(cluster, server, tmp_path):
+    flat().to_netcdf(tmp_path / "old.nc")
+    flat(points=32).to_netcdf(tmp_path / "new.nc")
+
+    def serve(request):
+        if request.path == "/redirected.nc":
+            return request.reply(302, Location="/blob")
+        if "Authorization" not in request.headers:
+            return answer(request, tmp_path / "old.nc", ETag="old")
+        return (
+            answer(request, tmp_path / "new.nc", ETag="new")
+            if request.path == "/blob"
+            else request.reply(200, ETag="empty")
+        )
+
+    server.intercept = serve
+    jobs = [
+        cluster.submit(job_for(tmp_path, f"{server.url}/{name}.nc", source="netcdf"))
+        for name in ("redirected", "emptied")
+    ]
+    until(lambda: time.sleep(1) or all(cluster.status(job)["state"] == "failed" for job in jobs), "they fail", 180)
+    assert all("has changed" in cluster.status(job)["reason"] for job in jobs)
+
+
+def test_a_listing_that_goes_round_ends(server, tmp_path):
+    tokens = itertools.count()
+
+    def first_page(request):
+        more = f"<IsTruncated>{str((token := next(tokens)) < 200).lower()}</IsTruncated><NextContinuationToken>{token}</NextContinuationToken>"
+        return request.reply(
+            200,
+            f"<ListBucketResult>{more}<Contents><Key>a.txt</Key><Size>1</Size></Contents></ListBucketResult>".encode(),
+        )
+
+    server.intercept = first_page
+    assert "do not advance" in refusal(job_for(tmp_path, "s3://wind/*.nc"), {"AWS_ENDPOINT_URL": server.url})
+
+
+def test_a_large_chunk_that_comes_without_ranges_is_refused_at_once(server, tmp_path):
+    os.truncate(write_zarr(tmp_path / "w.zarr", flat(), chunks=(1, 4, 4), shards=(1, 8, 8)) / "u/c/2/0/0", 65 << 20)
+    server.fault = lambda: "whole"
+    server.intercept = lambda request: not (tmp_path / request.path[1:]).is_file() and request.reply(404)
+    assert "ignores ranges" in refusal(job_for(tmp_path, f"{server.url}/w.zarr"))
