@@ -98,6 +98,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [HDF5 and ecCodes run in helper processes](libraries-in-helpers.md)
 - [What to pin of a Zarr store](pinning-zarr.md)
 - [Doubt spreads to file and disk](doubt-spreads.md)
+- [One count for chunks, seeds and deeds](one-count.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)

@@ -95,15 +95,15 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | wind | wrf-python's `dm` means decametres. | **Breaks no promise.** In CF's grammar it is decimetres. |
 | wind | ICON's NetCDF was never run. | About 65 variants gave two bugs. **Open:** [reader-04](bugs/bug-reader-04.md), [reader-05](bugs/bug-reader-05.md). A small region that was remapped to the globe is refused for a false cause, which has no test. |
 | stalling-seeds (a) | In simulator seed `950036285`, after torn files and emptied disks, no living node has part of an acknowledged job's seed file, so it pauses for good; a loss by the system's own fault is not ruled out. | No seeds were lost: a sound copy was forgotten. **Fixed:** [stall-04](bugs/bug-stall-04-a-sound-copy-is-forgotten.md). |
-| promises-01 (rest) | A job pauses for good if every copy of its seeds is lost, which etcd used to outlive up to 0.9.0; under `up`, emptying every data folder is enough. | **Open:** [lead-06](bugs/bug-lead-06.md). |
-| known-01 | `submit` stops waiting for extra copies of seeds after 30 s without a new one, etcd's nodes get no full copy above 4 GiB, and half-full disks may decline them, so a loss of disks that etcd outlives can still take the seeds. | **Open:** [lead-01](bugs/bug-lead-01.md). Seeds above 4 GiB were not tried. |
-| known-02 | A job that was not done may be forgotten, and a `cancel` or `delete` undone, if all of etcd's disks are lost within 10 s of it; the promise check lets this pass. | It was not limited to 10 s. **Open:** [lead-02](bugs/bug-lead-02.md). |
-| known-03 | If more than one of three (two of five) of etcd's disks are lost, the latest submissions may be lost. | **Open:** [lead-03](bugs/bug-lead-03.md). |
+| promises-01 (rest) | A job pauses for good if every copy of its seeds is lost, which etcd used to outlive up to 0.9.0; under `up`, emptying every data folder is enough. | **Fixed:** [lead-06](bugs/bug-lead-06-up-keeps-no-seeds-with-etcd.md). |
+| known-01 | `submit` stops waiting for extra copies of seeds after 30 s without a new one, etcd's nodes get no full copy above 4 GiB, and half-full disks may decline them, so a loss of disks that etcd outlives can still take the seeds. | **Fixed:** [lead-01](bugs/bug-lead-01-half-full-disks-keep-seeds-twice.md). Seeds above 4 GiB were not tried. |
+| known-02 | A job that was not done may be forgotten, and a `cancel` or `delete` undone, if all of etcd's disks are lost within 10 s of it; the promise check lets this pass. | It was not limited to 10 s. **Fixed:** [lead-02](bugs/bug-lead-02-a-job-dies-with-etcds-disks.md). |
+| known-03 | If more than one of three (two of five) of etcd's disks are lost, the latest submissions may be lost. | **Fixed:** [lead-03](bugs/bug-lead-03-two-of-etcds-disks-take-a-job.md). |
 | known-04 | `--trust-etcd-disk` on data that was restored from a copy can undo acknowledged writes. | **Not tried.** |
 | known-05 | `move` leaves the seeds of a job of 0.9.0 or before behind in the old etcd. | **Breaks no promise.** No later version may trace such a job (P246), so nothing reads its seeds. A done job of 0.8.0 was read, verified and exported after a move. |
 | known-06 | `move --data` empties every other data folder under that folder into the nodes' folders, a back-up kept there included. | **Fixed:** [lead-04](bugs/bug-lead-04-move-destroys-a-backup.md). |
 | known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | **Not tried.** |
-| known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Open:** [lead-05](bugs/bug-lead-05.md), [keeper-02](bugs/bug-keeper-02.md), [record-03](bugs/bug-record-03.md). |
+| known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md). **Open:** [keeper-02](bugs/bug-keeper-02.md), [record-03](bugs/bug-record-03.md). |
 | known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
 | durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07.md). |
@@ -117,7 +117,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12.md). |
 | guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11.md). |
 | known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Not tried.** |
-| known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Open:** [lead-18](bugs/bug-lead-18.md), [lead-19](bugs/bug-lead-19.md). |
+| known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Fixed:** [lead-18](bugs/bug-lead-18-an-unconfirmed-runs-grid-is-served.md), [lead-19](bugs/bug-lead-19-another-runs-sums-count.md). |
 | known-16 | A particle was stranded at eORCA1's fold; 40,000 more did not repeat it, and the case is lost. | **Did not repeat** as recorded, but eORCA1 itself was not run. With steps of a day or more, 12 particles in 74 jobs came to rest in corners of a coast. All began beside an end of the fold, so reader-15 is the likely cause. |
 | known-17 | One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. | **Not tried.** |
 | files-66 (rest) | `{**,x}/*.nc` and `**.nc` silently match only one level of folders, and files that lie only more than six levels down are not noticed. | **Breaks no promise.** All three forms miss files, but the manual says that `**` does not recurse. |
@@ -155,8 +155,8 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | guest-25, guest-32 (rest) | In a folder that is not the user's own, a stranger who is hidden, as in another container, can still hold the lock. | **Not tried.** |
 | durable-73 (rest) | While a stranger holds the name of the file of deletions, the node cannot note any. | **Not tried.** |
 | known-35 | Results are not encrypted on disk, checksums catch only accidents, and OpenSSL is linked in, so a security update needs a rebuild. | **Not tried.** |
-| known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Open:** [cloud-16](bugs/bug-cloud-16.md). |
-| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Open:** [cloud-09](bugs/bug-cloud-09.md), [cloud-10](bugs/bug-cloud-10.md), [cloud-11](bugs/bug-cloud-11.md), [cloud-17](bugs/bug-cloud-17.md). Real clouds were not tried. |
+| known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Fixed:** [cloud-16](bugs/bug-cloud-16-the-password-of-a-user-named-default.md). |
+| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md), [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
 | stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
 | stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |

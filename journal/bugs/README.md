@@ -41,19 +41,19 @@ Worst class first. Each entry names its test in full.
 | [keeper-01](bug-keeper-01.md) | opening a back-up erases a job that was deleted during the copying | lost data | `bugs/keeper-01-opening-a-back-up-erases-a-job-that-it-holds.py` | open |
 | [keeper-02](bug-keeper-02.md) | nodes are called safe to stop while their files, the only copies, cannot be read | lost data | `bugs/keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.py` | open |
 | [keeper-04](bug-keeper-04.md) | a job submitted while nodes check their disks gets only two copies of its seeds | lost data | `bugs/keeper-04-seeds-skip-nodes-that-are-checking.py` | open |
-| [lead-01](bug-lead-01.md) | on half-full disks a job's seeds get only two copies | lost data | `bugs/lead-01-half-full-disks-keep-seeds-twice.py` | open |
-| [lead-02](bug-lead-02.md) | a confirmed job is forgotten if all of etcd's disks are lost | lost data | `bugs/lead-02-a-job-dies-with-etcds-disks.py` | open |
-| [lead-03](bug-lead-03.md) | a job submitted while one member of etcd is away is lost with the other two's disks | lost data | `bugs/lead-03-two-of-etcds-disks-take-a-job.py` | open |
+| [lead-01](bug-lead-01-half-full-disks-keep-seeds-twice.md) | on half-full disks seeds get only two copies | lost data | `unit/control/safety_test.cpp` | fixed |
+| [lead-02](bug-lead-02-a-job-dies-with-etcds-disks.md) | confirmed jobs are lost with etcd's three disks | lost data | `unit/control/safety_test.cpp` | fixed |
+| [lead-03](bug-lead-03-two-of-etcds-disks-take-a-job.md) | two of etcd's disks take the jobs that the third missed | lost data | `unit/control/safety_test.cpp` | fixed |
 | [lead-04](bug-lead-04-move-destroys-a-backup.md) | `move --data` destroyed a back-up that lay beside the data folders | lost data | `system/test_moving_safely.py` | fixed |
-| [lead-05](bug-lead-05.md) | the node with the only sound copy is called safe to stop | lost data | `bugs/lead-05-drain-gives-up-the-only-sound-copy.py` | open |
-| [lead-06](bug-lead-06.md) | under `up`, emptied data folders lose a job's seeds | lost data | `bugs/lead-06-up-keeps-no-seeds-with-etcd.py` | open |
-| [lead-19](bug-lead-19.md) | a job is done and verified with only another run's sums left | lost data | `bugs/lead-19-done-and-verified-with-another-runs-sums.py` | open |
+| [lead-05](bug-lead-05-drain-gives-up-the-only-sound-copy.md) | `drain` calls the only sound copy safe to stop | lost data | `sim/stories/rereading_test.cpp` | fixed |
+| [lead-06](bug-lead-06-up-keeps-no-seeds-with-etcd.md) | under `up`, emptied data folders lose the seeds of a job that etcd keeps | lost data | `system/test_seeds_beside_etcd.py` | fixed |
+| [lead-19](bug-lead-19-another-runs-sums-count.md) | a job is done and verified with only another run's sums | lost data | `unit/control/safety_test.cpp` | fixed |
 | [ops-01](bug-ops-01-a-linked-backup-erases-the-live-job.md) | deleting a job in a back-up of hard links erased it from the running cluster | lost data | `system/test_moving_safely.py` | fixed |
 | [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
 | [reader-08](bug-reader-08.md) | an export replaces a Zarr export whose values were edited | lost data | `bugs/reader-08-an-export-replaces-a-store-that-was-edited.py` | open |
 | [record-03](bug-record-03.md) | a passing read error on leaving nodes ends a drain with chunks uncopied | lost data | `bugs/record-03-drain-gives-up-copies-that-it-could-not-read.py` | open |
 | [record-04](bug-record-04.md) | a deletion during a back-up erases the job from it | lost data | `bugs/record-04-a-deletion-during-a-back-up-erases-the-job-from-it.py` | open |
-| [store-01](bug-store-01.md) | a job with three copies has only two deeds | lost data | `bugs/store-01-three-copies-but-two-deeds.py` | open |
+| [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
@@ -294,13 +294,13 @@ Worst class first. Each entry names its test in full.
 | [cloud-01](bug-cloud-01-a-failed-read-of-true-longitudes-leaves.md) | a failed read of true longitudes leaves nominal axes | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-02](bug-cloud-02-an-outage-drops-the-vertical-wind-of.md) | an outage drops the vertical wind of a store with stale metadata | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-03](bug-cloud-03-an-outage-drops-a-grib-file-with.md) | an outage drops a GRIB file with another level | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [cloud-04](bug-cloud-04.md) | a body longer than its range is used | wrong answer | `bugs/cloud-04-body-longer-than-its-range.py` | open |
+| [cloud-04](bug-cloud-04-a-body-that-is-longer-than-its.md) | a body that is longer than its range is traced | wrong answer | `system/test_odd_answers.py` | fixed |
 | [cloud-05](bug-cloud-05-a-store-that-is-replaced-during-submit.md) | a store that is replaced during submit gives old times with new winds | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-06](bug-cloud-06-hybrid-coefficients-get-stale-consolidated-units.md) | hybrid coefficients get stale consolidated units | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-07](bug-cloud-07-times-in-zarrs-own-types-are-passed.md) | times in Zarr's own types are passed over | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-08](bug-cloud-08-an-excuse-is-taken-for-the-attributes.md) | an excuse is taken for the attributes of a step | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-15](bug-cloud-15-an-excuse-in-russian-passes-for-an.md) | an excuse in Russian passes for an empty folder | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [cloud-20](bug-cloud-20.md) | the cache serves the previous forecast | wrong answer | `bugs/cloud-20-cache-serves-the-previous-forecast.py` | open |
+| [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [keeper-09](bug-keeper-09.md) | a new coordinator is healthy for seconds while etcd lacks a member | wrong answer | `bugs/keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.py` | open |
 | [lead-08](bug-lead-08.md) | after etcd goes back to old disks, a done job is read as prefixes | wrong answer | `bugs/lead-08-done-is-taken-back-beside-living-witnesses.py` | open |
@@ -310,14 +310,14 @@ Worst class first. Each entry names its test in full.
 | [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
 | [lead-16](bug-lead-16.md) | going on at 10 m takes the wind of 300 m | wrong answer | `bugs/lead-16-going-on-at-10-m-takes-the-wind-of-300-m.py` | open |
 | [lead-17](bug-lead-17.md) | one member's wind serves all | wrong answer | `bugs/lead-17-one-members-wind-serves-all.py` | open |
-| [lead-18](bug-lead-18.md) | the grid of an unconfirmed run is served | wrong answer | `bugs/lead-18-an-unconfirmed-runs-grid-is-served.py` | open |
+| [lead-18](bug-lead-18-an-unconfirmed-runs-grid-is-served.md) | the grid of a run that was never confirmed is exported | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [ops-02](bug-ops-02-old-nodes-found-an-empty-cluster.md) | old nodes founded an empty cluster beside a moved one | wrong answer | `system/test_moving_safely.py` | fixed |
 | [ops-03](bug-ops-03.md) | after a move, a done job whose holders are late is said not to exist | wrong answer | `bugs/ops-03-done-job-is-denied-after-a-move.py` | open |
 | [ops-05](bug-ops-05.md) | a moved cluster is healthy, with no jobs, while their holders are away | wrong answer | `bugs/ops-05-healthy-with-no-jobs-while-a-move-gathers.py` | open |
 | [ops-06](bug-ops-06.md) | a cluster is healthy with all copies on its last host | wrong answer | `bugs/ops-06-healthy-with-all-copies-on-the-last-host.py` | open |
 | [ops-07](bug-ops-07.md) | a cancelled job's lost chunks are not counted as missing | wrong answer | `bugs/ops-07-healthy-while-a-cancelled-jobs-results-are-gone.py` | open |
 | [ops-11](bug-ops-11-move-finds-nothing.md) | `move --data` exited 0 though it found no data folder | wrong answer | `system/test_moving_safely.py` | fixed |
-| [ops-16](bug-ops-16.md) | a cluster is healthy while etcd's full disks refuse every job | wrong answer | `bugs/ops-16-healthy-while-every-job-is-refused.py` | open |
+| [ops-16](bug-ops-16-healthy-while-every-job-is-refused.md) | healthy while etcd's disks have no room for any job | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [paths-01](bug-paths-01-a-footprints-classes-go-by-their-columns-name.md) | a footprint's classes go by their column's name | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [paths-02](bug-paths-02.md) | a seed that is drawn again falls into a mesh's hole | wrong answer | `bugs/paths-02-a-redrawn-seed-falls-into-a-hole.py` | open |
 | [query-01](bug-query-01-a-leading-zero-is-octal.md) | a leading zero is octal | wrong answer | `system/test_typed_selections.py` | fixed |
@@ -362,13 +362,13 @@ Worst class first. Each entry names its test in full.
 | [step-14](bug-step-14.md) | a parameter after `*args` keeps its default | wrong answer | `bugs/step-14-a-parameter-does-not-reach-a-step.py` | open |
 | [step-15](bug-step-15.md) | a position is zeroed before it is read | wrong answer | `bugs/step-15-a-position-is-zeroed-before-it-is-read.py` | open |
 | [step-16](bug-step-16.md) | a loop keeps the wrong last value | wrong answer | `bugs/step-16-a-loop-keeps-the-wrong-last-value.py` | open |
-| [store-03](bug-store-03.md) | `verify` skips seeds | wrong answer | `bugs/store-03-verify-skips-seeds.py` | open |
-| [store-06](bug-store-06.md) | `verify` skips deeds | wrong answer | `bugs/store-06-verify-skips-deeds.py` | open |
-| [store-07](bug-store-07.md) | a cluster is healthy while a disk is unchecked | wrong answer | `bugs/store-07-healthy-while-a-disk-is-unchecked.py` | open |
-| [store-08](bug-store-08.md) | a cluster is healthy with one of two unnamed zones lost | wrong answer | `bugs/store-08-healthy-in-one-zone.py` | open |
-| [store-09](bug-store-09.md) | seeds on a hung disk count as a copy | wrong answer | `bugs/store-09-seeds-on-a-hung-disk-count.py` | open |
+| [store-03](bug-store-03-verify-skips-seeds.md) | `verify` passes with every copy of the seeds ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
+| [store-06](bug-store-06-verify-skips-deeds.md) | `verify` passes with every deed ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
+| [store-07](bug-store-07-healthy-while-a-disk-is-unchecked.md) | healthy while a restarted node has not checked its disk (also ops-14) | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [store-08](bug-store-08-healthy-in-one-zone.md) | healthy with one of two hosts lost (also ops-06) | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [store-09](bug-store-09-seeds-on-a-hung-disk-count.md) | seeds on a disk that hangs go on counting | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [store-10](bug-store-10-an-unreadable-disk-takes-copies.md) | a disk that failed every read took copies without end | wrong answer | `unit/store/doubt_test.cpp` | fixed |
-| [store-11](bug-store-11.md) | a cluster is healthy while a cancelled job's results are lost | wrong answer | `bugs/store-11-healthy-while-a-cancelled-job-is-lost.py` | open |
+| [store-11](bug-store-11-healthy-while-a-cancelled-job-is-lost.md) | healthy while a cancelled job's results have no living copy (also ops-07) | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -429,11 +429,16 @@ Worst class first. Each entry names its test in full.
 | [clouds-01](bug-clouds-01-a-proxy-sees-metadata-credentials.md) | a proxy sees a container's token and an instance's keys | security | `system/test_credentials.py` | fixed |
 | [clouds-02](bug-clouds-02-an-endpoint-under-s3-is-ignored.md) | signed requests go past the endpoint under a profile's `s3` | security | `system/test_credentials.py` | fixed |
 | [clouds-03](bug-clouds-03-googles-token-in-the-clear.md) | Google's token goes in the clear to an endpoint without a scheme | security | `system/test_credentials.py` | fixed |
-| [cloud-09](bug-cloud-09.md) | secrets in URLs reach readers | security | `bugs/cloud-09-secrets-in-urls-reach-readers.py` | open |
-| [cloud-10](bug-cloud-10.md) | an unreadable AWS config changes the server | security | `bugs/cloud-10-unreadable-aws-config-changes-the-server.py` | open |
-| [cloud-11](bug-cloud-11.md) | AWS tokens go in the clear to an endpoint without a scheme | security | `bugs/cloud-11-aws-tokens-in-the-clear.py` | open |
-| [cloud-16](bug-cloud-16.md) | the password of a user named `default` goes to every host | security | `bugs/cloud-16-password-of-a-user-named-default.py` | open |
-| [cloud-17](bug-cloud-17.md) | dots in a URL pass by a bucket's profile | security | `bugs/cloud-17-dots-pass-by-a-buckets-profile.py` | open |
+| [cloud-09](bug-cloud-09-secrets-in-urls-reach-readers.md) | secrets in URLs reach readers | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-10](bug-cloud-10-an-unreadable-aws-config-changes-the-server.md) | an unreadable AWS config changes the server | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-11](bug-cloud-11-aws-tokens-travel-in-the-clear.md) | AWS tokens travel in the clear | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-16](bug-cloud-16-the-password-of-a-user-named-default.md) | the password of a user named default goes everywhere | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-17](bug-cloud-17-dots-pass-by-a-buckets-profile.md) | dots pass by a bucket's profile | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-24](bug-cloud-24-a-later-redirect-leads-from-https-to.md) | a later redirect leads from HTTPS to HTTP | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-25](bug-cloud-25-the-default-password-goes-to-any-redirects.md) | the default password goes to any redirect's target | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -504,9 +509,9 @@ Worst class first. Each entry names its test in full.
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
 | [science-52](bug-science-52-an-endless-loop-in-turns.md) | an endless loop that reads the field never times out | hang or crash | `system/test_turns.py` | fixed |
 | [science-53](bug-science-53-a-late-table-for-each-lane.md) | a table of 40 MiB fails a job for lack of memory | hang or crash | `system/test_turns.py` | fixed |
-| [cloud-14](bug-cloud-14.md) | a listing that goes round never ends | hang or crash | `bugs/cloud-14-listing-that-goes-round-never-ends.py` | open |
-| [cloud-18](bug-cloud-18.md) | a changed file pauses its job for ever | hang or crash | `bugs/cloud-18-changed-file-pauses-for-ever.py` | open |
-| [cloud-22](bug-cloud-22.md) | a large chunk on a server without ranges pauses its job for ever | hang or crash | `bugs/cloud-22-large-chunk-without-ranges-pauses-for-ever.py` | open |
+| [cloud-14](bug-cloud-14-a-listing-that-goes-round-never-ends.md) | a listing that goes round never ends | hang or crash | `system/test_odd_answers.py` | fixed |
+| [cloud-18](bug-cloud-18-a-changed-file-pauses-a-job-for.md) | a changed file pauses a job for ever | hang or crash | `system/test_odd_answers.py` | fixed |
+| [cloud-22](bug-cloud-22-a-large-chunk-without-ranges-pauses-for.md) | a large chunk without ranges pauses for ever | hang or crash | `system/test_odd_answers.py` | fixed |
 | [flow-01](bug-flow-01.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
 | [flow-02](bug-flow-02.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
 | [flow-05](bug-flow-05.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
@@ -635,10 +640,10 @@ Worst class first. Each entry names its test in full.
 | [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
 | [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |
 | [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `system/test_stalling_seeds.py` | open |
-| [cloud-12](bug-cloud-12.md) | the cache fills a disk of its own | other promise | `bugs/cloud-12-cache-fills-its-own-disk.py` | open |
-| [cloud-13](bug-cloud-13.md) | a file's second restoration fails the job | other promise | `bugs/cloud-13-second-restoration-fails-the-job.py` | open |
-| [cloud-19](bug-cloud-19.md) | a throttled token service refuses the job | other promise | `bugs/cloud-19-throttled-token-service-refuses-the-job.py` | open |
-| [cloud-21](bug-cloud-21.md) | a second of odd answers fails the job | other promise | `bugs/cloud-21-a-second-of-odd-answers-fails-the-job.py` | open |
+| [cloud-12](bug-cloud-12-a-cache-fills-its-own-disk.md) | a cache fills its own disk | other promise | `unit/platform/cached_ranges_test.cpp` | fixed |
+| [cloud-13](bug-cloud-13-a-files-second-restoration-fails-a-job.md) | a file's second restoration fails a job at once | other promise | `unit/platform/file_store_test.cpp` | fixed |
+| [cloud-19](bug-cloud-19-a-throttled-token-service-refuses-the-job.md) | a throttled token service refuses the job | other promise | `system/test_credentials_stay.py` | fixed |
+| [cloud-21](bug-cloud-21-a-second-of-odd-answers-fails-a.md) | a second of odd answers fails a job | other promise | `system/test_odd_answers.py` | fixed |
 | [field-14](bug-field-14.md) | axes named unlike their dimensions are not found | other promise | `bugs/field-14-axes-named-unlike-their-dimensions.py` | open |
 | [field-15](bug-field-15.md) | the refusal of a date in the year 0 names the wrong key | other promise | `bugs/field-15-year-zero-names-the-wrong-key.py` | open |
 | [flow-03](bug-flow-03.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
@@ -656,7 +661,7 @@ Worst class first. Each entry names its test in full.
 | [ops-15](bug-ops-15.md) | `down` misses a moved folder behind a link | other promise | `bugs/ops-15-down-misses-a-moved-folder-behind-a-link.py` | open |
 | [ops-18](bug-ops-18.md) | the script submits a job twice if an allocation ends just after the first | other promise | `bugs/ops-18-slurm-script-forgets-a-job-that-it-submitted.py` | open |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
-| [outside-06](bug-outside-06.md) | S3's redirect is not followed | other promise | `bugs/outside-06-s3-redirect-not-followed.py` | open |
+| [outside-06](bug-outside-06-s3s-temporary-redirect-is-not-followed.md) | S3's temporary redirect is not followed | other promise | `system/test_credentials_stay.py` | fixed |
 | [paths-03](bug-paths-03.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
 | [query-13](bug-query-13-scan-and-export-refuse-a-mask-of-members.md) | scan and export refuse a mask of members | other promise | `system/test_typed_selections.py` | fixed |
 | [query-14](bug-query-14.md) | many alike names cannot be exported | other promise | `bugs/query-14-alike-names-cannot-be-exported.py` | open |
@@ -668,9 +673,9 @@ Worst class first. Each entry names its test in full.
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04.md) | a NaN in the State fails a sound job | other promise | `bugs/step-04-a-nan-in-the-state-fails-the-job.py` | open |
 | [step-13](bug-step-13.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
-| [store-12](bug-store-12.md) | `verify` does not wait for a node that checks its disk | other promise | `bugs/store-12-verify-does-not-wait-for-a-check.py` | open |
+| [store-12](bug-store-12-verify-does-not-wait-for-a-check.md) | `verify` does not wait for a node that is checking its disk | other promise | `sim/stories/rereading_test.cpp` | fixed |
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
-| [store-15](bug-store-15.md) | cancel is confirmed on no disk | other promise | `bugs/store-15-cancel-is-confirmed-on-no-disk.py` | open |
+| [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
 | [store-16](bug-store-16.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
 | [user-10](bug-user-10.md) | sound seed times are refused | other promise | `bugs/user-10-sound-seed-times-are-refused-in-python.py` | open |
 | [user-11](bug-user-11.md) | a `count` alone is refused on curvilinear grids for a false cause | other promise | `bugs/user-11-a-count-alone-is-refused-on-curvilinear-grids.py` | open |
