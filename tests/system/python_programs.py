@@ -30,9 +30,9 @@ class Writer:
 
     def pick(self, depth, leaves, others):
         form = self.random.choice(leaves if depth <= 0 or self.random.random() < 0.25 else others)
-        parts = {"F": self.real, "N": self.whole, "B": self.truth}
+        parts = {"F": "real", "N": "whole", "B": "truth", "V": "number"}
         first, *rest = form.split("$")
-        return "(" + first + "".join(parts[part[0]](depth - 1) + part[1:] for part in rest) + ")"
+        return "(" + first + "".join(getattr(self, parts[part[0]])(depth - 1) + part[1:] for part in rest) + ")"
 
     def real(self, depth=2):
         leaves = ["f0", "f1", "f2", "f3", "p.a", "p.b", "p.x", "p.y", "t[0]", "t[-1]", "dt", "0.0", "0.3", "-2.5"]
@@ -157,3 +157,140 @@ def program(seed):
         "p.total = f0 + 2 * f1 + 3 * f2 + 5 * f3 + 7 * n0 + 11 * n1 + 13 * n2 + m + t[0] - t[1] + p.uniform(); return"
     )
     return text + writer.function(head, "f0, n0 = p.x, p.id", 8, 3, lambda: ending)
+
+
+MIXED_PRELUDE = """
+import functools
+import inspect
+
+LAND, ICE = np.array([True, True, False]), np.array([True, False, True])
+MIXED = [0, 0.0, True, np.True_, -2, np.float64(-1.5), np.int64(0)]
+ROWS = [(0, 0.5), (np.False_, True), np.array([0, 3])]
+
+def shown(x, by=1.0, *, shift=0):
+    return x * by + shift
+
+def documented(x, by=-2, *, shift=0):
+    return shown(x, by, shift=shift)
+
+documented.__signature__ = inspect.signature(shown)
+
+@functools.wraps(shown)
+def wrapped(*given, by=-1):
+    return shown(*given, by=by)
+
+class Scale:
+    __by = -3
+
+    def __call__(self, x, __shift=0):
+        return x * self.__by + __shift
+
+scaled, partly = Scale(), functools.partial(documented, shift=False)
+setattr(scaled, "__by", 5)
+
+def small(x):
+    return x if -100 < x < 100 else 1
+
+def seen(x):
+    return float(x) + math.copysign(0.25, x) + math.copysign(0.125, x * 0 * -1) + (x + x) + 3 * ((x == x) + True)
+
+def first(p, field, dt, gain=1.0):
+    p.total += gain
+"""
+
+
+class MixedWriter(Writer):
+    """v0 to v2, p.c and p.d are truths, integers or floats, Python's or numpy's, by the path.
+
+    `risk` names what may fail the job, since the compiler cannot hold it: "digits" or "complex".
+    """
+
+    def __init__(self, seed, risk):
+        super().__init__(seed)
+        self.risk = risk
+
+    def number(self, depth=2):
+        leaves = ["v0", "v1", "v2", "p.c", "p.d"] * 2 + [
+            "0",
+            "0.0",
+            "-2",
+            "True",
+            "p.x - 1",
+            "p.id % 3 - 1",
+            "p.y > 0.5",
+        ]
+        leaves += ["LAND[p.id % 3]", "ICE[n0 % 3]", "LAND[0]", "MIXED[n0 % 7]", "ROWS[p.id % 3][n0 % 2]", "REALS[1]"]
+        others = [
+            "$V + $V",
+            "$V * $V",
+            "$V * 1 - $V",
+            "-($V * 1)",
+            "$V % -2",
+            "$V // -3",
+            "abs($V)",
+            "$V < $V",
+            "$V == $V",
+        ]
+        others += [
+            "max($V, $V)",
+            "min($V, $V)",
+            "$V if $B else $V",
+            "$V or $V",
+            "$V and $V",
+            "not $V",
+            "($V, $V)[n0 % 2]",
+        ]
+        others += [
+            "sum([$V, $V])",
+            "sum([$V], $V)",
+            "float($V)",
+            "int($V)",
+            "round($V * 1)",
+            "math.fabs($V)",
+            "bool($V)",
+        ]
+        others += [
+            "np.isfinite($V)",
+            "np.abs($V)",
+            "np.where($B, $V, $V) * True",
+            "np.sign($V * 1)",
+            "np.floor($V * 1)",
+        ]
+        others += ["np.maximum($V, $V) + False", "np.clip($V, -1, 2)", "np.fmod($V * 1, 2)", "np.rint($V * 1)"]
+        others += ["np.round($V * 1)", "np.logical_or($V, $V)", "divmod($V, -2)[1]", "($V > 0) & ($V < 2)"]
+        others += ["documented($V)", "wrapped($V)", "scaled($V)", "partly($V)", "shown($V, **{'shift': $V})"]
+        return self.pick(depth, leaves, others)
+
+    def statement(self, depth, in_loop, returns):
+        choose = self.random.choice
+        if self.random.random() < 0.5:
+            return super().statement(depth, in_loop, returns)
+        name = choose(["v0", "v1", "v2", "p.c", "p.d"])
+        forms = [[f"{name} = small({self.number()})"]] * 3
+        forms += [[f"p.total += seen({self.number()})"], ["v0, v1, p.c = v1, p.c, v0"]]
+        forms += [[f"for _ in range(p.id % 4): v2 = {name}; {name} = small({self.number(1)})"]]
+        forms += [[f"root = ({name} * 1.0) ** 0.5", f"p.total += root > 0.1 if {name} >= 0 else 2"]]
+        large = f"(p.id * {choose([2**54 + 1, 10**16 + 61, -(3**35)])} + 1)"
+        forms += [[f"p.total += {large} / {choose([3, 1000, 2**61 - 1])} * 2**60 % 997 + ({large} > float({large}))"]]
+        if self.risk == "digits":
+            key = choose([f"{large} if {self.truth(0)} else 0.0", f"max(0.5, {large})", f"(0.5, {large})[n0 % 2]"])
+            forms += [[f"key = {key}", f"p.total += {choose(['key % 1000', 'int(key) & 7', f'key == {large}'])}"]] * 2
+        if self.risk == "complex":
+            forms += [[f"p.total += abs(({name} - 0.75) ** 0.5) > 0.1"]] * 2
+        return choose(forms)
+
+
+def mixed_program(seed, risk=None):
+    """The text of a file with one physics, which takes the parameter `gain`."""
+    writer = MixedWriter(seed, risk)
+    arguments = writer.random.choice(["p, field, dt", "p, field, *rest", "p, field, /, dt, *", "p, field, dt, *rest"])
+    first = "dt = 0.1; f0, n0, v0, v1, v2 = p.x, p.id, 0, p.d, LAND[p.id % 3]"
+    ending = "p.total += gain + seen(v0) + 2 * seen(v1) + 3 * seen(v2); return"
+    step = writer.function(f"def generated({arguments}, gain=1.0):", first, 10, 2, lambda: ending)
+    return f"""{PRELUDE}{MIXED_PRELUDE}{step}
+whole = tw.physics(first, generated, a=0.5, b=-1.0, k=3, flag=False, total=0.0, c=0, d=True)
+
+@whole.record
+def _(p, field):
+    return {{"total": float(p.total), "c": seen(p.c), "d": seen(p.d)}}
+"""

@@ -277,7 +277,6 @@ def test_expressions_are_worked_out_as_and_when_python_would(tmp_path, body):
         "(3 ** -(n + 35) + 2**60) % 10",
         "(2**60 + 1) * 3 ** -(n + 35) - 2**60",
         "(2**60 + 1 + p.id * 0) * 3 ** -(n + 35) > 2**60",
-        "2**60 * 3 ** -(n + 35) < 2**60 + 1",
         "int(3 ** -n * 2 ** -(n + 35))",
     ],
 )
@@ -295,6 +294,7 @@ def test_a_negated_power_that_is_an_integer_is_not_rounded_silently(tmp_path, nu
         "n = p.id % 5\nwhile True:\n    a = 2**60 * 2 ** -n\n    if n <= p.id % 3 + 1 and n > 0:\n        break\n"
         "    n = 1 if n < 1 else n - 1\np.mass = a % 7",
         "n = p.id % 3 + 1\np.mass = 2**60 * 2 ** -n % 7",
+        "n = p.id * 0\np.mass = 2**60 * 3 ** -n < 2**60 + 1",
         "n = p.id % 3\np.mass = (10**18 * 2 ** -n >= 10**18) + min(10**17 * 2 ** -n, 10**18)",
         "n = p.id % 3\np.mass = 10**18 - 10**18 * 2 ** -n",
         "n = p.id % 3\np.mass = int(2 ** -n * (10**17 + p.id * 1024)) % 1000",

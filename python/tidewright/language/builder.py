@@ -8,11 +8,12 @@ The key of a function's variable is a tuple.
 import contextlib
 import enum
 import functools
+import math
 import struct
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from types import FunctionType
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -30,6 +31,19 @@ class Kind(enum.IntEnum):
     FLOAT = 2
 
 
+class Marks(NamedTuple):
+    """What a number is in Python, which its Kind does not tell. Each is a bool, or a Value if particles differ.
+
+    They are worked out by pure instructions, so those that nothing asks for cost nothing.
+    """
+
+    is_int: Any = False  # a truth is one too. Held as a float, it is never -0.0
+    is_rounded: Any = False  # an integer that may lack digits as a float, unless it is below 2 ** 53
+    is_truth: Any = False
+    is_numpys: Any = False
+    is_complex: Any = False  # held as NaN. To use it fails the job
+
+
 @dataclass(eq=False)
 class Value:
     kind: Kind
@@ -37,11 +51,13 @@ class Value:
     factors: "tuple[Value, Value] | None" = None  # if it is a product
     part_of: "Value | None" = None  # if it is a variable that an outer one has absorbed
     own: Methods = frozenset()  # what the class of some number that it stands for has of its own
-    is_int: "Value | bool" = False  # whether it is a float that stands for an integer, as 3 ** -n may
-    is_exact: "Value | bool" = False  # whether that integer is sure to have all its digits, however large
+    marks: Marks = Marks()  # as far as its kind leaves them open
+    reach: float = math.inf  # no integer that it stands for is larger, so small ones need no checks
+    alias_of: "Value | None" = None  # what instructions know it as, if it has marks or methods
 
     def itself(self) -> "Value":
-        return self.part_of.itself() if self.part_of else self
+        other = self.alias_of or self.part_of
+        return other.itself() if other else self
 
 
 @dataclass(eq=False)
@@ -112,6 +128,7 @@ class Row:
     kind: Kind
     offset: Any
     shape: tuple[int, ...]
+    marks: Marks  # each is a bool, or the number of a table that has it for every entry
 
 
 @dataclass(frozen=True, eq=False)
@@ -142,6 +159,40 @@ def own_of(*numbers: Any) -> Methods:
     return frozenset().union(*(x.own if isinstance(x, Value | _Changing) else methods_of(x) for x in numbers))
 
 
+def unmarked(x: Any) -> Any:
+    return x.alias_of or x if isinstance(x, Value) else x
+
+
+def marks_of(x: Any) -> Marks:
+    kind = kind_of(x)
+    if isinstance(x, Value):
+        marks = x.marks
+    else:
+        is_large = kind == Kind.INT and not isinstance(x, np.timedelta64) and abs(whole := value_of(x)) > 2**53
+        marks = Marks(is_rounded=is_large and abs(whole) // (whole & -whole) > 2**53, is_numpys=isinstance(x, np.generic))
+    if kind in (None, Kind.FLOAT):
+        return marks
+    return marks._replace(is_int=True, is_truth=kind == Kind.BOOL or marks.is_truth)
+
+
+def reach_of(x: Any) -> float:
+    if isinstance(x, Value):
+        return 1 if x.kind == Kind.BOOL else x.reach if marks_of(x).is_int else 0
+    return min(abs(value_of(x)), 2**64) if kind_of(x) in (Kind.BOOL, Kind.INT) else 0
+
+
+def marked(x: Value, marks: Marks, own: Methods, reach: float = math.inf) -> Value:
+    """The same number, with just these."""
+    if x.kind < Kind.FLOAT:
+        marks = Marks(is_truth=x.kind == Kind.INT and marks.is_truth, is_numpys=marks.is_numpys)
+    reach = min(reach, x.reach) if marks.is_int is x.marks.is_int else reach
+    reach = reach if marks.is_int else math.inf
+    if (marks, own, reach) == (x.marks, x.own, x.reach):
+        return x
+    x = x.alias_of or x
+    return replace(x, marks=marks, own=own, reach=reach, alias_of=x) if own or any(marks) else x
+
+
 def bits_of(x: float) -> int:
     return int(struct.unpack("q", struct.pack("d", x))[0])
 
@@ -163,7 +214,7 @@ def _same(a: Any, b: Any) -> bool:
         return len(a) == len(b) and all(map(_same, a, b))
     if methods_of(a):  # they may read its attributes
         return not (hasattr(a, "__slots__") or vars(a) or vars(b)) and _same(value_of(a), value_of(b))
-    return bits_of(a) == bits_of(b) if isinstance(a, float) else isinstance(a, int | str) and a == b
+    return bits_of(a) == bits_of(b) if isinstance(a, float) else isinstance(a, int | str | np.int64 | np.bool_) and bool(a == b)
 
 
 class Chosen:
@@ -261,6 +312,8 @@ class Builder:
         if own > kind:
             raise Misuse("an integer is needed here, and this may be a float; write int(...)")
         if isinstance(x, Value):
+            self.forbid(x.marks.is_complex, "used a fractional power of a negative number, which is complex in Python")
+            x = x.alias_of or x
             return self.pure("to_float", kind, x) if own < kind == Kind.FLOAT else x
         x = value_of(x)
         if kind < Kind.FLOAT and not -(2**63) <= x < 2**63:
@@ -269,10 +322,20 @@ class Builder:
 
     def having(self, x: Value, own: Methods) -> Value:
         """The same number, with just these methods of its own."""
-        if x.own != own:
-            (x,) = self.emit("variable", [x.kind], x, pure=True)
-            x.own = own
-        return x
+        return marked(x, x.marks, own)
+
+    def rounding_of(self, whole: Value) -> Value:
+        """By how much an integer exceeds its float."""
+        low = self.pure("and", Kind.INT, whole, self.value(2**10 - 1, Kind.INT))
+        high = self.pure("xor", Kind.INT, whole, low)  # that leaves 53 bits
+        gap = self.pure("subtract", Kind.FLOAT, self.value(high, Kind.FLOAT), self.value(whole, Kind.FLOAT))
+        return self.pure("add", Kind.FLOAT, gap, self.value(low, Kind.FLOAT))
+
+    def marks_as(self, x: Any, kind: Kind) -> Marks:
+        """Those of a number once it is held as this kind."""
+        if not isinstance(x, Value) or (x.kind, kind) != (Kind.INT, Kind.FLOAT):
+            return marks_of(x)
+        return marks_of(x)._replace(is_rounded=self.pure("not_equal", Kind.BOOL, self.rounding_of(x), self.value(0, kind)))
 
     @contextlib.contextmanager
     def routine(self) -> Iterator[Block]:
@@ -320,6 +383,24 @@ class Builder:
         elif not truth:
             self.fail(otherwise)
 
+    def forbid(self, truth: Any, text: str) -> None:
+        self.demand(self.opposite(truth), text)
+
+    def opposite(self, truth: Any) -> Any:
+        return self.pure("xor", Kind.BOOL, truth, self.value(1, Kind.INT)) if isinstance(truth, Value) else not truth
+
+    def both(self, *truths: Any) -> Any:
+        return self._joined("and", False, truths)
+
+    def either(self, *truths: Any) -> Any:
+        return self._joined("or", True, truths)
+
+    def _joined(self, operation: str, decisive: bool, truths: tuple[Any, ...]) -> Any:
+        if any(not isinstance(x, Value) and bool(x) == decisive for x in truths):
+            return decisive
+        values = list(dict.fromkeys(unmarked(x) for x in truths if isinstance(x, Value)))
+        return functools.reduce(functools.partial(self.pure, operation, Kind.BOOL), values) if values else not decisive
+
     def loop(self, turn: Callable[[], None]) -> None:
         """Repeats until every particle has left for an outer block.
 
@@ -363,7 +444,7 @@ class Builder:
 
     def _is_visible(self, x: Any) -> bool:
         if isinstance(x, Value):
-            return x.block.scope() in self.open
+            return x.block.scope() in self.open and (not x.alias_of or self._is_visible(x.marks))
         return all(map(self._is_visible, parts_of(x)))
 
     def _merge(self, entering: Any, items: list[Any], exits: list[Exit], before: Block) -> Any:
@@ -374,11 +455,22 @@ class Builder:
         kinds = [kind for item in items if (kind := kind_of(item)) is not None]
         if len(kinds) < len(items):
             return next((item for item in items if isinstance(item, Unusable)), MIXED)
-        kind, entering_kind = max(kinds), kind_of(entering)
+        kind, of_each = max(kinds), []
+        for item, path in zip(items, exits):
+            with self._inside(path.site):
+                of_each.append(self.marks_as(item, kind))
+        marks = Marks(*(self._variable(UNSET, list(column), Kind.BOOL, exits, before) for column in zip(*of_each)))
+        number = self._variable(unmarked(entering), list(map(unmarked, items)), kind, exits, before)
+        return marked(number, marks, own_of(*items), max(map(reach_of, items)))
+
+    def _variable(self, entering: Any, items: list[Any], kind: Kind, exits: list[Exit], before: Block) -> Any:
+        if all(_same(item, items[0]) for item in items) and self._is_visible(items[0]):
+            return items[0]
+        entering_kind = kind_of(entering)
         initial = holds = entering if entering_kind is not None and entering_kind <= kind else False
         with self._inside(before):
             (variable,) = self.emit("variable", [kind], self.value(initial, kind), pure=True)
-        variable.block, variable.own = self.open[-1], own_of(*items)
+        variable.block = self.open[-1]
         for item, path in zip(items, exits):
             is_simple = not path.in_loop and not path.conditional
             if is_simple and self._can_absorb(item, holds, kind, path):
@@ -402,10 +494,14 @@ class Builder:
         return inner.kind == kind and _same(its_initial, initial) and exits_before == path.number - 1
 
     def _carry(self, shape: Any, initial: Any, carried: list[Value]) -> Any:
-        if isinstance(shape, _Changing):
-            carried += self.emit("variable", [shape.kind], self.value(initial, shape.kind), pure=True)
-            carried[-1].own = shape.own
+        def variable(x: Any, kind: Kind) -> Value:
+            carried.extend(self.emit("variable", [kind], self.value(unmarked(x), kind), pure=True))
             return carried[-1]
+
+        if isinstance(shape, _Changing):
+            pairs = zip(shape.marks, self.marks_as(initial, shape.kind))
+            marks = Marks(*(variable(first, Kind.BOOL) if always is None else always for always, first in pairs))
+            return marked(variable(initial, shape.kind), marks, shape.own)
         if shape is not initial and (columns := _columns([shape, initial])):
             return columns[0]([self._carry(part, value, carried) for part, value in columns[1]])
         return shape
@@ -413,9 +509,12 @@ class Builder:
     def _go_round(self, shapes: Names, first: Names, carried: list[Value]) -> None:
         def pairs(shape: Any, variable: Any, value: Any) -> Iterator[tuple[Value, Value]]:
             if isinstance(shape, _Changing) and variable is not value:
-                value = self.value(value, shape.kind)
-                # In `a, b = b, a` the first assignment would spoil the second.
-                yield variable, self.pure("variable", value.kind, value) if value in carried else value
+                parts = zip((variable, *variable.marks), (value, *self.marks_as(value, shape.kind)))
+                for old, new in ((unmarked(old), unmarked(new)) for old, new in parts):
+                    if isinstance(old, Value) and old is not new:
+                        new = self.value(new, old.kind)
+                        # In `a, b = b, a` the first assignment would spoil the second.
+                        yield old, self.pure("variable", new.kind, new) if new in carried else new
             elif shape is not variable and (columns := _columns([shape, variable, value])):
                 for column in columns[1]:
                     yield from pairs(*column)
@@ -430,6 +529,20 @@ class _Changing:
 
     kind: Kind
     own: Methods
+    marks: Marks  # as from common_marks
+
+
+def common_marks(*all_marks: Marks) -> Marks:
+    """Each is a bool if it is that always, and otherwise None."""
+    return Marks(*(its[0] if set(its) in ({True}, {False}) else None for its in zip(*all_marks)))
+
+
+def settled_marks(x: Any) -> Marks:
+    """As from common_marks, whatever kind it comes to be held as."""
+    if isinstance(x, _Changing):
+        return x.marks
+    marks = common_marks(marks_of(x))
+    return marks._replace(is_rounded=None) if isinstance(x, Value) and x.kind == Kind.INT else marks
 
 
 def _has_methods_for(shape: Any, value: Any) -> bool:
@@ -450,7 +563,8 @@ def _widen(shape: Any, value: Any) -> Any:
     old, new = shape.kind if isinstance(shape, _Changing) else kind_of(shape), kind_of(value)
     if old is None or new is None:
         return value if isinstance(value, Unusable) else MIXED
-    changing = _Changing(max(old, new), own_of(shape, value))
+    kind, marks = max(old, new), common_marks(settled_marks(shape), settled_marks(value))
+    changing = _Changing(kind, own_of(shape, value), marks._replace(is_rounded=None) if kind == Kind.INT else marks)
     return shape if isinstance(shape, _Changing) and shape == changing else changing
 
 

@@ -12,11 +12,12 @@ from typing import Any
 
 from ..command import BadInput
 from .api import ALIASES, IDENTITY, Misuse, Record
-from .arithmetic import plain, widest
+from .arithmetic import plain, widened, widest
 from .builder import Kind, Value, kind_of
 from .compiler import Compiler
+from .keyword_marks import KeywordMarks
 from .physics import Function
-from .program import encoded
+from .program import encoded, used_in
 
 HISTORY_MAX = 900
 _OTHER_NAMES = ALIASES | {name: alias for alias, name in ALIASES.items()}
@@ -41,6 +42,7 @@ class _Needs:
     """What a condition has been found to use."""
 
     keywords: dict[str, Kind]
+    marks: KeywordMarks
     records: dict[str, int] = field(default_factory=dict)  # by variable: how many before this one
     firsts: list[str] = field(default_factory=list)
 
@@ -66,6 +68,9 @@ class _Test:
             with self.b.block() as end:
                 self.b.leave(end, self.b.truth(result), when=False)
                 self.b.emit("stop", [])
+        self.keywords += needs.marks.hidden()
+        if not needs.marks.settled(used_in([self.code])):
+            raise _NeedsMore
 
     def _keyword(self, name: str, kind: Kind) -> Value:
         self.keywords.append(name)
@@ -82,7 +87,7 @@ class _Test:
         has_begun = self._keyword("has begun", Kind.BOOL)
 
         def lasting(name: str, at_first: Any) -> Any:
-            kind = needs.keywords.get(name, widest(at_first))
+            kind = widest(at_first)
             return self.b.select(has_begun, self._keyword(name, kind), self.b.value(at_first, kind))
 
         self._next: dict[str, Any] = {"has begun": True}
@@ -93,7 +98,9 @@ class _Test:
             for earlier in (f"{name} {back}" for back in range(1, count + 1)):
                 self._next[earlier] = later
                 later = self._values[earlier] = lasting(earlier, self._values[name])
-        self.b.names |= {name: lasting(name, value) for name, value in self._given.keywords.items()}
+        for name, kept in {name: self._keyword(name, kind) for name, kind in needs.keywords.items()}.items():
+            kept = needs.marks.loaded(self.b, name, kept, len(self.keywords))
+            self.b.names[name] = self.b.select(has_begun, kept, self._given.keywords[name])
 
     def _store(self) -> None:
         kinds = self._needs.keywords
@@ -101,6 +108,9 @@ class _Test:
         if wider := {name: widest(value) for name, value in own.items() if widest(value) > kinds[name]}:
             kinds |= wider
             raise _NeedsMore
+        for name, value in own.items():
+            self._needs.marks.note(name, value)
+        self._needs.marks.store(self.b, own, len(self.keywords))
         for name, value in (self._next | own).items():
             stored = self.b.value(value, kinds.get(name, widest(value)))
             self.b.emit("set_keyword", [], stored, literal=self.keywords.index(name))
@@ -132,8 +142,7 @@ class _Test:
     def set(self, name: str, value: Any) -> None:
         if name not in self._needs.keywords:
             raise Misuse(f"`{name}` cannot be changed; declare what is to last, as in @tw.condition(highest=0.0)")
-        widest(value)
-        self.b.names[name] = plain(value)
+        self.b.names[name] = widened(self.b.real(value))
 
 
 def compile_condition(given: Condition | Function, recorded: Mapping[str, bool]) -> str:
@@ -146,7 +155,7 @@ def compile_condition(given: Condition | Function, recorded: Mapping[str, bool])
     for name in given.keywords.keys() & {*recorded, *_OTHER_NAMES, *IDENTITY, "time", *dir(Record)}:
         raise BadInput(f"@tw.condition({name}=...): that name is taken; choose another")
     kinds = {name: Kind.INT if is_whole else Kind.FLOAT for name, is_whole in recorded.items()}
-    needs = _Needs({name: widest(value) for name, value in given.keywords.items()})
+    needs = _Needs({name: widest(value) for name, value in given.keywords.items()}, KeywordMarks(given.keywords))
     while True:
         try:
             test = _Test(given, kinds, needs)

@@ -20,8 +20,24 @@ import numpy as np
 from ..command import BadInput
 from . import api, library
 from .api import Misuse
-from .builder import UNSET, Block, Chosen, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of, own_of
-from .arithmetic import Arithmetic, known, name_of, plain_unless_own, refuse_own
+from .builder import (
+    UNSET,
+    Block,
+    Chosen,
+    Float32,
+    Kind,
+    Maybe,
+    Names,
+    Row,
+    Unusable,
+    Value,
+    describe,
+    kind_of,
+    marks_of,
+    own_of,
+)
+from .arithmetic import Arithmetic, known, name_of, plain, refuse_own, widened
+from .calls import mangled, own_signature, passed_on
 from .physics import Physics
 from .source import Source, source_of
 
@@ -107,7 +123,7 @@ class Expressions:
                     self.refuse(
                         _REMEDIES.get(type(node), "this cannot be compiled; docs/python-physics.md says what can")
                     )
-                return plain_unless_own(rule(node))
+                return widened(rule(node))
         finally:
             frame.node = outer
 
@@ -129,30 +145,30 @@ class Expressions:
             except TypeError as error:
                 self.refuse(f"`{function.__name__}` cannot be compiled with these arguments: {error}")
             taken = functools.partial(library.argument_for, self.b, function)
-            return rule(self.b, *map(taken, arguments), **{name: taken(x) for name, x in keywords.items()})
+            result = rule(self.b, *map(taken, arguments), **{name: taken(x) for name, x in keywords.items()})
+            return library.result_of(self.b, function, result)
         module = _home_of(function)
         if module == api.__name__:
-            return function(*arguments, **keywords)
+            return function(*map(_for_api, arguments), **{name: _for_api(x) for name, x in keywords.items()})
         if isinstance(function, Physics):
             if function.seeds() and not self.has_a_seed:
                 self.refuse(
                     f"a call runs the steps of `{function.__name__}`, but not its seed; list it, as in "
                     "tw.physics(first, second), or give the physics that calls it a seed"
                 )
+            with contextlib.suppress(TypeError):  # it hands these on by position
+                arguments, keywords = list(inspect.signature(function).bind(*arguments, **keywords).args), {}
             for step in function.steps():
                 self.call(step, arguments, keywords)
             return None
-        if isinstance(function, functools.partial):
-            return self.call(function.func, [*function.args, *arguments], function.keywords | keywords)
         if not callable(function):
             self.refuse(f"this is {describe(function)}, and cannot be called")
-        if not _is_library(module):
-            if inspect.ismethod(function):
-                return self.call(function.__func__, [function.__self__, *arguments], keywords)
+        if not _is_library(module) or isinstance(function, functools.partial):
             if isinstance(function, FunctionType):
                 return self._inline(function, arguments, keywords)
-            if isinstance(type(function).__call__, FunctionType):
-                return self.call(type(function).__call__, [function, *arguments], keywords)
+            if passed := passed_on(function):
+                inner, first, defaults = passed
+                return self.call(inner, [*first, *arguments], defaults | keywords)
         self.refuse(f"`{getattr(function, '__name__', 'this')}` cannot be compiled: {library.remedy_for(function)}")
 
     def _inline(self, function: FunctionType, arguments: list[Any], keywords: dict[str, Any]) -> Any:
@@ -169,7 +185,7 @@ class Expressions:
             self._frames.append(frame := Frame(function, source, source.definition, end))
             try:
                 with self.explaining():
-                    bound = inspect.signature(function, follow_wrapped=False).bind(*arguments, **keywords)
+                    bound = own_signature(function).bind(*arguments, **keywords)
                 bound.apply_defaults()
                 self.b.names.update({(frame, name): value for name, value in bound.arguments.items()})
                 if isinstance(body, list):
@@ -196,7 +212,10 @@ class Expressions:
         keywords: dict[str, Any] = {}
         for keyword in node.keywords:
             value = self.visit(keyword.value)
-            keywords |= {keyword.arg: value} if keyword.arg else value
+            more = {keyword.arg: value} if keyword.arg else dict(value)
+            for name in sorted(keywords.keys() & more.keys()):
+                self.refuse(f"`{name}` is given twice")
+            keywords |= more
         return self.call(function, arguments, keywords)
 
     # Expressions
@@ -204,23 +223,26 @@ class Expressions:
     def _Constant(self, node: ast.Constant) -> Any:
         return node.value
 
+    def _mangled(self, name: str) -> str:
+        return mangled(name, self._frames[-1].function.__code__)
+
     def _Name(self, node: ast.Name) -> Any:
-        frame = self._frames[-1]
+        frame, name = self._frames[-1], self._mangled(node.id)
         code = frame.function.__code__
-        if (frame, node.id) in self.b.names or node.id in code.co_varnames + code.co_cellvars:
-            value = self.b.names.get((frame, node.id), Maybe(False, None) if self._in_loop() else UNSET)
+        if (frame, name) in self.b.names or name in code.co_varnames + code.co_cellvars:
+            value = self.b.names.get((frame, name), Maybe(False, None) if self._in_loop() else UNSET)
             if isinstance(value, Maybe):
-                self.b.demand(value.is_set, f"used `{node.id}` before it had a value")
-                value = self.b.names[frame, node.id] = value.value
+                self.b.demand(value.is_set, f"used `{name}` before it had a value")
+                value = self.b.names[frame, name] = value.value
             if isinstance(value, Unusable):
-                self.refuse(f"`{node.id}` {value.reason}")
+                self.refuse(f"`{name}` {value.reason}")
             return value
-        if node.id in code.co_freevars:
-            return (frame.function.__closure__ or ())[code.co_freevars.index(node.id)].cell_contents
+        if name in code.co_freevars:
+            return (frame.function.__closure__ or ())[code.co_freevars.index(name)].cell_contents
         for scope in (frame.function.__globals__, vars(builtins)):
-            if node.id in scope:
-                return scope[node.id]
-        self.refuse(f"`{node.id}` is not defined; define or import it before the physics is used")
+            if name in scope:
+                return scope[name]
+        self.refuse(f"`{name}` is not defined; define or import it before the physics is used")
 
     def _Attribute(self, node: ast.Attribute) -> Any:
         owner = self.visit(node.value)
@@ -229,7 +251,7 @@ class Expressions:
         # Named tuples become plain where paths meet.
         if (type(owner) is tuple or isinstance(owner, Chosen)) and node.attr in ("count", "index"):
             self.refuse(f"`.{node.attr}` of this tuple cannot be compiled; take an element by its place, as in [0]")
-        return getattr(owner, node.attr)
+        return getattr(owner, self._mangled(node.attr))
 
     def _spread(self, nodes: list[ast.expr]) -> list[Any]:
         return [x for n in nodes for x in (self._items(n.value) if isinstance(n, ast.Starred) else [self.visit(n)])]
@@ -275,6 +297,8 @@ class Expressions:
         for each in index if isinstance(index, tuple) and isinstance(sequence, np.ndarray | Row) else [index]:
             if kind_of(each) == Kind.BOOL and isinstance(sequence, np.ndarray):
                 self.refuse("numpy takes a truth for a mask, and not for an index; write int(...)")
+            if isinstance(sequence, np.ndarray):
+                self.b.forbid(marks_of(each).is_truth, "used a truth as an index, which numpy takes for a mask")
             sequence = self.b.element(sequence, each)
         return sequence
 
@@ -283,7 +307,7 @@ class Expressions:
         is_negated = isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub)
         if isinstance(node.op, ast.Pow) and is_negated and not (known(a, b) and kind_of(b) == Kind.INT and b >= 0):
             if kind_of(a) is not None:  # 2 ** -n is hardly ever an integer
-                return self.b.float_power(a, b)
+                return self.b.operate("**", a, b, as_float=True)
         return self._binary(node.op, a, b)
 
     def _binary(self, operator: ast.operator, a: Any, b: Any, in_place: bool = False) -> Any:
@@ -298,7 +322,7 @@ class Expressions:
             self.refuse(
                 "a list cannot be multiplied or changed here; write a comprehension, as in [x for _ in range(3)]"
             )
-        return self.b.binary(_SYMBOLS[type(operator)], a, b)
+        return self.b.operate(_SYMBOLS[type(operator)], a, b)
 
     def _UnaryOp(self, node: ast.UnaryOp) -> Any:
         x = self.visit(node.operand)
@@ -310,10 +334,10 @@ class Expressions:
             x = self.b.bare(x, "__invert__")
             if kind_of(x) == Kind.BOOL:
                 self.refuse("`~` on a truth means one thing to Python and another to numpy; write `not`")
-            return self.b.binary("^", x, -1)
+            return self.b.operate("^", x, self.b.select(self.b.is_numpys_truth(x), True, -1))
         if isinstance(node.op, ast.USub):
-            return self.b.negate(x)
-        return self.b.binary("*", self.b.bare(x, "__pos__"), 1)
+            return self.b.minus(x)
+        return self.b.operate("*", self.b.bare(x, "__pos__"), 1)
 
     def _compare(self, operator: ast.cmpop, a: Any, b: Any) -> Any:
         if isinstance(operator, ast.Is | ast.IsNot):
@@ -330,7 +354,7 @@ class Expressions:
             test = functools.partial(self.b.compare, "==") if isinstance(b, np.ndarray | Row) else self.b.matches
             tests = [test(a, x) for x in (b if isinstance(b, Mapping) else library.items_of(self.b, b))]
             return self.b.binary("^", functools.reduce(functools.partial(self.b.binary, "|"), tests, False), found)
-        return self.b.compare(_SYMBOLS[type(operator)], a, b)
+        return self.b.mark(self.b.compare(_SYMBOLS[type(operator)], a, b), is_numpys=self.b.any_numpys(a, b))
 
     def _Compare(self, node: ast.Compare) -> Any:
         left = self.visit(node.left)
@@ -406,7 +430,7 @@ class Expressions:
                 kept = swap(hidden)
 
         targets = [n for clause in node.generators for n in ast.walk(clause.target) if isinstance(n, ast.Name)]
-        own = {(self._frames[-1], target.id) for target in targets}
+        own = {(self._frames[-1], self._mangled(target.id)) for target in targets}
         outermost = self._iterable(node.generators[0].iter)
         return Lazy(resumed(), len(outermost))
 
@@ -431,7 +455,7 @@ class Expressions:
 
     def _store(self, target: ast.expr, value: Any) -> None:
         if isinstance(target, ast.Name):
-            self.b.names[self._frames[-1], target.id] = value
+            self.b.names[self._frames[-1], self._mangled(target.id)] = value
         elif isinstance(target, ast.Tuple | ast.List):
             items = library.items_of(self.b, value)
             if len(items) != len(target.elts):
@@ -439,11 +463,15 @@ class Expressions:
             for each, item in zip(target.elts, items):
                 self._store(each, item)
         elif isinstance(target, ast.Attribute) and isinstance(owner := self.visit(target.value), api.Particle):
-            setattr(owner, target.attr, value)
+            setattr(owner, self._mangled(target.attr), value)
         elif isinstance(target, ast.Starred):
             self.refuse("give each value a name of its own")
         else:
             self.refuse(f"lists, arrays and objects cannot be changed here: {ONLY_ITS_OWN}, or use a variable")
+
+
+def _for_api(x: Any) -> Any:
+    return x if own_of(x) else plain(x)
 
 
 def _home_of(function: Any) -> str:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from .api import Misuse
-from .builder import Float32, Kind, Row, Value, own_of
+from .builder import Float32, Kind, Row, Value, kind_of, marks_of, own_of
 from .arithmetic import Arithmetic, array_of, known, refuse_own, widest
 from .subclasses import OF_NUMPY, value_of
 
@@ -28,7 +28,7 @@ def items_of(b: Arithmetic, sequence: Any) -> list[Any]:
 
 
 def _one(operation: str) -> Rule:
-    return lambda b, x, /: b.floats(operation, x)
+    return lambda b, x, /: b.floats(operation, b.value(x, Kind.FLOAT))
 
 
 def _two(operation: str) -> Rule:
@@ -50,6 +50,21 @@ def _absolute(b: Arithmetic, x: Any, /) -> Any:
     return b.floats("absolute", x) if widest(x) == Kind.FLOAT else b.select(b.compare("<", x, 0), b.negate(x), x)
 
 
+def _builtin_absolute(b: Arithmetic, x: Any, /) -> Any:
+    size = b.mark(_absolute(b, x), is_truth=False)
+    return b.mark(b.select(b.is_numpys_truth(x), b.bare(x), size), is_numpys=marks_of(x).is_numpys)
+
+
+def _promoted(b: Arithmetic, chosen: Any, *numbers: Any) -> Any:
+    """numpy gives one of these the type that would hold them all."""
+    if not (is_int := b.both(*(marks_of(x).is_int for x in numbers))):
+        return b.mark(b.to_float(b.mark(chosen, is_complex=False)), is_complex=marks_of(chosen).is_complex)
+    kind, is_truth = widest(*numbers), b.both(*(marks_of(x).is_truth for x in numbers))
+    is_rounded = b.both(is_int, b.marks_as(chosen, kind).is_rounded)
+    chosen = b.to_float(chosen) if kind == Kind.FLOAT else b.to_int(chosen) if kind == Kind.INT else chosen
+    return b.mark(chosen, is_int=is_int, is_rounded=is_rounded, is_truth=is_truth)
+
+
 def _extreme(symbol: str) -> Rule:
     def rule(b: Arithmetic, *items: Any) -> Any:
         numbers = items_of(b, items[0]) if len(items) == 1 else items
@@ -65,19 +80,22 @@ def _is_nan(b: Arithmetic, x: Any, /) -> Any:
 def _numpy_extreme(symbol: str, keeps_nan: bool) -> Rule:
     def rule(b: Arithmetic, x: Any, y: Any, /) -> Any:
         chosen = b.select(b.binary("|", b.compare(symbol, x, y), _is_nan(b, x if keeps_nan else y)), x, y)
-        return b.to_float(chosen) if widest(x, y) == Kind.FLOAT else chosen
+        return _promoted(b, chosen, x, y)
 
     return rule
 
 
 def _clip(b: Arithmetic, a: Any, a_min: Any, a_max: Any) -> Any:
-    a = a if a_min is None else _numpy_extreme(">", True)(b, a, a_min)
-    return a if a_max is None else _numpy_extreme("<", True)(b, a, a_max)
+    tie = "" if a_min is None or a_max is None else "="  # which of 0.0 and -0.0 numpy takes
+    a = a if a_min is None else _numpy_extreme(">" + tie, True)(b, a, a_min)
+    return a if a_max is None else _numpy_extreme("<" + tie, True)(b, a, a_max)
 
 
 def _sign(b: Arithmetic, x: Any, /) -> Any:
     sign = b.binary("-", b.compare(">", x, 0), b.compare("<", x, 0))
-    return b.select(_is_nan(b, x), x, b.to_float(sign)) if widest(x) == Kind.FLOAT else sign
+    if widest(x) < Kind.FLOAT:
+        return sign
+    return b.mark(b.select(_is_nan(b, x), b.to_float(x), b.to_float(sign)), is_int=marks_of(x).is_int)
 
 
 def _log(b: Arithmetic, x: Any, base: Any = None, /) -> Any:
@@ -90,12 +108,21 @@ def _log(b: Arithmetic, x: Any, base: Any = None, /) -> Any:
 
 
 def _rounding(operation: str) -> Rule:
-    return lambda b, x, /: x if widest(x) == Kind.INT else b.floats(operation, x)
+    return lambda b, x, /: (
+        x if widest(x) < Kind.FLOAT else b.mark(b.floats(operation, x), is_truth=marks_of(x).is_truth)
+    )
+
+
+def _numpy_round(b: Arithmetic, x: Any, /) -> Any:
+    rounded = x if widest(x) < Kind.FLOAT else b.floats("rint", x)
+    return (
+        b.select(marks_of(x).is_truth, b.to_float(x), rounded) if widest(x) != Kind.INT else b.mark(x, is_truth=False)
+    )
 
 
 def _numpy_fmod(b: Arithmetic, x: Any, y: Any, /) -> Any:
     if widest(x, y) == Kind.FLOAT:
-        return b.floats("fmod", x, y)
+        return b.fmod(x, y)
     rest = b.binary("%", x, y)
     signs_differ = b.binary("^", b.compare("<", x, 0), b.compare("<", y, 0))
     return b.binary("-", rest, b.select(b.binary("&", signs_differ, b.truth(rest)), y, 0))
@@ -123,7 +150,7 @@ def _length(b: Arithmetic, sequence: Any, /) -> int:
 
 
 def _sum(b: Arithmetic, items: Any, /, start: Any = 0) -> Any:
-    return functools.reduce(functools.partial(b.binary, "+"), items_of(b, items), start)
+    return functools.reduce(functools.partial(b.operate, "+"), items_of(b, items), start)
 
 
 def _float(b: Arithmetic, x: Any, /) -> Any:
@@ -195,10 +222,12 @@ RULES: dict[Any, Rule] = {
     **dict.fromkeys((math.isnan, np.isnan), _is_nan),
     **dict.fromkeys((math.isinf, np.isinf), lambda b, x, /: b.compare("==", b.floats("absolute", x), math.inf)),
     **dict.fromkeys((math.isfinite, np.isfinite), _is_finite),
-    **dict.fromkeys((pow, np.power), _operator("**")),
-    **dict.fromkeys((abs, np.abs), _absolute),
     **dict.fromkeys((float, np.float64), _float),
     **dict.fromkeys((int, np.int64), lambda b, x, /: b.to_int(x)),
+    pow: lambda b, x, y, /: b.operate("**", x, y),
+    np.power: _operator("**"),
+    abs: _builtin_absolute,
+    np.abs: lambda b, x, /: _builtin_absolute(b, b.mark(x, is_numpys=True)),
     math.fmod: _two("fmod"),
     np.fmod: _numpy_fmod,
     math.pow: _two("pow"),
@@ -207,15 +236,15 @@ RULES: dict[Any, Rule] = {
     math.hypot: _hypot,
     np.hypot: _two("hypot"),
     np.mod: _operator("%"),
-    np.round: lambda b, x, /: x if widest(x) < Kind.FLOAT else b.floats("rint", x),
+    np.round: _numpy_round,
     np.square: lambda b, x, /: b.binary("*", x, x),
     np.minimum: _numpy_extreme("<", keeps_nan=True),
     np.maximum: _numpy_extreme(">", keeps_nan=True),
-    np.fmin: _numpy_extreme("<", keeps_nan=False),
-    np.fmax: _numpy_extreme(">", keeps_nan=False),
+    np.fmin: _numpy_extreme("<=", keeps_nan=False),
+    np.fmax: _numpy_extreme(">=", keeps_nan=False),
     np.clip: _clip,
     np.sign: _sign,
-    np.where: lambda b, condition, x, y, /: b.select(condition, x, y),
+    np.where: lambda b, condition, x, y, /: _promoted(b, b.select(condition, x, y), x, y),
     np.interp: _interp,
     np.float32: lambda b, x, /: Float32(x),
     np.logical_and: lambda b, x, y, /: b.binary("&", b.truth(x), b.truth(y)),
@@ -225,7 +254,7 @@ RULES: dict[Any, Rule] = {
     all: _truths("&", True),
     bool: lambda b, x, /: b.truth(x),
     round: _to_whole("rint"),
-    divmod: lambda b, x, y, /: (b.binary("//", x, y), b.binary("%", x, y)),
+    divmod: lambda b, x, y, /: (b.operate("//", x, y), b.operate("%", x, y)),
     min: _extreme("<"),
     max: _extreme(">"),
     sum: _sum,
@@ -260,6 +289,13 @@ def argument_for(b: Arithmetic, function: Any, x: Any) -> Any:
     if known(x):
         return value_of(function(x) if function in (np.float64, np.int64) else np.asarray(x)[()])
     return b.bare(x, "__float__", *(["__int__"] if widest(x) < Kind.FLOAT or function is np.int64 else []))
+
+
+def result_of(b: Arithmetic, function: Any, x: Any) -> Any:
+    """numpy's functions give numpy's numbers, and those of math give Python's."""
+    if function in (*CONSUMERS, abs, pow) or kind_of(x) is None:
+        return x
+    return b.mark(x, is_numpys=getattr(np, function.__name__, None) is function)
 
 
 def remedy_for(function: Any) -> str:

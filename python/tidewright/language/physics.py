@@ -11,6 +11,7 @@ import numpy as np
 from ..command import BadInput
 from ..times import bare
 from .api import ALIASES, IDENTITY, POSITION, Field, Particle
+from .calls import is_named, named_after
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -140,8 +141,10 @@ def _checked(name: str, value: Any) -> bool | int | float:
 def parameters_for(function: Function, given: Mapping[str, Any], skip: int) -> dict[str, Any]:
     """Those of the job's parameters that the function names, after its first `skip` arguments."""
     taken = {}
-    for parameter in list(inspect.signature(function).parameters.values())[skip:]:
+    for parameter in filter(is_named, named_after(function, skip).values()):
         if parameter.name in given:
+            if parameter.kind == parameter.POSITIONAL_ONLY:
+                raise BadInput(f"the parameter `{parameter.name}` is given by name; put it after the function's `/`")
             value = given[parameter.name]
             if isinstance(value, str):
                 _check_text(function, parameter, value)

@@ -9,7 +9,8 @@ import numpy as np
 from .api import IDENTITY, POSITION, Field, Misuse, Particle
 from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, own_of
 from .compiler import Compiler
-from .arithmetic import plain_unless_own, widest
+from .arithmetic import widened, widest
+from .keyword_marks import KeywordMarks
 from .physics import Physics, check_parameters, parameters_for
 from .subclasses import Methods
 
@@ -26,6 +27,7 @@ class _Routines:
         parameters: Mapping[str, Any],
         kinds: dict[str, Kind],
         owns: dict[str, Methods],
+        marks: KeywordMarks,
         skips_printing: bool,
     ) -> None:
         self._physics, self._parameters, self.compiler = physics, parameters, Compiler(skips_printing)
@@ -33,7 +35,7 @@ class _Routines:
         self.b, self.kinds = self.compiler.b, dict(kinds)
         self.owns = dict(owns)  # by keyword, as in Value.own
         self.columns: list[dict[str, str]] = []
-        self._recording = False
+        self._marks, self._recording = marks, False
         with self.compiler.explaining():
             self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
 
@@ -54,8 +56,8 @@ class _Routines:
     def set(self, name: str, value: Any) -> None:
         if self._recording:
             raise Misuse("recording cannot change the particle; do that in the step")
-        widest(value)
-        self.b.names[name] = plain_unless_own(value) if name in self.kinds else self.b.to_float(value)
+        value = self.b.real(value)
+        self.b.names[name] = widened(value) if name in self.kinds else self.b.to_float(value)
 
     def _load(self) -> dict[Any, Any]:
         def load(operation: str, kind: Kind, literal: int = 0) -> Value:
@@ -65,6 +67,7 @@ class _Routines:
         self.b.names |= {"time": load("time", Kind.FLOAT)} | {name: load(name, Kind.INT) for name in IDENTITY}
         self.b.names |= {name: load("keyword", kind, place) for place, (name, kind) in enumerate(self.kinds.items())}
         self.b.names |= {name: self.b.having(self.b.names[name], own) for name, own in self.owns.items()}
+        self.b.names |= {name: self._marks.loaded(self.b, name, self.get(name), len(self.kinds)) for name in self.kinds}
         return dict(self.b.names)
 
     def _store(self, loaded: dict[Any, Any]) -> None:
@@ -75,11 +78,23 @@ class _Routines:
                 if name in self.kinds:
                     self.kinds[name] = max(self.kinds[name], widest(value))
                     self.owns[name] |= own_of(value)
+                    self._marks.note(name, value)
                 self.b.emit(operation, [], self.b.value(value, self.kinds.get(name, Kind.FLOAT)), literal=place)
+        self._marks.store(self.b, self.b.names, len(self.kinds))
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]
         return self.compiler.call(function, arguments, parameters_for(function, self._parameters, len(arguments)))
+
+    def _as_declared(self, x: Value, kind: Kind) -> Any:
+        """A starting value has its keyword's type, if that can hold it."""
+        if kind == x.kind:
+            return x
+        if kind == Kind.BOOL:
+            fits = self.b.either(self.b.compare("==", x, 0), self.b.compare("==", x, 1))
+        else:
+            fits = self.b.compare("==", self.b.binary("-", x, self.b.floats("floor", x)), 0)
+        return self.b.mark(x, is_int=fits, is_truth=kind == Kind.BOOL and fits)
 
     def _seed(self) -> Block:
         with self.b.routine() as routine:
@@ -88,7 +103,7 @@ class _Routines:
                 kind = self.kinds[name]
                 operation = "starting_float" if kind == Kind.FLOAT else f"starting_{kind.name.lower()}"
                 starting = self.b.checked(operation, kind, self.b.value(value, kind), literal=place)
-                self.b.names[name] = self.b.having(starting, own_of(value))
+                self.b.names[name] = self.b.having(self._as_declared(starting, widest(value)), own_of(value))
             for function in self._physics.seeds():
                 self._run(function)
             self._store(loaded)
@@ -170,6 +185,10 @@ def _needed(code: list[Instruction]) -> set[Instruction]:
     return needed
 
 
+def used_in(routines: Iterable[Block]) -> set[Value]:
+    return {x for each in _needed([each for routine in routines for each in _flatten(routine)]) for x in each.results}
+
+
 def compile_physics(
     physics: Physics, parameters: Mapping[str, Any] = {}, floats: Collection[str] = (), skips_printing: bool = False
 ) -> str:
@@ -178,11 +197,15 @@ def compile_physics(
     kinds = {name: Kind.FLOAT if name in floats else widest(value) for name, value in physics.keywords().items()}
     # A keyword that starts as an int stays one, unless it is ever given a float.
     owns: dict[str, Methods] = dict.fromkeys(kinds, frozenset())
-    while (routines := _Routines(physics, parameters, kinds, owns, skips_printing)).kinds != kinds or routines.owns != owns:
+    marks = KeywordMarks(physics.keywords())
+    while True:
+        routines = _Routines(physics, parameters, kinds, owns, marks, skips_printing)
+        if marks.settled(used_in(routines.code.values())) and (routines.kinds, routines.owns) == (kinds, owns):
+            break
         kinds, owns = routines.kinds, routines.owns
 
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
-    program |= {"keywords": list(kinds), "columns": routines.columns}
+    program |= {"keywords": [*kinds, *marks.hidden()], "columns": routines.columns}
     if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
         program["units"] = units
     return json.dumps(program, separators=(",", ":"))

@@ -1,0 +1,16 @@
+# Python's types in compiled physics
+
+**The problem.** The machine has integers and doubles, and each value has one kind for all particles. In Python a variable may be a truth, an integer, a float or a complex number, Python's or numpy's, by the path that its particle took. An independent test found four wrong answers that came of this: step-06 to 09.
+
+**The choice.** Each value has five marks: integer, rounded, truth, numpy's and complex. A mark is a constant where the compiler knows it, and otherwise a value of its own, which goes through branches, loops, selections and tables beside its number. Marks are made by pure instructions, so those that no result depends on are dropped. A keyword's mark lasts from step to step in a bit of a hidden keyword, which exists only if something reads it.
+
+**Other options,** none of which was built:
+
+- *Refuse whatever may be of two types.* That refuses `max(0, x)` and `total = 0`.
+- *One mark, "may be an integer", for all particles.* It cannot tell 0 from 0.0, and would fail `%` on a large float.
+- *Carry the integer beside the float.* `%` would be right instead of failing, but products that now grow beyond 2^63 as floats would overflow.
+- *Fail at a root of a negative number.* That fails programs that take the root first and choose afterwards, and those that look for numpy's NaN.
+
+**A wrong guess.** Four of the first 30 generated programs of mixed types differed from plain Python, which seemed to blame the marks in loops. All four had `v, v = v, x`, where Python 3.11.2 itself keeps the first value. The generator no longer writes that.
+
+**What is left.** Once an integer held as a float has been rounded, products and quotients of it may differ from Python's in the last bits. Dividing such a variable by zero gives what floats give.

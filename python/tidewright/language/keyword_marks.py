@@ -1,0 +1,57 @@
+"""What a keyword's number is in Python, carried from one run of a routine to the next."""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from .arithmetic import Arithmetic
+from .builder import Kind, Marks, Value, common_marks, marked, settled_marks, unmarked
+
+_BITS = 63
+
+
+class KeywordMarks:
+    """Learns as the routines are compiled, and they are compiled again until it has `settled`.
+
+    A mark that varies, and that some result depends on, takes a bit of a hidden keyword after all the others.
+    """
+
+    def __init__(self, starting: Mapping[str, Any]) -> None:
+        self._always = {name: settled_marks(value) for name, value in starting.items()}  # as from common_marks
+        self._kept: list[tuple[str, str]] = []  # keywords and the names of their marks
+        self._lacking: dict[Value, tuple[str, str]] = {}  # stand-ins for those that vary and are not kept
+        self._has_changed = False
+
+    def hidden(self) -> list[str]:
+        return ["(types)"] * len(self._kept[::_BITS])
+
+    def loaded(self, b: Arithmetic, name: str, value: Value, first_hidden: int) -> Value:
+        def load(mark: str) -> Any:
+            if (name, mark) not in self._kept:
+                (stand_in,) = b.emit("variable", [Kind.BOOL], b.value(False, Kind.BOOL), pure=True)
+                self._lacking[stand_in] = name, mark
+                return stand_in
+            place, bit = divmod(self._kept.index((name, mark)), _BITS)
+            (word,) = b.emit("keyword", [Kind.INT], literal=first_hidden + place, pure=True)
+            return b.truth(b.binary("&", word, 1 << bit))
+
+        always = self._always[name]._asdict()
+        return marked(value, Marks(*(load(mark) if its is None else its for mark, its in always.items())), value.own)
+
+    def note(self, name: str, value: Any) -> None:
+        marks = common_marks(settled_marks(value), self._always[name])
+        self._has_changed |= marks != self._always[name]
+        self._always[name] = marks
+
+    def store(self, b: Arithmetic, values: Mapping[Any, Any], first_hidden: int) -> None:
+        for place in range(len(self.hidden())):
+            word = b.value(0, Kind.INT)
+            for bit, (name, mark) in enumerate(self._kept[place * _BITS :][:_BITS]):
+                word = b.binary("|", word, b.select(getattr(b.marks_as(values[name], Kind.FLOAT), mark), 1 << bit, 0))
+            b.emit("set_keyword", [], unmarked(word), literal=first_hidden + place)
+
+    def settled(self, used: Collection[Value]) -> bool:
+        """Given the values that the program just compiled depends on."""
+        wanted = dict.fromkeys(mark for stand_in, mark in self._lacking.items() if stand_in in used)
+        has_settled = not wanted and not self._has_changed
+        self._kept, self._lacking, self._has_changed = [*self._kept, *wanted], {}, False
+        return has_settled
