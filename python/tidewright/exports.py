@@ -16,6 +16,7 @@ from xarray.core import indexing
 
 from .command import BadInput, StrPath, TidewrightError
 from .netcdf import open_raw, write
+from .same_export import open_tied
 from .times import NUMPY_CALENDARS
 
 Array = npt.NDArray[Any]
@@ -34,7 +35,7 @@ def open_dataset(path: StrPath) -> xr.Dataset:
     Unlike xarray.open_dataset, it leaves a synthetic flow's times as numbers, and keeps the padding NaN
     in a model calendar.
     """
-    return _decoded_export(open_raw(path), _SEARCHED_MAX)
+    return _decoded_export(open_tied(path), _SEARCHED_MAX)
 
 
 def load_dataset(path: StrPath, piped: Mapping[str, Array] | None = None) -> xr.Dataset:

@@ -1,18 +1,23 @@
 """This package's only way to the netCDF library, which is not thread-safe."""
 
 import contextlib
+import itertools
+import math
 import threading
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import netCDF4
+import numpy as np
 import xarray as xr
 from xarray.backends import NetCDF4DataStore, locks
 from xarray.backends.common import ArrayWriter
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from .command import StrPath
+
+SLAB_BYTES = 256 << 20
 
 
 class _Lock:
@@ -76,10 +81,28 @@ def write(dataset: xr.Dataset, path: Path, encoding: Mapping[str, Any] | None = 
     try:
         with LOCK:
             dataset.dump_to_store(store, writer=writer, encoding=encoding)
-        writer.sync()  # dask's arrays, chunk by chunk
+        # dask may compute in other processes, and only this one may write.
+        for source, target in zip(writer.sources, writer.targets, strict=True):
+            for slab in _slabs(source.chunks, source.dtype.itemsize):
+                target[slab] = np.asarray(source[slab])
     finally:
         with LOCK:
             store.close()
+
+
+def _slabs(chunks: Sequence[Sequence[int]], item_bytes: int) -> Iterator[tuple[slice, ...]]:
+    """Boxes of whole chunks that cover an array, each within SLAB_BYTES unless it is one chunk."""
+    widths = [max(1, *lengths) for lengths in chunks]
+    parts: list[list[slice]] = []
+    for axis in reversed(range(len(chunks))):
+        room = max(widths[axis], SLAB_BYTES * widths[axis] // (item_bytes * math.prod(widths)))
+        spans = [slice(0, 0)]
+        for end in itertools.accumulate(chunks[axis]):
+            start = spans.pop().start if end - spans[-1].start <= room else spans[-1].stop
+            spans.append(slice(start, end))
+        widths[axis] = max(1, *(span.stop - span.start for span in spans))
+        parts.insert(0, spans)
+    return itertools.product(*parts)
 
 
 def add_headers(variables: Mapping[Any, xr.Variable], path: Path) -> None:

@@ -39,7 +39,7 @@ class _Column:
         self._has_dates = attributes.get("calendar") in NUMPY_CALENDARS and "tidewright_synthetic" not in attributes
         if self._has_dates:
             del attributes["units"]
-        kind = pa.timestamp("us") if self._has_dates else pa.from_numpy_dtype(self._dtype)
+        kind = pa.timestamp("us", tz="UTC") if self._has_dates else pa.from_numpy_dtype(self._dtype)
         self.field = pa.field(description["name"], kind, nullable=False, metadata=_texts(attributes))
 
     def array_of(self, message: bytes) -> Any:

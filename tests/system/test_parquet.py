@@ -17,9 +17,14 @@ from python_fields import box, globe
 from stored_jobs import assert_same, exported, records
 
 
+def in_utc(table):
+    """This fails for a time that has no zone."""
+    return table.assign(time=table.time.dt.tz_convert(None)) if table.time.dtype.kind == "M" else table
+
+
 def table_in(path):
-    table = duckdb.read_parquet(str(path)).df()
-    assert_same(pl.read_parquet(path).to_pandas(), table)
+    table = in_utc(duckdb.read_parquet(str(path)).df())
+    assert_same(in_utc(pl.read_parquet(path).to_pandas()), table)
     return table
 
 
@@ -48,6 +53,10 @@ def test_times_are_timestamps_unless_the_calendar_is_a_models(cluster, tmp_path,
     job = tw.Cluster(cluster.file).submit(spec, seeds=[[5e5, 5e5, 50]]).wait(progress=False)
     start, step = (np.datetime64("1969-12-31"), np.timedelta64(100, "ms")) if calendar == "standard" else (-86400, 0.1)
     np.testing.assert_array_equal(table_in(job.export(tmp_path / "a.parquet")).time, start + step * np.arange(3))
+    if calendar == "standard":
+        tokyo = duckdb.connect(config={"autoinstall_known_extensions": False}).execute("SET TimeZone = 'Asia/Tokyo'")
+        question = f"SELECT count(*) FROM '{tmp_path}/a.parquet' WHERE time = TIMESTAMPTZ '1969-12-31 00:00:00+00'"
+        assert tokyo.execute(question).fetchone() == (1,)
 
 
 def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
