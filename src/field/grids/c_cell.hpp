@@ -114,6 +114,21 @@ struct Area {
   return {between(parts[0], margin, 1 - margin), between(parts[1], margin, 1 - margin)};
 }
 
+// Cells shrink to nothing at the ends of a fold. A slope of many cells there, carried on into larger ones,
+// would go much too far.
+inline bool overshoots(const Description& field, const Locator& mesh, const Index& home,
+                       const Index& reached) {
+  if (!field.mesh->source.closed_fold || std::abs(reached[0] - home[0]) + std::abs(reached[1] - home[1]) < 2)
+    return false;
+  const auto area_of = [&](const Index& cell) -> double {
+    const std::int32_t i = mesh.wrapped(cell[0]), j = cell[1];
+    if (!mesh.is_plain(i, j)) return NAN;
+    const Area area = Area::of(mesh.corners(i, j, mesh.point(i, j)[0]), field.radius);
+    return std::abs(area.at_corner + (area.along_x + area.along_y) / 2 + area.twist / 4);
+  };
+  return area_of(reached) > 4 * area_of(home);
+}
+
 // A straight line in index space, from where a step begins to one of its probes, or to its end.
 struct Way {
   Vec from, to;

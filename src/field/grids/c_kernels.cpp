@@ -183,6 +183,10 @@ LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& posit
     lanes &= cells.at_hand;
     follow_all(take_stage(cells, focus, {scheme, stage, dt}, count, times, dt * scheme.when[stage], paths));
   }
+  for (LaneMask rest = away & lanes; rest != 0; rest &= rest - 1) {
+    const int n = std::countr_zero(rest);
+    lanes &= ~bit_if(overshoots(*cells.field, *cells.locator, homes[n], cell_of(cells, n)), n);
+  }
   lanes &= cells.sure;  // elsewhere the definition makes sure that the end is found at sea
   for (int n = 0; n < count && reflects(*cells.field); ++n)  // and that its mirror image is
     lanes &=

@@ -50,6 +50,8 @@ class Step {
     return leads_to(way, i, j, folded) ? end : drawn_in(way, folded).value_or(instead);
   }
 
+  bool has_overshot() const { return overshoots(field_, mesh_, home_, reached_); }
+
   // An end beyond an open top or bottom is to be mirrored back, which must not take it through a closed face.
   Vec before_reflection(const Vec& end) {
     if (!reflects(field_) || !(end[2] < levels_->low || end[2] > levels_->high)) return end;
@@ -224,6 +226,19 @@ class Step {
   bool has_left_ = false;  // the latest way did, by an open edge of the mesh
 };
 
+std::optional<Vec> take_in_halves(const Description& field, Sampler& sampler, const Scheme& scheme,
+                                  const Vec& from, double time, double dt, int halvings) {
+  Step step(field, sampler, scheme, from, time, dt);
+  const std::optional<Vec> end = step.take();
+  if (!end) return std::nullopt;
+  if (!step.has_overshot()) return step.before_reflection(*end);
+  if (halvings == 0) return from;
+  const std::optional<Vec> middle = take_in_halves(field, sampler, scheme, from, time, dt / 2, halvings - 1);
+  if (!middle || !are_finite((*middle)[0], (*middle)[1], (*middle)[2])) return middle;
+  return take_in_halves(field, sampler, scheme, *middle, time + dt / 2, dt / 2, halvings - 1)
+      .value_or(*middle);
+}
+
 }  // namespace
 
 Reading Reading::at(Sampler& sampler, const Locator& mesh, std::int32_t i, std::int32_t j, double z,
@@ -236,9 +251,8 @@ Reading Reading::at(Sampler& sampler, const Locator& mesh, std::int32_t i, std::
 
 std::optional<Vec> take_step(const Description& field, Sampler& sampler, const Scheme& scheme,
                              const Vec& from, double time, double dt) {
-  Step step(field, sampler, scheme, from, time, dt);
-  const std::optional<Vec> end = step.take();
-  return end ? std::optional(step.before_reflection(*end)) : std::nullopt;
+  constexpr int halvings_max = 20;
+  return take_in_halves(field, sampler, scheme, from, time, dt, halvings_max);
 }
 
 }  // namespace tidewright::field::c_grid
