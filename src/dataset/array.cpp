@@ -27,6 +27,15 @@ bool has_one_digit(double value) {
   return digits.size() >= 3 && digits.find_first_not_of(digits[0]) == digits.npos;
 }
 
+bool looks_like_a_mark(double value) {
+  const double size = std::abs(value);
+  if (!(size < 1e9)) return true;
+  for (const double next : {1e3, 1e4, 1e5, 1e6, 1e7, 1e8})
+    for (const double less : {1.0, 0.1, 0.01, 0.001})
+      if (static_cast<float>(size) == static_cast<float>(next - less) && size != next) return true;
+  return false;
+}
+
 std::uint64_t values_in(const Shape& shape) {
   constexpr std::uint64_t most = std::uint64_t{1} << 59;
   std::uint64_t values = 1;

@@ -40,6 +40,9 @@ double default_fill(Type type);
 // Three or more of one digit, as in -9999.
 bool has_one_digit(double value);
 
+// Such as -999, 9999.9 or 1e20, which writers put for what is missing, and which no measurement gives.
+bool looks_like_a_mark(double value);
+
 // The attribute that Array::note_stored_fill() sets.
 constexpr char stored_fill[] = "fill value";
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/wire.hpp"
+#include "dataset/audit/values.hpp"
 #include "dataset/buffered.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/formats.hpp"
@@ -117,7 +118,11 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
   }
   TW_TRY(container.read(means, *array, selections));
   for (std::size_t s = 0; s < slabs.size(); ++s) {
-    packing->unpack(raws[s], slabs[s]->bytes / sizeof(float), slabs[s]->values.get());
+    const std::span values(slabs[s]->values.get(), slabs[s]->bytes / sizeof(float));
+    const Result<> is_sound = cf::unpack_and_judge(*packing, raws[s], values, field, keys[s].variable);
+    if (!is_sound)
+      return failure(
+          fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, is_sound.error().message));
     if (field.rings) line_up(*field.rings, *slabs[s]);
   }
   return slabs;

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "dataset/audit/audit.hpp"
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/contents.hpp"
@@ -81,6 +82,7 @@ class Describer {
     TW_TRY(check_units_named());
     TW_TRY(check_time_named());
     TW_TRY(describe_variables());
+    TW_TRY(audit(objects_, request_, firsts_, field_));
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
     // Each array was pinned by its own times, but the ground is read at the wind's.
@@ -247,7 +249,20 @@ class Describer {
 
   // CMIP repeats the surface pressure in every variable's files, and an archive may have it more often.
   void keep_those_of_the_wind(std::vector<Record>& records) {
-    const auto repeats = std::ranges::unique(records, {}, &Record::time);
+    std::map<std::uint32_t, std::size_t>
+        beside;  // by file: the first of the member's variables that is in it
+    for (std::size_t v = 0; v < names_.size(); ++v)
+      for (const field::Stretch& stretch : field_.files.members.back()[v])
+        beside.try_emplace(stretch.file, v);
+    const auto rank = [&](const Record& record) {
+      const auto found = beside.find(record.file);
+      return std::pair(record.time, found == beside.end() ? names_.size() : found->second);
+    };
+    std::ranges::stable_sort(records, {}, rank);
+    // Two that lie beside no other variable stay, and are refused.
+    const auto repeats = std::ranges::unique(records, [&](const Record& kept, const Record& other) {
+      return kept.time == other.time && kept.file != other.file && beside.contains(kept.file);
+    });
     records.erase(repeats.begin(), repeats.end());
     is_ground_thinned_ |= std::erase_if(records, [&](const Record& record) {
                             return !std::ranges::binary_search(field_.times, record.time);

@@ -43,6 +43,11 @@ Result<bool> is_on_faces(const Survey& other, const Survey& wind, bool is_upward
   const bool is_of_faces = std::ranges::any_of(cf::known_producers(), [&](const cf::Producer& producer) {
     return contains(producer.heights.of_faces, other.name);
   });
+  if (is_upward && wind.levels_producer && other.may_have_merged_levels && theirs.points == ours.points)
+    return other.refuse(fmt::format(
+        R"(CDO has cut it to the same level numbers as "{}", so it may be on half levels; select one level more of it, )"
+        "or if it was moved to the full levels, remove the file's history",
+        wind.name));
   // ICON's names for its dimensions differ from file to file.
   const bool is_beside = other.path == wind.path || !wind.levels_producer
                              ? kind_of_levels(other) == kind_of_levels(wind) ||

@@ -13,7 +13,13 @@ constexpr const char* key_advice =
 }  // namespace
 
 Result<std::vector<MemberId>> Pairing::identify(const cf::Survey& found, bool is_wind) {
-  const auto& [kind, along, numbers, labels, is_selected] = found.members;
+  const auto& [kind, along, numbers, labels, is_selected, named_in] = found.members;
+  if (is_wind && numbers.empty()) {
+    if (!named_in.empty() || !winds_of_one_.contains(found.name))
+      winds_of_one_[found.name] = {found.path, named_in};
+  } else if (is_wind) {
+    winds_with_members_.try_emplace(found.name, found.path);
+  }
   if (is_selected && (is_wind || !found.steady)) selected_ = {kind, found.path, found.name};
   std::vector<MemberId> members;
   if (numbers.empty()) return members;
@@ -39,7 +45,18 @@ Result<std::vector<MemberId>> Pairing::identify(const cf::Survey& found, bool is
 }
 
 Result<> Pairing::check(std::size_t members) const {
-  if (!selected_ || members == 1) return {};
+  if (members == 1) return {};
+  for (const auto& [name, one] : winds_of_one_) {
+    const auto others = winds_with_members_.find(name);
+    if (selected_ || (one.named_in.empty() && others == winds_with_members_.end())) continue;
+    return cf::refusal(
+        one.path, name,
+        (one.named_in.empty()
+             ? fmt::format("it has no members here, but has them in {}", others->second)
+             : fmt::format("its {} shows that it is of one member, and the wind has several", one.named_in)) +
+            "; supply every member's, or repeat it along their dimension if it serves all");
+  }
+  if (!selected_) return {};
   return cf::refusal(selected_->path, selected_->name,
                      "its label shows that it is of one member, and the wind has several; give it all the "
                      "members, or drop the label if it serves all");

@@ -41,6 +41,12 @@ class Pairing {
   std::optional<First> selected_;  // a variable that was selected from labelled members
   std::map<std::string, double> places_of_labels_;
   bool have_labels_differed_ = false;
+  // By the component's name: a file in which it has no members, and one in which it has.
+  struct OfOne {
+    std::string path, named_in;
+  };
+  std::map<std::string, OfOne> winds_of_one_;
+  std::map<std::string, std::string> winds_with_members_;
 };
 
 }  // namespace tidewright::dataset

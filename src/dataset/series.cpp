@@ -70,10 +70,11 @@ tl::expected<field::Decision, Series::Gap> Series::check(std::span<const double>
   for (std::size_t t = 0; t < count; ++t)
     if (!is_odd_end(t)) step = std::min(step, interval(t));
   std::string evidence = "the shortest interval between snapshots";
-  // Two files of one snapshot each cannot show the step.
-  if (const auto mean = means_.find(times[0]); count == 1 && !has_file_of_several_ && mean != means_.end())
-    if (const double length = mean->second.end - mean->second.begin; length > 0 && length < 0.55 * step)
-      step = length, evidence = "the bounds of a mean";
+  // Losses may leave a series even, but then its means do not meet.
+  double length = 0;
+  for (const auto& [time, mean] : means_) length = std::max(length, mean.end - mean.begin);
+  if (length > 0 && length < 0.55 * step && (count > 1 || !has_file_of_several_))
+    step = length, evidence = "the bounds of a mean";
 
   std::optional<std::size_t> widest;  // of the gaps in the run
   double longest = 0;

@@ -24,12 +24,15 @@ struct MeshArray {
   Format format = Format::netcdf;
   std::string name;
   bool is_transposed = false;  // y varies fastest
+  std::optional<std::uint8_t>
+      repeated_along;  // the dimension that is neither x nor y, unless it is the first
 
   void fields(auto& visit) {
     visit(1, file);
     visit(2, format);
     visit(3, name);
     visit(4, is_transposed);
+    visit(5, repeated_along);
   }
 };
 

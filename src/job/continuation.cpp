@@ -182,6 +182,22 @@ void check_endings(const Origin& earlier, const LastRecords& last, const Job& jo
 }
 
 // Returns those that it stops.
+// A wind that nobody named must be the nearest, as for any seed, unless it is the one that brought them here.
+void check_chosen_wind(const Origin& earlier, const LastRecords& last, const Job& job,
+                       std::span<const Seed> seeds) {
+  const field::Description& field = job.field;
+  const auto is_key = [](const field::Decision& each) { return each.evidence == "[field] wind"; };
+  if (!field.vertical.height_apart || field.axes[2].points.size() > 1 ||
+      std::ranges::any_of(field.decisions, is_key) || last.wind.empty() ||
+      last.wind == field.variables[0].name)
+    return;
+  for (std::size_t row = 0; row < seeds.size(); ++row)
+    if (const double z = seeds[row].position[2];
+        seeds[row].release != Seed::ended && !covers(field, 2, {z, z}))
+      earlier.refuse(fmt::format(R"(trajectory {} was traced with "{}", and ends at z = {}, outside {})",
+                                 last.rows_before + row, last.wind, z, extent_text(field, 2)));
+}
+
 std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
                                                   std::span<Seed> seeds, std::uint64_t rows_before) {
   std::vector<std::size_t> stopped;
@@ -254,6 +270,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     }
     check_endings(earlier, last, job, seeds);
     check_uncut(earlier, last, job.timeline);
+    check_chosen_wind(earlier, last, job, seeds);
     std::ranges::copy(refuse_or_stop_outsiders(earlier, job, drops, seeds, last.rows_before),
                       std::back_inserter(*stopped));
     carried->append(seeds);

@@ -77,6 +77,7 @@ class Export {
         found.variables.push_back({name, "", std::vector(rows_, Seed::reshaped)});
     }
     found.physics = text("physics");
+    found.wind = wind_named_in(text("job"));
     std::istringstream lines(text("releases"));
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers(found.members);

@@ -24,12 +24,21 @@ Result<> add(const Job& job, std::span<const Track> tracks, LastRecords& found) 
 
 }  // namespace
 
+std::string wind_named_in(const std::string& job_text) {
+  try {
+    return toml::parse(job_text)["field"]["wind"][0].value_or("");
+  } catch (const toml::parse_error&) {
+    return {};
+  }
+}
+
 Result<LastRecords> last_records_of_job(const DoneJob& done, TrajectoryRange range) {
   const Job& job = *done.job;
   LastRecords found{.sources = job.seeding.sources(),
                     .physics = job.physics.source,
                     .z_positive = job.field.z_positive,
                     .calendar = job.field.calendar,
+                    .wind = job.field.variables.empty() ? "" : job.field.variables[0].name,
                     .rows_before = range.first,
                     .rows_after = job.trajectories() - range.end};
   for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});

@@ -21,6 +21,7 @@ struct LastRecords {
   std::vector<std::string> sources;  // the job's
   std::string physics;               // its source
   std::string z_positive, calendar;  // empty if it does not say
+  std::string wind;                  // the first component's name; empty for an export whose job named none
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;
@@ -44,6 +45,9 @@ double starting_value(T recorded) {
     if (static_cast<long double>(value) != static_cast<long double>(recorded)) return Seed::too_long;
   return value;
 }
+
+// The first in a job file's field.wind. Empty if it has none.
+std::string wind_named_in(const std::string& job_text);
 
 LastRecords last_records_of_export(const Origin& origin);
 Result<LastRecords> last_records_of_job(const DoneJob& done, TrajectoryRange range);

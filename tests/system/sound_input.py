@@ -336,6 +336,8 @@ REWRITES = {
     "xarray unpacked": by_xarray(lambda data: data.drop_encoding(), decode_times=False, decode_coords=False),
     "xarray flipped": by_xarray(north_first, decode_times=False),
 }
+# In these, what was missing has become a wind.
+UNSOUND = {(source, "ncpdq packed") for source in ("MOM", "utm", "nemo-3d", "pop-global")}
 
 
 def make(folder, source, rewrite="as written"):
@@ -350,6 +352,8 @@ def make(folder, source, rewrite="as written"):
 def digests_of(source):
     digests, first = {}, None
     for rewrite in REWRITES:
+        if (source, rewrite) in UNSOUND:
+            continue
         with tempfile.TemporaryDirectory() as folder:
             try:
                 run = Reference(make(Path(folder), source, rewrite))

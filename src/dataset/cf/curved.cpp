@@ -57,16 +57,19 @@ bool is_in_true_degrees(const Variable& variable, const Array& other) {
 // Longitudes that were regridded with the data are close to the new axis, but for a seam and where they are
 // blank.
 bool differs_from_axis(const Variable& variable, const Array& sheet, bool may_be_regridded) {
-  const auto axis = variable.values_of(*variable.coordinate(x)), own = variable.values_of(sheet);
+  constexpr std::uint64_t values_max = 1 << 25;  // as in a mesh
+  const auto axis = variable.values_of(*variable.coordinate(x));
+  const std::uint64_t count = values_in(sheet.shape());
+  if (!axis || axis->empty() || count == 0 || count > values_max) return !may_be_regridded;
+  const auto own = variable.box_of(sheet, {0, 0}, sheet.shape());
   // What cannot be read is not known to agree. Whoever reads the mesh then says what is wrong with it.
-  if (!own && (own.error().kind != Error::Kind::bad_input || !sheet.refusal.empty())) return true;
-  if (!axis || !own || axis->empty()) return !may_be_regridded;
+  if (!own) return true;
   const std::size_t stride = sheet.dimensions[1] == *variable.dimension(x) ? 1 : sheet.dimensions[1].length;
   const double cell = std::abs(axis->back() - axis->front()) / static_cast<double>(axis->size());
   std::size_t differing = 0;
   for (std::size_t i = 0; i < own->size(); ++i) {
     const double apart = std::abs(std::remainder((*own)[i] - (*axis)[i / stride % axis->size()], 360));
-    differing += (may_be_regridded ? apart > cell && (*own)[i] != 0 : apart > 1e-3) ? 1 : 0;
+    differing += (may_be_regridded ? apart > cell && (*own)[i] != 0 : !(apart <= 1e-3)) ? 1 : 0;
   }
   return differing > (may_be_regridded ? own->size() / 20 : 0);
 }

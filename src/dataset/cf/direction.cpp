@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "dataset/cf/producers.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
 
@@ -12,18 +13,6 @@ namespace tidewright::dataset::cf {
 namespace {
 
 using Producers = std::vector<Recognised>;
-
-// In lower case, each with a space on either side. A hyphen between letters parts words; any other is kept.
-std::string words_of(const std::string& description) {
-  std::string text = " " + boost::to_lower_copy(description, std::locale::classic()) + " ", words;
-  const auto is_letter = [&](std::size_t at) { return text[at] >= 'a' && text[at] <= 'z'; };
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    const bool parts = boost::is_any_of(" \t\r\n_,;:.=()[]\"'")(text[at]) ||
-                       (text[at] == '-' && is_letter(at - 1) && is_letter(at + 1));
-    if (!parts || !words.ends_with(' ')) words += parts ? ' ' : text[at];
-  }
-  return words;
-}
 
 struct Phrase {
   std::string words;
@@ -83,7 +72,6 @@ struct Statements {
                           : has_any_of("_" + meaning, {"_downward_"}) ? Said::down
                           : meaning == array.name                     ? Said::nothing
                                                                       : said_in(meaning));
-    const Words descriptions = {"long_name", "description", "comment"};
     for (const char* attribute : descriptions)
       if (array.text(attribute) != array.name) note(attribute, said_in(array.text(attribute)));
     // Nothing else is evidence, but nothing that speaks of a sign may be passed over.
@@ -92,7 +80,9 @@ struct Statements {
     };
     if (speaks(array.name)) note("name", Said::unknown);
     for (const auto& [name, attribute] : array.attributes)
-      if (!is_any_of(name, descriptions) && speaks(name + " " + attribute.text)) note(name, Said::unknown);
+      if (!is_any_of(name, {descriptions[0], descriptions[1], descriptions[2]}) &&
+          speaks(name + " " + attribute.text))
+        note(name, Said::unknown);
   }
 };
 
@@ -136,15 +126,24 @@ Direction of_vertical_speed(const Variable& variable, const Survey& found, const
   return {.doubt = fmt::format("it may be upward or downward, though \"{}\" is positive down", level.name)};
 }
 
+// By the first phrase that gives a sign, since "positive up, negative down" also has "up negative".
+bool is_said_to_be_positive_up(const std::string& description) {
+  const std::string words = words_of(description);
+  std::pair first{words.npos, Said::nothing};
+  for (const Phrase& phrase : phrases())
+    if (const std::size_t at = words.find(phrase.words);
+        at < first.first && has_any_of(phrase.words, {"positive", "negative"}))
+      first = {at, phrase.said};
+  return first.second == Said::up;
+}
+
 // It runs along its axis, even under a name such as "upward air velocity".
 Direction of_rate_of_pressure(const Array& array) {
-  const std::string description = words_of(array.text("long_name"));
-  const auto says_up = [&](const Phrase& phrase) {
-    return phrase.said == Said::up && has_any_of(phrase.words, {"positive"}) &&
-           description.find(phrase.words) != description.npos;
+  const auto says_up = [&](const char* attribute) {
+    return is_said_to_be_positive_up(array.text(attribute));
   };
   if (array.has("positive") ? has_any_of(array.text("positive"), {"up"})
-                            : std::ranges::any_of(phrases(), says_up))
+                            : std::ranges::any_of(descriptions, says_up))
     return {.doubt = "it is said to be positive upward, but a rate of pressure is positive downward"};
   return {"down", "its units, which are a rate of pressure"};
 }
@@ -219,8 +218,27 @@ bool may_be_of_a_map(const Variable& variable, const Survey& found) {
          !is_any_of(found.curved->mapping, {"", "latitude_longitude"});
 }
 
+// What is left in the file of a map whose axes do not run east and north. Null if nothing is.
+const Array* trace_of_a_map(const Variable& variable) {
+  const std::string own = variable.array().text("grid_mapping");
+  for (const Array& other : variable.container().arrays()) {
+    if (other.text("standard_name") == "projection_x_coordinate" && spans(other, variable.dimension(x)) &&
+        spans(other, variable.dimension(y)))
+      return &other;
+    const std::string kind = other.text("grid_mapping_name");
+    if ((own.empty() || other.name == own.substr(0, own.find(':'))) &&
+        !is_any_of(kind,
+                   {"", "latitude_longitude", "mercator", "lambert_cylindrical_equal_area", "healpix"}) &&
+        !(variable.request().ignore_projection && has_any_of(kind, {"rotated"})))
+      return &other;
+  }
+  return nullptr;
+}
+
 // Why a wind on longitudes and latitudes may still lie along the grid that it came from, if it may.
-std::string sign_of_another_grid(const Array& array, const std::string& toward, const Producers& producers) {
+std::string sign_of_another_grid(const Variable& variable, const std::string& toward,
+                                 const Producers& producers) {
+  const Array& array = variable.array();
   if (!is_any_of(toward, {"", "x", "y"})) return {};
   const auto tool = std::ranges::find_if(producers, [](auto& one) { return one->regrids_without_turning; });
   for (const Recognised& model : producers)
@@ -229,9 +247,29 @@ std::string sign_of_another_grid(const Array& array, const std::string& toward, 
           (model->is_always_curved ? along != Producer::Along::east_and_north
                                    : along == Producer::Along::grid && tool != producers.end()))
         return fmt::format("{} writes it along its own grid", model->name);
-  if (toward.empty() || tool == producers.end()) return {};
+  const Array* map = trace_of_a_map(variable);
+  if (toward.empty() || (tool == producers.end() && map == nullptr)) return {};
   return fmt::format("its standard_name says that it lay along a grid, which {} shows it to have left",
-                     tool->mark);
+                     tool != producers.end() ? tool->mark : fmt::format("\"{}\"", map->name));
+}
+
+// The description that goes against its lying along the grid, or against its not doing so. Models call
+// their own components zonal and meridional, so those words say nothing.
+std::string description_against(const Array& array, bool is_along_grid) {
+  for (const char* attribute : descriptions) {
+    const std::string words = words_of(array.text(attribute));
+    const bool says_turned = has_any_of(words, {" earth rotated ", " earth relative ", " earth coordinates ",
+                                                " to earth ", " to the earth ", " true east", " true north"});
+    const bool says_east = has_any_of(words, {" eastward", " northward", " geographic"});
+    const bool says_grid = has_any_of(words, {" grid relative ", " grid oriented ", " relative to grid ",
+                                              " relative to the grid ", " along the grid ", " along grid ",
+                                              " grid x ", " grid y ", " grid eastward", " grid northward"});
+    const bool names_an_axis = has_any_of(words, {" x ", " y ", " +x ", " +y "});
+    if (is_along_grid ? says_turned || (says_east && !says_grid && !names_an_axis)
+                      : says_grid && !says_turned)
+      return attribute;
+  }
+  return {};
 }
 
 Direction of_horizontal(const Variable& variable, const Survey& found, const Producers& producers) {
@@ -253,8 +291,13 @@ Direction of_horizontal(const Variable& variable, const Survey& found, const Pro
     return {.toward = direction.toward,
             .doubt = fmt::format("its standard_name goes against {} on whether it lies along the grid",
                                  usual.evidence)};
+  if (const std::string against = description_against(array, is_any_of(direction.toward, {"x", "y"}));
+      found.curved && !direction.toward.empty() && !against.empty())
+    return {.toward = direction.toward,
+            .doubt = fmt::format("its {} goes against {} on whether it lies along the grid", against,
+                                 direction.evidence)};
   if (!found.curved && has_any_of(found.axes[x].units, {"deg"}))
-    if (const std::string sign = sign_of_another_grid(array, direction.toward, producers); !sign.empty())
+    if (const std::string sign = sign_of_another_grid(variable, direction.toward, producers); !sign.empty())
       return {.toward = direction.toward, .doubt = sign, .is_regridded = true};
   if (found.rings && found.rings->nside > 0 && is_any_of(direction.toward, {"x", "y"}))
     return {.toward = direction.toward,

@@ -162,6 +162,12 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
     return other.refuse(fmt::format(
         "it is on the model's own levels and points in only one of this file and {}; supply all in one way",
         first.path));
+  if (!first.vertical_grid.empty() && !other.vertical_grid.empty() &&
+      first.vertical_grid != other.vertical_grid)
+    return other.refuse(
+        fmt::format("the levels disagree: its uuidOfVGrid is not that of \"{}\" in {}; supply the winds and "
+                    "the heights of one run",
+                    first.name, first.path));
   if (first.curved.has_value() != other.curved.has_value() ||
       (first.curved && !first.curved->has_the_points_of(*other.curved)))
     return other.refuse(
@@ -192,7 +198,11 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
       return other.refuse(fmt::format("the levels disagree: {}; give each file all the levels", both));
     return other.refuse(fmt::format("the grids disagree: {}; regrid the files to one grid", both));
   }
-  if (!is_scalar && first.lone_level && other.lone_level && !same_level(*first.lone_level, *other.lone_level))
+  return is_scalar ? Result<>() : check_same_lone_level(first, other);
+}
+
+Result<> check_same_lone_level(const Survey& first, const Survey& other) {
+  if (first.lone_level && other.lone_level && !same_level(*first.lone_level, *other.lone_level))
     return other.refuse(
         fmt::format("it is at {} {}, but \"{}\" in {} is at {} {}; join the levels in one file",
                     other.lone_level->points[0], other.lone_level->units, first.name, first.path,

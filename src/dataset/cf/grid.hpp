@@ -15,6 +15,9 @@ bool same_points(const Coordinate& a, const Coordinate& b);
 // direction too.
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar);
 
+// If each gives its only level as a single number.
+Result<> check_same_lone_level(const Survey& first, const Survey& other);
+
 // Variable::to_grid_units, for the wind along one axis, but for its direction.
 Result<double> wind_to_grid_units(const Survey& wind, int axis, const field::Description& field);
 

@@ -94,7 +94,10 @@ class Finder {
     const HalfLevels& table = variable_.request().half_levels;
     if (!terms.empty() && !terms.contains("ps") && !terms.contains("ap") && !terms.contains("p0"))
       throw Doubt{"its formula has no surface pressure, and levels of other kinds are not supported"};
-    if (!table.b.empty()) return between({table.ap, table.b});
+    if (!table.b.empty()) {
+      check_count_of_levels(table.b.size() - 1);
+      return between({table.ap, table.b});
+    }
     if (!terms.empty()) return by_terms(terms);
     if (const Values pv = grib_pv(); !pv.empty()) return by_grib(pv);
     if (level_.text("standard_name") == "air_pressure" && !variable_.request().levels_are_hybrid)
@@ -107,6 +110,27 @@ class Finder {
       return between({pressures_in(a), values_in(b)}, container_.find(b));
     }
     throw Doubt{"the file lacks their coefficients"};
+  }
+
+  // GRIB's count of coefficients outlasts the coefficients themselves.
+  void check_count_of_levels(std::size_t in_table) const {
+    std::vector<std::pair<std::string, double>> counts = {
+        {"pv", static_cast<double>(grib_pv().size()) / 2 - 1}};
+    for (const char* name : {"GRIB_NV", "NV"})
+      for (const double count : variable_.array().numbers(name)) counts.emplace_back(name, count / 2 - 1);
+    for (const auto& [a, b] : half_names)
+      if (const Values shares = shares_in(b);
+          !shares.empty() && std::ranges::min(shares) == 0 && std::ranges::max(shares) == 1)
+        counts.emplace_back(b, shares.size() - 1);
+    for (const auto& [name, count] : counts)
+      if (count == std::floor(count) && count >= std::ranges::max(labels_) && are_numbers_up_to(in_table) &&
+          count != static_cast<double>(in_table))
+        throw variable_
+            .refuse(fmt::format(
+                "its {0} shows that its model has {1} levels, but [field] half_levels is a table of {2}; "
+                "name the table of {1} levels",
+                name, count, in_table))
+            .value();
   }
 
   Hybrid by_terms(const Terms& terms) const {
@@ -379,6 +403,20 @@ class Finder {
     // Labels that are nominal pressures, or shares of one, tell which way up the levels are.
     const bool are_nominal =
         to_pascals_ || std::ranges::any_of(labels_, [](double n) { return n != std::floor(n); });
+    const Array* edges = source ? container_.find(source->dimensions.back().name) : nullptr;
+    const Values around =
+        edges && to_pascals_ && unit_of(*edges) == to_pascals_ ? values_in(edges->name) : Values();
+    // As many layers as levels may still be others, if the two were cut apart.
+    const bool are_others = source && around.size() == halves.size() &&
+                            (std::ranges::min(labels_) < std::ranges::min(around) ||
+                             std::ranges::max(labels_) > std::ranges::max(around));
+    if (are_others)
+      throw variable_
+          .refuse(fmt::format(
+              R"(its levels along "{}" are not all between the half levels along "{}"; cut both at the same )"
+              "place, with one more half level at the end",
+              level_.name, source->dimensions.back().name))
+          .value();
     if (are_nominal && halves.size() == count + 1) {
       // GEOS-Chem's shares of a pressure say "up" too, though they fall that way.
       if (!to_pascals_ && has_any_of(level_.text("positive"), {"up"}) && std::ranges::max(labels_) > 1.01)
@@ -387,15 +425,43 @@ class Finder {
       for (std::size_t k = 0; k < count; ++k) layers.push_back(opposed ? count - 1 - k : k);
       return layers;
     }
-    const Array* edges = source ? container_.find(source->dimensions.back().name) : nullptr;
-    const Values around =
-        edges && to_pascals_ && unit_of(*edges) == to_pascals_ ? values_in(edges->name) : Values();
     for (const double label : labels_)
       for (std::size_t k = 0; k + 1 < around.size() && around.size() == halves.size(); ++k)
         if ((around[k] - label) * (around[k + 1] - label) < 0) layers.push_back(k);
     if (layers.size() == count) return layers;
     throw Doubt{fmt::format("its {} levels cannot be placed among the {} half levels; number them from 1",
                             count, halves.size())};
+  }
+
+  // CMIP labels a level ap / p0 + b. CDO selects among the labels, and keeps the first rows of the
+  // coefficients, so in its files they may be a single level apart.
+  void check_rows_follow_labels(const Hybrid& hybrid) const {
+    const auto [least, most] = std::ranges::minmax(labels_);
+    const bool are_shares = !to_pascals_ && least >= 0 && most <= 1.01;
+    const bool is_of_cdo =
+        std::ranges::any_of(producers_of(container_, variable_.array()),
+                            [](const Recognised& one) { return one->misplaces_coefficients; });
+    if (!are_shares && !(is_of_cdo && to_pascals_)) return;
+    const Values pressures = hybrid.pressures();
+    std::size_t misfits = 0, last = 0;
+    bool is_far = false;
+    for (std::size_t k = 0; k < labels_.size(); ++k) {
+      const double share = std::abs(labels_[k]) * (are_shares ? 1 : to_pascals_.value_or(1) / 1e5);
+      const double off =
+          std::min({std::abs(share - hybrid.b[k]), std::abs(share - hybrid.b[k] - hybrid.ap[k] / 1e5),
+                    std::abs(share - pressures[k] / standard_ground), std::abs(share - pressures[k] / 1e5)});
+      const double layer = std::abs(pressures[k] - pressures[k == 0 ? 1 : k - 1]) / standard_ground;
+      if (off > 0.6 * layer) ++misfits, last = k;
+      is_far |= off > std::max(0.6 * layer, 0.1 * share + 0.015);
+    }
+    if (!is_far && !(is_of_cdo && 2 * misfits >= labels_.size())) return;
+    throw variable_
+        .refuse(fmt::format(
+            R"(the coefficients put the level labelled {:.6g} along "{}" at {:.6g} Pa, so they are those of )"
+            "other levels, as after `cdo sellevidx` or `sellevel`; use the file with all levels, or cut it "
+            "with `ncks -d` or xarray",
+            labels_[last], level_.name, pressures[last]))
+        .value();
   }
 
   void check(const Hybrid& hybrid) const {
@@ -416,6 +482,7 @@ class Finder {
                               "level_one, or if they are wrong, name a table in [field] half_levels",
                               level_.name))
           .value();
+    check_rows_follow_labels(hybrid);
     // A nominal pressure is only roughly ours, and high up some models define it otherwise.
     for (std::size_t k = 0; to_pascals_ && k < labels_.size(); ++k) {
       const double nominal = std::abs(labels_[k]) * *to_pascals_;

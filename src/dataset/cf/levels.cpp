@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "dataset/cf/producers.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
 #include "field/ruler.hpp"
@@ -198,7 +199,11 @@ void find_direction(const Variable& variable, Survey& found) {
   if (!way_of(names).empty()) return decide(way_of(names), "its name");
   if (is_below_zero) return decide("up", "its values, which are below 0");
   const std::string medium = variable.array().text("standard_name");
-  const bool is_of_sea = has_any_of(medium, {"sea_water"}) || has_any_of(names, {"depth"});
+  const bool is_of_sea =
+      has_any_of(medium, {"sea_water"}) || has_any_of(names, {"depth"}) ||
+      !description_with(level, {" depth", " below ", " beneath ", " under ", " down"}).empty() ||
+      (!has_any_of(medium, {"_wind", "air_"}) &&
+       !description_with(variable.array(), {" water ", " seawater ", " ocean", " current"}).empty());
   if (!is_of_sea && has_any_of(medium, {"_wind", "air_"}))
     return decide("up", fmt::format("the standard_name of \"{}\"", variable.array().name));
   axis.positive = has_any_of(names, {"depth"}) ? "down" : "up";
@@ -255,6 +260,14 @@ bool take_by_heights(const Variable& variable, Survey& found) {
   }
   axis = {along->name, "m", axis.points, "up"};
   found.needs_heights = true;
+  const Array file{.attributes = variable.container().attributes()};
+  for (std::string name : {file.text("uuidOfVGrid"), variable.array().text("uuidOfVGrid"),
+                           variable.array().text("GRIB_uuidOfVGrid")}) {
+    std::erase(name, '-');
+    if (name.find_first_not_of('0') != name.npos) found.vertical_grid = boost::to_lower_copy(name);
+  }
+  found.may_have_merged_levels =
+      has_any_of(file.text("history"), {"sellev", ",level=", ",levidx=", ",levrange="});
   return true;
 }
 

@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "dataset/cf/units.hpp"
+
 namespace tidewright::dataset::cf {
 namespace {
 
@@ -131,6 +133,33 @@ Result<std::string> projection_of(const Array& mapping, double metres) {
       text += fmt::format(" +{}={}", key, offset[0] * metres);
   if (shape_of_earth(mapping).empty()) return lacks("earth_radius or semi_major_axis");
   return text + shape_of_earth(mapping) + words_for(mapping, {"pm", "longitude_of_prime_meridian"});
+}
+
+Result<> refuse_unnamed_map(const Variable& variable) {
+  const Array* along_x = variable.coordinate(x);
+  if (!along_x || !conversion(variable.units_of(*along_x), "m") || variable.request().ignore_projection)
+    return {};
+  const auto hear = [&](const std::map<std::string, Attribute>& attributes,
+                        const std::string& holder) -> Result<> {
+    for (const auto& [name, attribute] : attributes) {
+      const std::string& text = attribute.text;
+      if (is_any_of(name, {"history"}) || name.starts_with("geospatial_") ||
+          !has_any_of(text, {"+proj=", "projcs[", "projcrs[", "epsg:"}) ||
+          has_any_of(text, {"+proj=longlat", "+proj=latlong", "epsg:4326"}))
+        continue;
+      const bool fits_a_line = text.size() < 300 && text.find_first_of("\"\\\n") == text.npos;
+      return variable.refuse(fmt::format(
+          R"(the {} of {} gives a map projection, but no grid_mapping says that it is on that map; if it is, {}, and give )"
+          R"(seeds in degrees. To take it as flat, with the winds along its axes, set [field] projection = "ignore")",
+          name, holder,
+          fits_a_line ? fmt::format(R"(set [field] projection = "{}")", text)
+                      : "copy that to [field] projection"));
+    }
+    return {};
+  };
+  for (const Array& other : variable.container().arrays())
+    TW_TRY(hear(other.attributes, fmt::format("\"{}\"", other.name)));
+  return hear(variable.container().attributes(), "the file");
 }
 
 }  // namespace tidewright::dataset::cf

@@ -2,11 +2,14 @@
 #pragma once
 
 #include "base/result.hpp"
-#include "dataset/array.hpp"
+#include "dataset/cf/variable.hpp"
 
 namespace tidewright::dataset::cf {
 
 // A PROJ string or WKT. `metres` is what a unit of the map's axes amounts to. The error says what is lacking.
 Result<std::string> projection_of(const Array& mapping, double metres);
+
+// For a variable that would be traced as flat. Refuses it if anything in its file gives a projection.
+Result<> refuse_unnamed_map(const Variable& variable);
 
 }  // namespace tidewright::dataset::cf

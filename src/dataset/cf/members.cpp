@@ -23,6 +23,15 @@ Result<std::vector<std::string>> read_labels(const Variable& variable, const Dim
   return {};
 }
 
+std::string attribute_with_a_member(const Variable& variable) {
+  for (const auto* attributes : {&variable.array().attributes, &variable.container().attributes()})
+    for (const auto& [name, attribute] : *attributes)
+      if (is_any_of(name, {"grib_perturbationnumber", "perturbationnumber", "grib_number", "realization",
+                           "realization_index", "variant_label", "ensemble_member", "member_id"}))
+        return name;
+  return {};
+}
+
 }  // namespace
 
 Result<Members> read_members(const Variable& variable) {
@@ -37,7 +46,9 @@ Result<Members> read_members(const Variable& variable) {
   const auto is_label = [&](const Array* other) {
     return other->type == Type::other && variable.role_of(*other) == member;
   };
-  if (!along) return Members{.is_selected = std::ranges::any_of(variable.attached(), is_label)};
+  if (!along)
+    return Members{.is_selected = std::ranges::any_of(variable.attached(), is_label),
+                   .named_in = attribute_with_a_member(variable)};
   Result<std::vector<std::string>> labels = read_labels(variable, *along);
   TW_TRY(labels);
   std::vector<double> places(along->length > 1 ? along->length : labels->size());

@@ -13,6 +13,7 @@ struct Members {
   std::vector<double> numbers;  // in the file's order; places unless they are numbered; empty if it has none
   std::vector<std::string> labels;
   bool is_selected = false;  // it has no members, but a label shows that it was one
+  std::string named_in;      // an attribute that shows the same
 };
 
 Result<Members> read_members(const Variable& variable);

@@ -41,6 +41,20 @@ Result<Attribute> numbers_in(const Array& array, const std::string& name) {
   return attribute;
 }
 
+// CF's, and other spellings if they give a number that can be nothing else.
+std::vector<std::string> names_of_marks(const Array& array) {
+  std::vector<std::string> names = {"_FillValue", "missing_value", stored_fill};
+  for (const auto& [name, attribute] : array.attributes) {
+    if (attribute.numbers.size() != 1 || std::ranges::count(names, name) > 0) continue;
+    const double number = attribute.numbers[0];
+    if (std::isnan(number) || (number > -99 && !looks_like_a_mark(number))) continue;
+    const std::string letters = boost::erase_all_copy(boost::to_lower_copy(name), "_");
+    for (const char* known : {"fillvalue", "missingvalue", "missing", "nodata", "nodatavalue", "badvalue"})
+      if (letters == known) names.push_back(name);
+  }
+  return names;
+}
+
 // Whether all these floats lie in [least, most], and none is `fill` or `other_fill`.
 [[gnu::target_clones("avx2", "default")]] bool all_valid(const float* values, float least, float most,
                                                          float fill, float other_fill) {
@@ -104,29 +118,37 @@ Result<> Packing::read_missing(const Array& array) {
   // saves the file again with a fill value of its own.
   if ((is_real(type_) || !array.has("_FillValue")) && size_of(type_) > 1 && !sign_differs_)
     missing_ = {default_fill(type_)};
-  for (const char* name : {"_FillValue", "missing_value", stored_fill}) {
+  const auto add = [&](double stored) {
+    if (std::ranges::count(missing_, stored) == 0) missing_.push_back(stored);
+  };
+  for (const std::string& name : names_of_marks(array)) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
     missing_is_float_ |= type_ == Type::f64 && attribute->type == Type::f32;
     for (const double given : attribute->numbers) {
       const double value = in_own_type(given);
-      const bool can_be_stored = with_type(type_, [&]<class Raw>(Raw) {
-        return value == std::round(value) &&
-               value >= static_cast<double>(std::numeric_limits<Raw>::lowest()) &&
-               value <= static_cast<double>(std::numeric_limits<Raw>::max());
-      });
-      // If not, it is given as unpacked.
-      const bool is_unpacked = !is_real(type_) && !can_be_stored && (scale_ != 1 || offset_ != 0);
-      const double stored = is_unpacked ? std::round((given - offset_) / scale_) : value;
-      if (std::ranges::count(missing_, stored) == 0) missing_.push_back(stored);
+      const bool is_unpacked = !is_real(type_) && !can_store(value) && (scale_ != 1 || offset_ != 0);
+      add(is_unpacked ? std::round((given - offset_) / scale_) : value);
+      // Fortran rounds the literal 1e20 to a float, even on its way into a double.
+      if (type_ == Type::f64 && std::abs(given) <= std::numeric_limits<float>::max() &&
+          (given <= -99 || looks_like_a_mark(given)))
+        add(static_cast<float>(given));
     }
   }
+  doubt_fill_value(array);
   return {};
+}
+
+bool Packing::can_store(double value) const {
+  return with_type(type_, [&]<class Raw>(Raw) {
+    return value == std::round(value) && value >= static_cast<double>(std::numeric_limits<Raw>::lowest()) &&
+           value <= static_cast<double>(std::numeric_limits<Raw>::max());
+  });
 }
 
 Result<> Packing::read_range(const Array& array) {
   valid_min_ = -infinity, valid_max_ = infinity;
-  bool as_reals = false;
+  Type given_as = Type::other;
   for (const std::string name : {"valid_min", "valid_max", "valid_range"}) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
@@ -134,16 +156,26 @@ Result<> Packing::read_range(const Array& array) {
     if (numbers.empty()) continue;
     if (numbers.size() != (name == "valid_range" ? 2 : 1))
       return not_numbers(name, name == "valid_range" ? "two numbers" : "one number");
-    as_reals = is_real(attribute->type);
-    const auto bound = [&](double number) { return as_reals ? number : in_own_type(number); };
+    given_as = attribute->type;
+    const auto bound = [&](double number) { return is_real(given_as) ? number : in_own_type(number); };
     if (name != "valid_max" && !std::isnan(numbers.front())) valid_min_ = bound(numbers.front());
     if (name != "valid_min" && !std::isnan(numbers.back())) valid_max_ = bound(numbers.back());
   }
   if (valid_min_ > valid_max_) return not_numbers("valid range", "in order");
-  if (as_reals && !is_real(type_) && scale_ != 0) {  // older files give the range of the unpacked values
-    const double a = (valid_min_ - offset_) / scale_, b = (valid_max_ - offset_) / scale_;
-    valid_min_ = std::round(std::min(a, b)), valid_max_ = std::round(std::max(a, b));
-  }
+  const auto packed = [&](double least, double most) {
+    const double a = (least - offset_) / scale_, b = (most - offset_) / scale_;
+    return is_real(type_) ? std::pair(std::min(a, b), std::max(a, b))
+                          : std::pair(std::round(std::min(a, b)), std::round(std::max(a, b)));
+  };
+  if (scale_ == 0 || given_as == Type::other) return {};
+  // Older files give the range of the unpacked values.
+  if (is_real(given_as) && !is_real(type_)) std::tie(valid_min_, valid_max_) = packed(valid_min_, valid_max_);
+  // NOAA gives both. Only this one stays true when a tool unpacks the values, or packs them anew.
+  if (const std::vector<double> unpacked = array.numbers("unpacked_valid_range");
+      !is_real(given_as) && unpacked.size() == 2 && unpacked[0] < unpacked[1])
+    std::tie(valid_min_, valid_max_) = packed(unpacked[0], unpacked[1]);
+  else
+    doubt_range(given_as);
   return {};
 }
 

@@ -15,6 +15,9 @@ class Packing {
 
   // Whatever is missing or infinite becomes one and the same NaN. Values of 4 bytes may be unpacked in place.
   void unpack(const std::byte* raw, std::size_t count, float* to) const;
+  // These refuse stored values which show that the attributes are no longer true of them. In vetting.cpp.
+  Result<> vet_marks(const std::byte* raw, std::size_t count) const;
+  Result<> vet_range(const std::byte* raw, std::size_t count) const;
   // For a coordinate, which needs doubles. `stored` is as the array's own type has it.
   double unpack(double stored) const;
   // Whether the stored type can about hold the valid range.
@@ -30,6 +33,9 @@ class Packing {
   Result<> read_missing(const Array& array);
   Result<> read_range(const Array& array);
   double in_own_type(double stored) const;
+  bool can_store(double value) const;
+  void doubt_fill_value(const Array& array);
+  void doubt_range(Type given_as);
   template <class Raw>
   void unpack_as(const std::byte* raw, std::size_t count, float* to) const;
 
@@ -38,7 +44,10 @@ class Packing {
   double scale_ = 1, offset_ = 0;
   std::vector<double> missing_;  // these three are in packed units
   double valid_min_ = 0, valid_max_ = 0;
-  bool missing_is_float_ = false;  // in an array of doubles, so it matches whatever rounds to it
+  bool missing_is_float_ = false;          // in an array of doubles, so it matches whatever rounds to it
+  std::optional<std::int64_t> lost_mark_;  // what a fill value that cannot be stored may have become
+  // The valid range may be that of packed values, or only the extremes of some other values.
+  enum class RangeDoubt { none, packed, extremes } range_doubt_ = RangeDoubt::none;
 };
 
 }  // namespace tidewright::dataset::cf

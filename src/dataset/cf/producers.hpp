@@ -33,7 +33,7 @@ struct Producer {
   // The variables that give the heights of its model levels.
   struct Heights {
     Names of_faces = {}, of_middles = {}, of_terrain = {};
-    Names witnesses = {};     // which show whether faces and centres were cut alike
+    Names witnesses = {};     // which show whether it was cut, turned or masked rightly
     bool are_added = false;   // those of the faces are terms, and no alternatives
     bool are_steady = false;  // even if they are written with a time
     double gravity = 9.80665;
@@ -55,8 +55,10 @@ struct Producer {
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;
-  Names nominal_axes = {};         // longitudes that may be true nowhere
-  Names nominal_axes_in_cap = {};  // those that are true south of a tripolar grid's cap
+  bool dates_means_by_their_end = false;
+  Names nominal_axes = {};              // longitudes that may be true nowhere
+  Names nominal_axes_in_cap = {};       // those that are true south of a tripolar grid's cap
+  bool misplaces_coefficients = false;  // of hybrid levels, when it selects some
   bool regrids_without_turning = false;
   bool calls_any_wind_eastward = false;  // even one that lies along a map's axes
 };

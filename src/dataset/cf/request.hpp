@@ -31,6 +31,7 @@ struct Request {
   std::optional<field::Date> start, end;     // in either order; without a start, the run begins with the data
   field::Format format = field::Format::netcdf;
   bool ignore_projection = false;
+  bool uneven_axes = false;                   // a lone wide cell is no gap
   bool levels_as_labelled = false;            // they are pressures or heights, whatever hints at hybrid ones
   bool levels_are_hybrid = false;             // whether or not anything hints at that
   HalfLevels half_levels;                     // if not empty, overrules the files

@@ -60,13 +60,26 @@ double number_in(const Attribute& attribute) {
   return stop == end && error == std::errc() ? static_cast<double>(number) : NAN;
 }
 
+bool is_level(const Array& witness, const std::string& attribute) {
+  return is_any_of(attribute, {"refinement_level", "healpix_level", "healpix_zoom"}) ||
+         (attribute == "level" && witness.has("grid_name"));
+}
+
+bool is_nside(const std::string& attribute) {
+  return is_any_of(attribute, {"healpix_nside", "nside", "grib_nside"});
+}
+
+bool gives_size(const Array* witness) {
+  return std::ranges::any_of(witness->attributes, [&](const auto& each) {
+    return is_level(*witness, each.first) || is_nside(each.first);
+  });
+}
+
 Result<> check_size(const Variable& variable, const Array& witness) {
   const Dimension& cells = *variable.dimension(x);
   for (const auto& [name, attribute] : witness.attributes) {
-    const bool is_level = is_any_of(name, {"refinement_level", "healpix_level", "healpix_zoom"}) ||
-                          (name == "level" && witness.has("grid_name"));
-    if (!is_level && !is_any_of(name, {"healpix_nside", "nside", "grib_nside"})) continue;
-    const double nside = is_level ? std::exp2(number_in(attribute)) : number_in(attribute);
+    if (!is_level(witness, name) && !is_nside(name)) continue;
+    const double nside = is_level(witness, name) ? std::exp2(number_in(attribute)) : number_in(attribute);
     if (12 * nside * nside != static_cast<double>(cells.length))
       return variable.refuse(fmt::format(
           "it has {} values along \"{}\", but by the {} of \"{}\" its HEALPix grid has {} cells. A region of "
@@ -125,6 +138,7 @@ Result<Order> order_of(const Variable& variable, const std::vector<const Array*>
         stated.push_back({!is_any_of(attribute.text, {"ring"}), "the attribute " + name});
   };
   hear(variable.array().attributes);
+  hear(variable.container().attributes());
   for (const Array* witness : witnesses) hear(witness->attributes);
   if (const auto other = std::ranges::find(stated, !stated[0].is_nested, &Order::is_nested);
       other != stated.end())
@@ -142,6 +156,12 @@ Result<> read_healpix(const Variable& variable, Survey& found) {
   for (const Array* witness : witnesses) {
     TW_TRY(check_size(variable, *witness));
     TW_TRY(check_sphere(variable, *witness));
+  }
+  // With nothing else to go by, a size counts wherever it is written.
+  if (std::ranges::none_of(witnesses, gives_size)) {
+    for (const Array* other : variable.attached()) TW_TRY(check_size(variable, *other));
+    TW_TRY(check_size(variable, variable.array()));
+    TW_TRY(check_size(variable, {.name = variable.path(), .attributes = variable.container().attributes()}));
   }
   if (variable.request().along_grid == true)
     return variable.refuse(

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "dataset/cf/levels.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/rings.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/variable.hpp"
@@ -32,11 +33,12 @@ bool names_levels(const std::string& name) {
 }
 
 Role role_by_name(const std::string& name) {
-  if (boost::istarts_with(name, "lon") ||
-      is_any_of(name, {"x", "xc", "xt", "nx", "east", "easting", "west_east", "west_east_stag"}))
+  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "xlon", "xlong", "rlon",
+                                                           "east", "easting", "west_east", "west_east_stag"}))
     return x;
   if (boost::istarts_with(name, "lat") ||
-      is_any_of(name, {"y", "yc", "yt", "ny", "north", "northing", "south_north", "south_north_stag"}))
+      is_any_of(name, {"y", "yc", "yt", "ny", "xlat", "ylat", "rlat", "north", "northing", "south_north",
+                       "south_north_stag"}))
     return y;
   if (names_levels(name)) return z;
   if (names_members(name)) return member;
@@ -50,9 +52,47 @@ bool are_x_and_y(const std::string& a, const std::string& b) {
          std::equal(in_a + 1, a.end(), in_b + 1, b.end());
 }
 
+// What says that the coordinate which was taken for x is a latitude, or that for y a longitude.
+std::string sign_against(const Variable& variable, const Array& coordinate, Role role) {
+  const char *ours = role == x ? "longitude" : "latitude", *other = role == x ? "latitude" : "longitude";
+  const std::string units = variable.units_of(coordinate);
+  if (!has_any_of(units, {"deg"})) return {};
+  if (role == x ? has_any_of(units, {"north"}) : is_longitude_unit(units)) return "units";
+  if (variable.request().units.contains(coordinate.name) && has_any_of(units, {"east", "north"})) return {};
+  if (has_any_of(coordinate.text("standard_name"), {other})) return "standard_name";
+  if (boost::istarts_with(coordinate.name, std::string_view(other, 3))) return "name";
+  return description_with(coordinate, {ours}).empty() ? description_with(coordinate, {other}) : "";
+}
+
+Result<> check_not_swapped(const Variable& variable) {
+  for (const Role role : {x, y}) {
+    const Array *coordinate = variable.coordinate(role), *other = variable.coordinate(role == x ? y : x);
+    const std::string sign = coordinate && other ? sign_against(variable, *coordinate, role) : "";
+    if (sign.empty()) continue;
+    return variable.refuse(fmt::format(
+        R"("{}" would be its {}, but is a {} by its {}; correct its attributes, or say which is which under )"
+        R"([field.units], such as {} = "degrees_east", {} = "degrees_north")",
+        coordinate->name, role == x ? "x" : "y", role == x ? "latitude" : "longitude", sign,
+        variable.coordinate(y)->name, variable.coordinate(x)->name));
+  }
+  return {};
+}
+
+// The only array along just that dimension which is in degrees east or north, if there is one.
+const Array* degrees_along(const Variable& variable, const Dimension& dimension) {
+  const auto is_it = [&](const Array& other) {
+    if (other.type == Type::other || other.dimensions != std::vector{dimension}) return false;
+    const std::string units = variable.units_of(other);
+    return has_any_of(units, {"deg"}) && (is_longitude_unit(units) || has_any_of(units, {"north", "_n"}));
+  };
+  const std::vector<Array>& all = variable.container().arrays();
+  return std::ranges::count_if(all, is_it) == 1 ? &*std::ranges::find_if(all, is_it) : nullptr;
+}
+
 }  // namespace
 
-// The array of its name. But xarray leaves a bare count there, or nothing, and the levels beside it.
+// The array of its name. But xarray leaves a bare count there, or nothing, and the levels or degrees beside
+// it.
 const Array* Variable::coordinate_of(const Dimension& dimension) const {
   const auto rank_of = [&](const Array& other) {
     const bool is_own = other.name == dimension.name;
@@ -72,6 +112,10 @@ const Array* Variable::coordinate_of(const Dimension& dimension) const {
                                                                        : other->name == dimension.name))
       found = other;
   }
+  const Role named = role_by_name(dimension.name);
+  if (!topology_ && (named <= y || named == unknown) &&
+      (found == nullptr || is_any_of(units_of(*found), {"", "1"})))
+    if (const Array* degrees = degrees_along(*this, dimension)) return degrees;
   return found;
 }
 
@@ -126,7 +170,7 @@ Result<> Variable::find_roles(std::optional<int> cells) {
   if (!cells && (dimensions_[x] < 0 || dimensions_[y] < 0))
     return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid" +
                   hint_at_rings(*this));
-  return {};
+  return check_not_swapped(*this);
 }
 
 // They come last first. CF's order is time, z, y, x, but a place in it is no evidence of levels.

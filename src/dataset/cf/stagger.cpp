@@ -48,29 +48,6 @@ Result<bool> begin_together(const Variable& variable, const std::string& ending,
   return true;
 }
 
-// COSALPHA is the eastward part of x. Reversing both rows and columns would mirror nothing, but turn the
-// winds.
-Result<bool> is_turned_round(const Variable& variable) {
-  const Array *given = variable.container().find("COSALPHA"),
-              *longitudes = variable.container().find("XLONG");
-  if (given == nullptr || longitudes == nullptr || given->type == Type::other || !given->refusal.empty() ||
-      given->dimensions != longitudes->dimensions)
-    return false;
-  const auto first = points_at(variable, "", "west_east", 0),
-             second = points_at(variable, "", "west_east", 1);
-  for (const auto* points : {&first, &second}) TW_TRY(*points);
-  if (second->empty()) return false;
-  const auto along = std::ranges::find(given->dimensions, "west_east", &Dimension::name);
-  std::vector<double> cosines;
-  TW_TRY(variable.add_samples(*given, cosines, static_cast<int>(along - given->dimensions.begin())));
-  for (std::size_t n = 0; n < std::min({first->size(), second->size(), cosines.size()}); ++n) {
-    const Point &a = (*first)[n], &b = (*second)[n];
-    const double eastward = (a[0] * b[1] - a[1] * b[0]) / std::hypot(a[0], a[1]) / apart(a, b);
-    if (eastward * cosines[n] < -0.3) return true;
-  }
-  return false;
-}
-
 // ZNU and ZNW are the eta of the full and the half levels. Any even cut shows in the first layer.
 Result<bool> have_the_same_layers(const Variable& variable) {
   std::array<std::vector<double>, 2> etas;
@@ -128,12 +105,6 @@ Result<std::optional<Stagger>> find_stagger(const Variable& variable) {
     return variable.refuse(fmt::format(
         R"(its faces are not those of the file's cells; cut "{0}_stag" where "{0}" is cut, with one more at its end, and skip none)",
         along->name));
-  const Result<bool> is_turned = across == x ? is_turned_round(variable) : false;
-  TW_TRY(is_turned);
-  if (*is_turned)
-    return variable.refuse(
-        "COSALPHA shows that its columns are reversed; put the files' columns and rows back in the model's "
-        "own order");
   centred.attributes.erase("stagger");
   centred.attributes["coordinates"] =
       Attribute::of(boost::replace_all_copy(array.text("coordinates"), ending, ""));

@@ -9,6 +9,7 @@
 
 #include "dataset/cf/ground.hpp"
 #include "dataset/cf/levels.hpp"
+#include "dataset/cf/mapping.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/stagger.hpp"
 #include "dataset/cf/units.hpp"
@@ -129,6 +130,7 @@ Result<Survey> survey(Variable variable) {
     return result.map([&](auto& value) { in = std::move(value); });
   };
   if (!cells) TW_TRY(keep(find_curved(variable), found.curved));
+  if (!cells && !found.curved) TW_TRY(refuse_unnamed_map(variable));
   for (const Role role : {x, y, z})
     TW_TRY(keep(read_axis(variable, variable.coordinate(role)), found.axes[role]));
   if (cells) TW_TRY(read_rings(variable, found));

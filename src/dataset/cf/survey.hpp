@@ -24,14 +24,16 @@ struct Survey {
   std::string units;  // may be empty
   Direction direction;
   std::array<Coordinate, 3> axes;
-  std::optional<Coordinate> lone_level;         // a level that is given as a single number, with no dimension
-  std::optional<double> height_apart;           // as in field::Vertical
-  std::optional<Hybrid> hybrid;                 // then z's points are its pressures()
-  bool needs_heights = false;                   // for each point. Then z's points only label its levels
-  const Producer* levels_producer = nullptr;    // whose own model levels those are, if that is known
-  bool levels_cross_the_ground = false;         // those labels are pressures, heights or temperatures
-  bool is_above_the_ground = false;             // it says so, if it is a height
-  bool is_depth = false;                        // likewise
+  std::optional<Coordinate> lone_level;       // a level that is given as a single number, with no dimension
+  std::optional<double> height_apart;         // as in field::Vertical
+  std::optional<Hybrid> hybrid;               // then z's points are its pressures()
+  bool needs_heights = false;                 // for each point. Then z's points only label its levels
+  const Producer* levels_producer = nullptr;  // whose own model levels those are, if that is known
+  std::string vertical_grid;                  // ICON's name for the set-up of those levels
+  bool may_have_merged_levels = false;   // CDO makes one dimension of two that it has cut to the same numbers
+  bool levels_cross_the_ground = false;  // those labels are pressures, heights or temperatures
+  bool is_above_the_ground = false;      // it says so, if it is a height
+  bool is_depth = false;                 // likewise
   std::optional<std::uint8_t> on_faces_across;  // x or y. Then all else here is said of the centres
   std::string doubt_of_z;                       // a refusal, should anything depend on which way z runs
   bool is_z_only_named = false;                 // it is called z, which people call depths too

@@ -7,6 +7,7 @@
 #include <cfloat>
 #include <cmath>
 
+#include "dataset/cf/producers.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -16,12 +17,15 @@ using field::Calendar;
 
 constexpr double seconds_max = 1e14;  // either side of 1970
 
-bool is_start(const Array& coordinate) {
-  const std::string meaning = coordinate.text("standard_name");
-  if (!meaning.empty()) return meaning == "forecast_reference_time";
+bool is_called_a_start(const Array& coordinate) {
   return has_any_of(coordinate.name,
                     {"reftime", "ref_time", "reference_time", "init_time", "initial_time"}) ||
          has_any_of(coordinate.text("long_name"), {"reference time", "initial time", "initialization time"});
+}
+
+bool is_start(const Array& coordinate) {
+  const std::string meaning = coordinate.text("standard_name");
+  return meaning.empty() ? is_called_a_start(coordinate) : meaning == "forecast_reference_time";
 }
 
 bool is_surely_valid_time(const Array& coordinate) {
@@ -213,7 +217,14 @@ Result<std::vector<double>> seconds_in(const Variable& variable, const Array& co
                       value, variable.units_of(coordinate), coordinate.name));
     const double slack =
         std::abs(value * unit_s) * (coordinate.type == Type::f32 ? FLT_EPSILON : 4 * DBL_EPSILON);
+    const auto stored = static_cast<float>(value);
     value = std::abs(seconds - whole) <= std::max(slack, 1e-4) ? whole : seconds;
+    // Of all the times that give this float, a round one was meant.
+    for (const double round_s : {60, 300, 3600})
+      if (const double meant = round_s * std::round(seconds / round_s);
+          coordinate.type == Type::f32 && round_s > 2 * slack &&
+          static_cast<float>((meant - epoch) / unit_s) == stored)
+        value = meant;
   }
   return values;
 }
@@ -242,15 +253,35 @@ std::optional<double> unit_s_of(const std::string& units) {
       boost::trim_copy(std::string(units.begin(), boost::ifind_first(units, " since ").begin())), "s");
 }
 
-Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
-  const std::string& given = variable.request().calendar;
-  const std::string name = given.empty() ? coordinate.text("calendar") : given;
-  const auto calendar = name.empty() ? Calendar::standard : field::calendar_named(name);
-  if (!calendar || (given.empty() && coordinate.has("month_lengths")))
-    return variable.refuse(fmt::format(
-        "\"{}\" is not a CF calendar; set [field] calendar to \"standard\", \"noleap\" or \"360_day\"",
-        name));
+// The two Gregorian calendars count the same seconds since 1970.
+Calendar counted(Calendar c) { return c == Calendar::proleptic_gregorian ? Calendar::standard : c; }
 
+// The job's key, or else any attribute that names one: CF's, or such as GFDL's calendar_type.
+Result<Calendar> read_calendar(const Variable& variable, const Array& coordinate) {
+  const std::string& given = variable.request().calendar;
+  std::string name = given.empty() ? coordinate.text("calendar") : given;
+  for (const auto& [attribute, other] : coordinate.attributes) {
+    if (!given.empty() || !is_any_of(attribute, {"calendar", "calendar_type", "time_calendar"})) continue;
+    if (name.empty()) name = other.text;
+    const auto first = field::calendar_named(name), second = field::calendar_named(other.text);
+    if (first && second && counted(*first) != counted(*second))
+      return variable.refuse(fmt::format(
+          R"("{}" has two calendars, one of them in its {}; set [field] calendar = "{}" or [field] calendar = "{}")",
+          coordinate.name, attribute, name_of(*first), name_of(*second)));
+  }
+  const auto& of_file = variable.container().attributes();
+  if (name.empty() && of_file.contains("calendar")) name = of_file.at("calendar").text;
+  const auto calendar = name.empty() ? Calendar::standard : field::calendar_named(name);
+  if (calendar && !(given.empty() && coordinate.has("month_lengths"))) return *calendar;
+  return variable.refuse(fmt::format(
+      R"("{}" is not a CF calendar; set [field] calendar to "standard" (Julian before 1582), "proleptic_gregorian", )"
+      R"("julian", "noleap", "all_leap" or "360_day")",
+      name));
+}
+
+Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
+  const Result<Calendar> calendar = read_calendar(variable, coordinate);
+  TW_TRY(calendar);
   const std::string units = variable.units_of(coordinate);
   const auto since = boost::ifind_first(units, " since ");
   const auto unit_s = unit_s_of(units);
@@ -258,7 +289,13 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
   // Programs disagree on whether these two calendars have a year 0.
   const bool doubtful =
       date && date->year < 1 && (calendar == Calendar::standard || calendar == Calendar::julian);
-  const auto epoch = date && !doubtful ? seconds_since_1970(*date, *calendar) : std::nullopt;
+  if (doubtful && unit_s)
+    return variable.refuse(fmt::format(
+        R"(the units "{}" of "{}" count from before the year 1, and programs disagree on whether the {} calendar has )"
+        R"(a year 0; set [field] calendar = "proleptic_gregorian", which has one, or the model's own, such as "noleap", )"
+        "or give another date under [field.units]",
+        units, coordinate.name, name_of(*calendar)));
+  const auto epoch = date ? seconds_since_1970(*date, *calendar) : std::nullopt;
   // The example must not give the numbers another length.
   const std::string unit = unit_s ? boost::trim_copy(std::string(units.begin(), since.begin())) : "hours";
   if (!unit_s || !epoch)
@@ -312,8 +349,6 @@ Result<std::optional<Times>> read_if_sound(const Variable& variable, const Readi
 // The first snapshot at which `other` is later than `valid`, or unless that is allowed, earlier.
 std::optional<std::size_t> first_difference(const Times& valid, const Times& other,
                                             bool may_be_earlier = false) {
-  // The two Gregorian calendars count the same seconds since 1970.
-  const auto counted = [](Calendar c) { return c == Calendar::proleptic_gregorian ? Calendar::standard : c; };
   for (std::size_t i = 0; i < valid.seconds.size(); ++i) {
     if (counted(valid.calendar) != counted(other.calendar)) return i;
     const double lead_s = valid.seconds[i] - other.seconds[i % other.seconds.size()];
@@ -371,6 +406,46 @@ Result<> check_rivals(const Variable& variable, const Candidates& found, const A
                     Reading{&valid}.text(), rival.text(), fmt::join(lines, " or by ")));
   }
   return {};
+}
+
+// CDO drops a forecast's step, and gives whatever dates are left the standard_name "time".
+Result<> check_not_starts(const Variable& variable, const Candidates& found, const Array& valid) {
+  if (valid.name == "valid_time" || !is_called_a_start(valid) || found.start() != nullptr) return {};
+  std::string remedy = "add the step to it, as `cdo shifttime` does";
+  if (const Array* period = found.period()) {
+    const Result<std::vector<double>> periods = read_periods(variable, *period);
+    TW_TRY(periods);
+    if (std::ranges::none_of(*periods, std::identity{})) return {};
+    remedy = "set " + Reading{&valid, period}.line();
+  } else if (!says_forecast(variable.array())) {
+    return {};
+  }
+  return variable.refuse(fmt::format(
+      "it is a forecast, and \"{}\" is called its start, whatever its standard_name says; if that is so, {}. "
+      "If it holds the valid times, or once it does, set {}",
+      valid.name, remedy, Reading{&valid}.line()));
+}
+
+// WRF writes each date as text too. That stays true when runs are joined under the first one's units.
+Result<> check_written_dates(const Variable& variable, const Array& valid, const Times& times) {
+  const Array* text = variable.container().find("Times");
+  if (text == nullptr || text->type != Type::other || text->dimensions.empty() || !variable.dimension(time) ||
+      text->dimensions[0] != *variable.dimension(time))
+    return {};
+  const Result<std::vector<std::string>> labels = variable.labels_of(*text);
+  if (!labels && labels.error().kind == Error::Kind::unavailable) return tl::unexpected(labels.error());
+  if (!labels || labels->size() != times.seconds.size()) return {};
+  Times written = times;
+  for (std::size_t t = 0; t < labels->size(); ++t)
+    if (const auto date = field::parse_date(boost::replace_first_copy((*labels)[t], "_", " ")))
+      written.seconds[t] = seconds_since_1970(*date, times.calendar).value_or(times.seconds[t]);
+  const std::optional<std::size_t> at = first_difference(times, written);
+  if (!at) return {};
+  return variable.refuse(fmt::format(
+      R"("{}" gives {} where "Times" has {}; if runs were joined, give their own files in [field] files, or if "{}" )"
+      "is right, set {}",
+      valid.name, to_string(date_at(times.seconds[*at], times.calendar)), (*labels)[*at], valid.name,
+      Reading{&valid}.line()));
 }
 
 struct Verdict {
@@ -437,6 +512,22 @@ Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
   return {};
 }
 
+// A mean stands for the middle of its period. Says whether it moved them there.
+bool centre_means(const Variable& variable, Times& times) {
+  if (times.means.empty() || times.are_named ||
+      std::ranges::none_of(producers_of(variable.container(), variable.array()),
+                           [](const Recognised& one) { return one->dates_means_by_their_end; }))
+    return false;
+  bool has_moved = false;
+  for (std::size_t t = 0; t < times.means.size(); ++t) {
+    const auto [begin, end] = times.means[t];
+    if (!(std::abs(end - times.seconds[t]) < 0.01 * (end - begin))) continue;
+    times.seconds[t] = std::round((begin + end) / 2);
+    has_moved = true;
+  }
+  return has_moved;
+}
+
 }  // namespace
 
 const Array* time_coordinate(const Variable& variable) { return Candidates(variable).any(); }
@@ -451,11 +542,18 @@ Result<Times> read_times(const Variable& variable) {
   times->are_named = found.chosen().has_value();
   if (reading.period == nullptr) {
     if (!times->are_named && !found.claims().empty() &&
-        !variable.request().units.contains(reading.dates->name))
+        !variable.request().units.contains(reading.dates->name)) {
       TW_TRY(check_rivals(variable, found, *reading.dates, *times));
+      TW_TRY(check_not_starts(variable, found, *reading.dates));
+      TW_TRY(check_written_dates(variable, *reading.dates, *times));
+    }
     TW_TRY(add_means(variable, *reading.dates, *times));
   }
-  variable.decide({"time of snapshots", reading.text(), evidence});
+  if (centre_means(variable, *times))
+    variable.decide({"time of snapshots", "the middles of the bounds of " + reading.text(),
+                     "its cell_methods, and a producer that dates a mean by its end"});
+  else
+    variable.decide({"time of snapshots", reading.text(), evidence});
   return times;
 }
 

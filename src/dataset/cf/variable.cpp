@@ -19,6 +19,13 @@ std::string in_lower_case(std::string text) {
   return text;
 }
 
+// Longitudes are often turned to another range, and left with the old one's limits.
+Array trusted_header(const Variable& variable, Array coordinate) {
+  if (variable.role_of(coordinate) == x && has_any_of(variable.units_of(coordinate), {"deg"}))
+    coordinate.attributes["valid_range"] = {{}, {-720, 720}, Type::f64};
+  return coordinate;
+}
+
 }  // namespace
 
 bool is_any_of(const std::string& text, Words words) {
@@ -98,26 +105,41 @@ Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& sam
   return {};
 }
 
+Result<std::vector<float>> Variable::box_of(const Array& other, const Shape& start,
+                                            const Shape& count) const {
+  const Result<Packing> packing = Packing::of(trusted_header(*this, other));
+  if (!packing || !other.refusal.empty())
+    return refusal(path_, other.name, packing ? other.refusal : packing.error().message);
+  Bytes raw(values_in(count) * size_of(other.type));
+  const Selection box{start, count, raw.data()};
+  TW_TRY(container_.read(means_, other, {&box, 1}));
+  std::vector<float> values(values_in(count));
+  packing->unpack(raw.data(), values.size(), values.data());
+  return values;
+}
+
 Result<std::vector<std::string>> Variable::labels_of(const Array& text) const {
   return request_.format == field::Format::zarr ? zarr_labels(means_, path_, text)
                                                 : container_.labels(means_, text);
 }
 
 Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
-  Array trusted = coordinate;
-  // Longitudes are often turned to another range, and left with the old one's limits.
-  if (role_of(coordinate) == x && has_any_of(units_of(coordinate), {"deg"}))
-    trusted.attributes["valid_range"] = {{}, {-720, 720}, Type::f64};
+  Array trusted = trusted_header(*this, coordinate);
   const Result<Packing> packing = Packing::of(trusted);
   if (!packing)
     return refuse(fmt::format("its coordinate \"{}\": {}", coordinate.name, packing.error().message));
   Result<std::vector<double>> values = stored_values(means_, container_, coordinate);
   if (!values && values.error().kind == Error::Kind::bad_input) return refuse(values.error().message);
   TW_TRY(values);
+  // An axis that was joined keeps the ends of its first part for its range.
+  for (const char* limit : {"valid_range", "valid_min", "valid_max"}) trusted.attributes.erase(limit);
+  const bool is_axis = std::ranges::count(coordinates_, &coordinate) > 0 || role_of(coordinate) == time;
+  const Packing lenient = is_axis ? Packing::of(trusted).value_or(*packing) : *packing;
   for (double& value : *values) {
     // NumPy's "not a time", and NetCDF's fill values, survive a change of type.
     const bool written = std::abs(value) < 9e18 && value != default_fill(Type::i32);
-    value = packing->unpack(value);
+    const bool may_be_mark = std::abs(value) < 1e8 && looks_like_a_mark(value);
+    value = (may_be_mark ? *packing : lenient).unpack(value);
     if (!written || !std::isfinite(value))
       return refuse(
           fmt::format("its coordinate \"{}\" has missing values; write the file again", coordinate.name));

@@ -60,7 +60,8 @@ Result<Prints> prints_of(platform::Objects& objects, const Request& request, con
     const Array* array = (*container)->find(name);
     if (array == nullptr || !array->refusal.empty() || array->type == Type::other) continue;
     Shape shape = array->shape();
-    if (shape.size() == 3 && name != roms_mask) shape[0] = 1;  // points may be repeated for each time
+    if (shape.size() == 3 && name != roms_mask)  // points may be repeated for each time
+      shape[mesh_array({}, request.format, *array, wind).repeated_along.value_or(0)] = 1;
     Print& print = prints[name] = {file.object.path, values_in(shape)};
     if (name != roms_mask) {
       const cf::Variable variable({buffered, pages}, **container, *array, file.object.path, request);
@@ -68,7 +69,7 @@ Result<Prints> prints_of(platform::Objects& objects, const Request& request, con
       continue;
     }
     Sheet mask;
-    TW_TRY(add_array(mask, objects, **container, {file, request.format, name, is_transposed(*array, wind)}));
+    TW_TRY(add_array(mask, objects, **container, mesh_array(file, request.format, *array, wind)));
     std::vector<bool> is_wet;
     for (const field::MeshPoint& point : mask.points) is_wet.push_back(point.x > 0.5);
     print.mask_hash = std::hash<std::vector<bool>>()(is_wet);
@@ -83,12 +84,21 @@ Result<> check_labels(platform::Objects& objects, const Request& request, const 
   const std::optional<cf::Curved>& curved = variable.curved;
   if (!curved || !curved->rival.empty() || !corners.units.empty()) return {};
   const bool has_own = !curved->longitudes.empty();
-  if (!has_own && variable.dimension_names[0] != "xi_u" && variable.dimension_names[1] != "eta_v") return {};
+  if (!has_own && !of_centres) return {};
   SheetFiles files(objects, request, variable);
   TW_TRY(files.open(false));
-  if (!has_own && !(files.has("lon_rho") && files.has("lat_rho"))) return {};
-  const std::string x = has_own ? curved->longitudes : "lon_rho";
-  Result<Sheet> own = files.read(x, has_own ? curved->latitudes : "lat_rho");
+  // Without points of its own, it was cut with the centres in its file.
+  const bool is_of_roms = variable.dimension_names[0] == "xi_u" || variable.dimension_names[1] == "eta_v";
+  const std::string x = has_own      ? curved->longitudes
+                        : is_of_roms ? "lon_rho"
+                                     : "XC",
+                    y = has_own      ? curved->latitudes
+                        : is_of_roms ? "lat_rho"
+                                     : "YC";
+  if (const auto centres = files.variable(x);
+      !has_own && (!centres || !files.has(y) || (!is_of_roms && centres->units_of(centres->array()).empty())))
+    return {};
+  Result<Sheet> own = files.read(x, y);
   TW_TRY(own);
   if (!own->units.empty()) return {};
   forget_placeholders(*own);

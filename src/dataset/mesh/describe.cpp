@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "dataset/audit/points.hpp"
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/mesh/agreement.hpp"
@@ -65,8 +66,12 @@ class MeshFinder {
     TW_TRY(staggering_ == Staggering::none ? place_on_points(*sheet) : place_on_faces(*sheet));
     if (staggering_ == Staggering::roms && files_.has(roms_mask)) TW_TRY(apply_mask(*sheet));
     TW_TRY(check_other_files(objects_, request_, u_, files_, field_.files));
+    forget_placeholders(*sheet);
+    const std::vector<PointDoubt> doubts =
+        audit_points({request_, u_, files_, *sheet, *winds != Winds::east_and_north, runs_backward(0)});
     TW_TRY(make_grid(*sheet, *winds));
-    return check_cells(*sheet);
+    TW_TRY(check_cells(*sheet));
+    return refuse_any(doubts, field_);
   }
 
  private:
@@ -205,12 +210,17 @@ class MeshFinder {
       const auto may_be_absent = [](const Coordinate& axis) {
         return axis.units.empty() && axis.points[0] == 0;
       };
-      if (ours.points.size() < 2 || ours.units != theirs.units || may_be_absent(ours) ||
-          may_be_absent(theirs))
+      // xmitgcm gives a face the number of the cell that it begins.
+      const bool are_counted_alike =
+          (a == 0 ? ours.name == "i_g" && theirs.name == "i" : ours.name == "j" && theirs.name == "j_g") &&
+          staggering_ == Staggering::mitgcm;
+      if (ours.points.size() < 2 || ours.units != theirs.units ||
+          (!are_counted_alike && (may_be_absent(ours) || may_be_absent(theirs))))
         continue;
       double apart = theirs.points[0] - ours.points[0];
       if (cf::has_any_of(ours.units, {"deg"})) apart = std::remainder(apart, 360);
-      if (std::abs(apart / (ours.points[1] - ours.points[0])) > (ours.name == theirs.name ? 0.9 : 1.6))
+      if (std::abs(apart / (ours.points[1] - ours.points[0])) >
+          (ours.name == theirs.name || are_counted_alike ? 0.9 : 1.6))
         return v_.refuse(fmt::format(
             R"(its "{}" begins at {}, but "{}" of "{}" at {}; cut all files to the same columns and rows)",
             theirs.name, theirs.points[0], ours.name, u_.name, ours.points[0]));
@@ -320,7 +330,6 @@ class MeshFinder {
   }
 
   Result<> make_grid(Sheet& sheet, Winds winds) {
-    forget_placeholders(sheet);
     const bool on_sphere = sheet.units.empty();
     const Result<bool> closed = close_seam_and_fold(sheet, winds);
     TW_TRY(closed);
@@ -367,16 +376,26 @@ class MeshFinder {
     return {};
   }
 
+  // A wind along a map's axis runs the way that axis rises, however the file is sorted.
+  bool runs_backward(int a) const {
+    const Coordinate& axis = u_.axes[a];
+    if (staggering_ != Staggering::none) return false;
+    if (!cf::has_any_of(axis.units, {"deg"})) return !(axis.points.front() < axis.points.back());
+    double rise = 0;  // longitudes may jump from 360 to 0
+    for (std::size_t n = 1; n < axis.points.size(); ++n)
+      rise += std::remainder(axis.points[n] - axis.points[n - 1], 360);
+    return !(rise > 0);
+  }
+
   Result<> check_cells(const Sheet& sheet) {
     const field::Locator& locator = field::Locator::of(field_);
     if (4 * locator.usable_cells() < (sheet.columns - 1) * (sheet.rows - 1))
       return u_.refuse(
           fmt::format("{} do not make a grid; correct [field] mesh or coordinates", sheet.origin));
     if (field_.mesh->winds == Winds::east_and_north) return {};
-    // A wind along a map's axis runs the way that axis rises, however the file is sorted.
     bool is_right_handed = locator.handedness() > 0;
     for (int a = 0; a < 2 && staggering_ == Staggering::none; ++a) {
-      if ((u_.axes[a].points.front() < u_.axes[a].points.back()) != field_.axes[a].reversed) continue;
+      if (runs_backward(a) == field_.axes[a].reversed) continue;
       field_.variables[a].to_grid_units *= -1;
       is_right_handed = !is_right_handed;
     }

@@ -8,10 +8,31 @@
 
 namespace tidewright::dataset {
 
-bool is_transposed(const Array& array, const cf::Survey& wind) {
+std::array<std::size_t, 2> horizontal_dimensions(const Array& array, const cf::Survey& wind) {
   const std::vector<Dimension>& along = array.dimensions;
-  return along.size() >= 2 &&
-         (along.end()[-2].name == wind.dimension_names[0] || along.back().name == wind.dimension_names[1]);
+  const auto place_of = [&](int a) -> std::size_t {
+    // ROMS's and WRF's faces and centres share their first word.
+    const std::string& name = wind.dimension_names[a];
+    const std::string word = name.substr(0, name.find('_') + 1);
+    const bool is_shared = cf::is_any_of(word, {"xi_", "eta_", "west_", "south_"});
+    return std::ranges::find_if(
+               along,
+               [&](const Dimension& d) { return is_shared ? d.name.starts_with(word) : d.name == name; }) -
+           along.begin();
+  };
+  const std::size_t x = place_of(0), y = place_of(1), last = along.size() - 1;
+  if (x <= last && y <= last && x != y) return {x, y};
+  return x == last - 1 || y == last ? std::array{last - 1, last} : std::array{last, last - 1};
+}
+
+field::MeshArray mesh_array(field::File file, field::Format format, const Array& array,
+                            const cf::Survey& wind) {
+  field::MeshArray where{std::move(file), format, array.name};
+  if (array.dimensions.size() < 2) return where;
+  const auto [x, y] = horizontal_dimensions(array, wind);
+  where.is_transposed = x < y;
+  if (array.dimensions.size() == 3 && x + y < 3) where.repeated_along = static_cast<std::uint8_t>(3 - x - y);
+  return where;
 }
 
 Result<> SheetFiles::open(bool with_mesh) {
@@ -49,6 +70,40 @@ Result<SheetFiles::Found> SheetFiles::find(const std::string& name) const {
   return wind_.refuse(fmt::format("its grid needs \"{}\"; name the file that has it in [field] mesh", name));
 }
 
+std::optional<cf::Variable> SheetFiles::variable(const std::string& name) const {
+  const Result<Found> found = find(name);
+  if (!found || found->array->type == Type::other) return std::nullopt;
+  return cf::Variable({objects_, pages_}, *found->in->container, *found->array, found->in->file.object.path,
+                      request_);
+}
+
+std::vector<std::string> SheetFiles::names() const {
+  std::vector<std::string> all;
+  for (const Opened& file : files_)
+    for (const Array& array : file.container->arrays()) all.push_back(array.name);
+  return all;
+}
+
+Result<Plane> SheetFiles::read_plane(const cf::Variable& variable, const Dimension* levels,
+                                     std::uint64_t level) const {
+  constexpr std::uint64_t values_max = 1 << 25;
+  const Array& array = variable.array();
+  const Shape shape = array.shape();
+  if (shape.size() < 2 || values_in(shape) == 0) return {};
+  const auto [x, y] = horizontal_dimensions(array, wind_);
+  Shape start(shape.size(), 0), count(shape.size(), 1);
+  if (levels) start[levels - array.dimensions.data()] = level;
+  count[x] = shape[x], count[y] = shape[y];
+  if (values_in(count) > values_max) return {};
+  Result<std::vector<float>> values = variable.box_of(array, start, count);
+  TW_TRY(values);
+  if (x > y) return Plane{shape[x], shape[y], std::move(*values)};
+  Plane plane{shape[x], shape[y], std::vector<float>(values->size())};
+  for (std::size_t n = 0; n < values->size(); ++n)
+    plane.values[n % plane.rows * plane.columns + n / plane.rows] = (*values)[n];
+  return plane;
+}
+
 void SheetFiles::note_read(const Found& found) const {
   if (found.in == &files_.back()) names_read_from_wind_.insert(found.array->name);
 }
@@ -56,14 +111,14 @@ void SheetFiles::note_read(const Found& found) const {
 Result<> SheetFiles::read_into(Sheet& sheet, const Found& found) const {
   constexpr std::size_t pin_bytes_max = 128 * KiB;
   note_read(found);
+  field::MeshArray where = mesh_array(found.in->file, found.in->format, *found.array, wind_);
   if (found.array->dimensions.size() == 3) {
     Pages pages;
     const cf::Variable variable({objects_, pages}, *found.in->container, *found.array,
                                 found.in->file.object.path, request_);
-    TW_TRY(cf::check_fixed(variable, *found.array, found.array->dimensions[0].name));
+    TW_TRY(cf::check_fixed(variable, *found.array,
+                           found.array->dimensions[where.repeated_along.value_or(0)].name));
   }
-  field::MeshArray where{found.in->file, found.in->format, found.array->name,
-                         is_transposed(*found.array, wind_)};
   if (where.format != field::Format::zarr || !found.array->refusal.empty() ||
       found.array->type == Type::other)
     return add_array(sheet, objects_, *found.in->container, std::move(where));

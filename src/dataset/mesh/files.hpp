@@ -9,7 +9,16 @@ namespace tidewright::dataset {
 
 constexpr const char* roms_mask = "mask_rho";
 
-bool is_transposed(const Array& array, const cf::Survey& wind);  // for MeshArray
+// Which of its dimensions, of which it has two or more, are along x and y. Unless their names say, the last.
+std::array<std::size_t, 2> horizontal_dimensions(const Array& array, const cf::Survey& wind);
+field::MeshArray mesh_array(field::File file, field::Format format, const Array& array,
+                            const cf::Survey& wind);
+
+// One level of an array, with x fastest and NaN for what is missing.
+struct Plane {
+  std::size_t columns = 0, rows = 0;
+  std::vector<float> values;
+};
 
 class SheetFiles {
  public:
@@ -18,6 +27,12 @@ class SheetFiles {
   Result<> open(bool with_mesh = true);
 
   bool has(const std::string& name) const;
+  std::optional<cf::Variable> variable(const std::string& name) const;  // if it is there, and holds numbers
+  std::vector<std::string> names() const;
+  // At that `level` along the dimension `levels`, and the first place along any other. Empty if it is no
+  // plane.
+  Result<Plane> read_plane(const cf::Variable& variable, const Dimension* levels = nullptr,
+                           std::uint64_t level = 0) const;
   // Two arrays with a number for each point, or two axes.
   Result<Sheet> read(const std::string& x, const std::string& y) const;
   Result<Sheet> read_mask(const std::string& name) const;                                      // into x
@@ -44,6 +59,7 @@ class SheetFiles {
   const Request& request_;
   const cf::Survey& wind_;
   std::vector<Opened> files_;
+  mutable Pages pages_;
   mutable std::set<std::string> names_read_from_wind_;
 };
 

@@ -119,11 +119,15 @@ Result<> add_array(Sheet& sheet, platform::Objects& objects, const Container& co
   if (!array.refusal.empty()) return refuse(array.refusal);
   const std::size_t rank = array.dimensions.size();
   Shape shape = array.shape();
-  if (rank == 3)
-    shape[0] = std::min<std::uint64_t>(shape[0], 1);  // SheetFiles has seen that the others repeat it
+  Shape plane = shape;
+  if (const std::uint8_t repeats = where.repeated_along.value_or(0);
+      rank == 3 && repeats < rank) {  // SheetFiles has seen that the others repeat the first
+    shape[repeats] = std::min<std::uint64_t>(shape[repeats], 1);
+    plane.erase(plane.begin() + repeats);
+  }
   const std::size_t count = values_in(shape);
   if (rank < 2 || array.type == Type::other || count == 0 ||
-      values_in({shape[rank - 2], shape[rank - 1]}) != count)
+      values_in({plane.end()[-2], plane.back()}) != count)
     return refuse("it is not one number for each point of a grid; name others in [field] coordinates");
   if (count > points_max)
     return refuse(
@@ -132,8 +136,7 @@ Result<> add_array(Sheet& sheet, platform::Objects& objects, const Container& co
   for (const char* limit : {"valid_range", "valid_min", "valid_max"}) array.attributes.erase(limit);
   const Result<cf::Packing> packing = cf::Packing::of(array);
   if (!packing) return refuse(packing.error().message);
-  const std::size_t fast = array.dimensions[rank - 1].length,
-                    columns = where.is_transposed ? count / fast : fast;
+  const std::size_t fast = plane.back(), columns = where.is_transposed ? count / fast : fast;
   const bool is_x = sheet.source.arrays.empty();
   if (!is_x && (columns != sheet.columns || count != sheet.points.size()))
     return refuse(fmt::format("its shape is not that of \"{}\"; correct [field] coordinates",

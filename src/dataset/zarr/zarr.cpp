@@ -31,7 +31,7 @@ constexpr std::string_view telling_names =
     "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal "
     "polar_stereographic "
     "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b "
-    "P0 p0 ps PS sp aps PSFC lnsp "
+    "P0 p0 ps PS sp aps PSFC lnsp angle COSALPHA XC YC mask_u mask_v ZNU ZNW altitude "
     "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
 
 // These count even if the wind does not name them.

@@ -291,6 +291,10 @@ void Locator::drop_long_cells() {
           is_long |= next > 0 && side > ratio_min * next;
           is_none |= next > 0 && side > gap_ratio_min * next && head_.radius > 0 && degrees > gap_degrees_min;
         }
+        // Between two like cells, it is a gap however narrow that is.
+        const double before = side_from(column - (1 - axis), row - axis, axis),
+                     after = side_from(column + (1 - axis), row + axis, axis);
+        is_none |= std::abs(before - after) < before / 4 && side > gap_ratio_min * before;
       }
       if (is_long && !is_none)
         for_each_overlap(i, j, [&](std::int32_t column, std::int32_t row) {

@@ -1,0 +1,26 @@
+# Auditing the finished field
+
+**Problem.** An independent test of 0.11.0 found about thirty silent misreadings of winds, each with a sign in its file. Most checks guarded only the path on which their bug had been found, and no value was ever judged. Nearly every test of such input passes on any refusal, so nothing showed when a check refused too much.
+
+**A corpus first.** `tests/system/sound_input.py` has 46 sources and nine rewrites by CDO, NCO and xarray. 325 of those combinations keep the digest of 0.11.0. The rest are refused by 0.11.0, or by the tool.
+
+It paid at once. The first check for `ncpdq`'s lost fill values refused seven entries. Three were sound: two have a flow that is as strong either way, so that the doubtful code is 0 m/s, and one has a mask. In four, what was missing had indeed become a wind, and they left the corpus: particles in the NEMO and POP samples ended up to 0.6 and 18 degrees off, and those in the other two never came to such a point. A comparison of medians had let them in.
+
+**Where checks live.**
+
+| Place | Sees | Runs |
+|---|---|---|
+| `audit/audit.cpp` | The finished field, the first files and the mesh | Once, on every kind of grid |
+| `audit/points.cpp` | A grid's points, in the files' order | Once |
+| `audit/values.cpp`, `cf/vetting.cpp` | Each slab, as it is decoded | On nodes too |
+| `cf/prose.cpp` | Free text | It only vetoes |
+
+**Options that were dropped.**
+
+- Judging values in the sample that sizes halos. It sees one snapshot of one member.
+- Refusing a `_FillValue` that cannot be stored, by the header alone. xarray gives every float one, so every file that `ncpdq` had packed would go.
+- Masking that code. True values have it too, and particles would end at random in open water.
+- Taking an undeclared 1e20 for missing. It may as well be a wrong unit or a wrong scale.
+- Refusing every jump in a mesh. Cells that are grossly stretched were already left out, rightly.
+
+**Not done.** Signs are still weighed by separate code for times, directions, levels and roles, and not by one type to which each source submits a claim.

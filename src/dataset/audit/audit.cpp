@@ -1,0 +1,232 @@
+#include "dataset/audit/audit.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "dataset/audit/points.hpp"
+#include "dataset/cf/grid.hpp"
+#include "dataset/cf/prose.hpp"
+#include "dataset/cf/units.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using cf::Survey;
+
+struct Finished {
+  platform::Objects& objects;
+  const Request& request;
+  Surveys surveys;
+  const field::Description& field;
+
+  const Survey& wind() const { return *surveys[0]; }
+  // GRIB has nothing but fields, and opening it again would read every header.
+  bool may_have_witnesses() const { return request.format != field::Format::grib; }
+};
+
+// describe_mesh() has done the same for a mesh.
+Result<> check_axes(const Finished& it) {
+  return it.field.mesh || it.field.rings ? Result<>() : audit_axes(it.request, it.wind(), it.field);
+}
+
+Result<> check_levels_of_winds(const Finished& it) {
+  return cf::check_same_lone_level(it.wind(), *it.surveys[1]);
+}
+
+// Eta runs from 0 to 1, so its rate is one of z only where z does too.
+Result<> check_third_wind(const Finished& it) {
+  if (it.field.wind_components < 3 || it.field.axes[2].points.back() <= 1.01) return {};
+  const Survey& w = *it.surveys[2];
+  if (!cf::has_any_of(w.name, {"etadot", "eta_dot", "eta_coordinate", "sigmadot", "sigma_dot", "sgcvv"}) ||
+      cf::has_any_of(w.name, {"theta", "zeta"}) || !cf::conversion_to_rate(w.units, "1"))
+    return {};
+  return w.refuse(
+      "it is a rate of eta or sigma, which run from 0 to 1, and not of the levels' labels; name only two "
+      "winds in "
+      "[field] wind, or trace with omega on hybrid levels");
+}
+
+// The one that `like` has for z, or else the last that is long and not horizontal. Null if there is none.
+const Dimension* levels_of(const Array& array, const Survey& like) {
+  if (array.dimensions.size() < 3) return nullptr;
+  const auto [x, y] = horizontal_dimensions(array, like);
+  const Dimension* levels = nullptr;
+  for (std::size_t d = 0; d < array.dimensions.size(); ++d)
+    if (d != x && d != y && array.dimensions[d].length > 1 && (!levels || levels->name != like.axes[2].name))
+      levels = &array.dimensions[d];
+  return levels;
+}
+
+// It gives each point of the wind's levels a height or a depth, from the same surface as their labels.
+bool is_rival_of(const cf::Variable& other, const Array& level) {
+  const Array& array = other.array();
+  if (array.dimensions.size() < 3) return false;
+  if (cf::is_any_of(array.name, {"gdept_0", "gdept"})) return true;
+  const auto is_from_the_ground = [](const Array& one) {
+    return one.text("standard_name") == "height" ||
+           !cf::description_with(one,
+                                 {" ground", " agl ", " terrain ", " above surface ", " above the surface "})
+                .empty();
+  };
+  const std::string meaning = array.text("standard_name");
+  const bool is_a_height = cf::is_any_of(meaning, {"altitude", "depth", "height"}) ||
+                           meaning.starts_with("height_above_") || meaning.starts_with("depth_below_") ||
+                           (meaning.empty() && cf::is_any_of(array.name, {"altitude", "depth"}));
+  // Labels that do not say where they begin are taken to begin at the sea.
+  return is_a_height && cf::spans(array, level.dimensions.data()) &&
+         cf::conversion(other.units_of(array), "m") && is_from_the_ground(array) == is_from_the_ground(level);
+}
+
+Result<> check_labels_against(const Finished& it, const SheetFiles& files, const cf::Variable& rival) {
+  const cf::Coordinate& axis = it.wind().axes[2];
+  const Array& array = rival.array();
+  const Dimension* levels = levels_of(array, it.wind());
+  // A mesh keeps all of the model's levels when the wind is cut.
+  Result<std::vector<double>> labels = axis.points;
+  if (const auto all = files.variable("gdept_1d"); all && array.name.starts_with("gdept"))
+    labels = all->values_of(all->array());
+  TW_TRY(labels);
+  if (!levels || levels->length != labels->size()) return {};
+  const double factor = cf::conversion(rival.units_of(array), axis.units).value_or(1);
+  // The sea's surface moves, and its floor cuts cells short.
+  const bool is_of_sea = axis.positive == "down" || std::ranges::max(axis.points) <= 0;
+  const std::size_t last = labels->size() - 1;
+  for (const std::size_t k : std::set<std::size_t>{0, last / 2, last}) {
+    const double label = (*labels)[k];
+    const double layer = std::max(std::abs(label - (*labels)[k == 0 ? 0 : k - 1]),
+                                  std::abs(label - (*labels)[std::min(k + 1, last)]));
+    const double slack = is_of_sea ? 0.6 * layer + 3 * cf::conversion("m", axis.units).value_or(1)
+                                   : 0.05 * layer + 0.01 * std::abs(label);
+    const Result<Plane> plane = files.read_plane(rival, levels, k);
+    TW_TRY(plane);
+    for (const float value : plane->values) {
+      if (value == 0 || looks_like_a_mark(value) ||
+          std::abs(std::abs(value * factor) - std::abs(label)) <= slack)
+        continue;
+      return it.wind().refuse(fmt::format(
+          R"("{}" puts the level labelled {:.6g} along "{}" at {:.6g}, so the levels follow the {}; {}, or to take their )"
+          R"(labels for z, set [field] levels = "as labelled")",
+          array.name, label, axis.name, value * factor, is_of_sea ? "sea floor" : "ground",
+          is_of_sea ? "interpolate it to depths"
+                    : fmt::format(R"(set [field] level_heights = "{}")", array.name)));
+    }
+  }
+  return {};
+}
+
+// Levels that follow the ground or the sea floor are often labelled with their heights over a flat one.
+Result<> check_labels_of_levels(const Finished& it) {
+  const cf::Coordinate& axis = it.wind().axes[2];
+  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
+      axis.points.size() < 2 || !cf::conversion(axis.units, "m"))
+    return {};
+  SheetFiles files(it.objects, it.request, it.wind());
+  TW_TRY(files.open());
+  if (const auto flag = files.variable("ln_sco")) {
+    const Result<std::vector<double>> values = flag->values_of(flag->array());
+    TW_TRY(values);
+    if (std::ranges::any_of(*values, std::identity{}))
+      return it.wind().refuse(fmt::format(
+          R"(ln_sco in {} says that its levels follow the sea floor, which is not supported; interpolate it to depths, )"
+          R"(or to take their labels for z, set [field] levels = "as labelled")",
+          flag->path()));
+  }
+  const auto level = files.variable(axis.name);
+  for (const std::string& name : files.names())
+    if (const auto other = files.variable(name); level && other && is_rival_of(*other, level->array()))
+      TW_TRY(check_labels_against(it, files, *other));
+  return {};
+}
+
+// WRF's eta is 1 on the ground.
+Result<> check_lowest_half_level(const Finished& it) {
+  const std::optional<field::Heights>& heights = it.field.vertical.heights;
+  if (!it.may_have_witnesses() || !heights || !heights->are_of_faces || heights->terrain) return {};
+  const Survey& levels = *it.surveys[heights->terms[0]];
+  SheetFiles files(it.objects, it.request, levels);
+  TW_TRY(files.open(false));
+  const auto witness = files.variable("ZNW");
+  if (!witness) return {};
+  const Result<std::vector<double>> etas = witness->values_of(witness->array());
+  TW_TRY(etas);
+  if (etas->empty() || std::ranges::max(*etas) > 0.9999) return {};
+  return levels.refuse(
+      "ZNW shows that its lowest half level is not the ground, and nothing else gives that; keep the lowest "
+      "levels, "
+      "or keep HGT, or name the ground's height in [field] ground_height");
+}
+
+// ICON's full levels lie midway between its half levels, which often come from a file of constants.
+Result<> check_full_levels(const Finished& it) {
+  const std::optional<field::Heights>& heights = it.field.vertical.heights;
+  if (!it.may_have_witnesses() || !heights || !heights->are_of_faces || heights->terms.size() > 1 ||
+      it.field.rings)
+    return {};
+  const Survey& levels = *it.surveys[heights->terms[0]];
+  if (levels.path == it.wind().path) return {};
+  SheetFiles ours(it.objects, it.request, it.wind()), theirs(it.objects, it.request, levels);
+  TW_TRY(ours.open(false));
+  const auto middles = ours.variable("z_mc");
+  if (!middles) return {};
+  TW_TRY(theirs.open(false));
+  const auto faces = theirs.variable(levels.name);
+  const Dimension *full = levels_of(middles->array(), it.wind()),
+                  *half = faces ? levels_of(faces->array(), levels) : nullptr;
+  if (!faces || !full || !half || half->length != full->length + 1 ||
+      middles->units_of(middles->array()) != levels.units)
+    return {};
+  const std::uint64_t k = full->length / 2;
+  const Result<Plane> middle = ours.read_plane(*middles, full, k), one = theirs.read_plane(*faces, half, k),
+                      next = theirs.read_plane(*faces, half, k + 1);
+  for (const auto* plane : {&middle, &one, &next}) TW_TRY(*plane);
+  for (std::size_t n = 0; n < std::min(middle->values.size(), one->values.size()); ++n)
+    if (std::abs(2 * middle->values[n] - one->values[n] - next->values[n]) >
+        0.2 * std::abs(one->values[n] - next->values[n]))
+      return levels.refuse(
+          fmt::format("the levels disagree: \"z_mc\" in {} is not midway between its half levels; supply the "
+                      "winds and the heights of one run",
+                      it.wind().path));
+  return {};
+}
+
+// Packed ROMS files have no fill value on land, and what is there unpacks to a current.
+Result<> check_land(const Finished& it) {
+  constexpr double still_max = 1e-3;  // m/s: 0, as it is packed
+  if (!it.may_have_witnesses() || (it.field.mesh && it.field.mesh->source.mask)) return {};
+  for (const std::optional<Survey>& wind : it.surveys.first(2)) {
+    const auto& [x, y] = wind->dimension_names;
+    if (!x.starts_with("xi_")) continue;
+    SheetFiles files(it.objects, it.request, *wind), own(it.objects, it.request, *wind);
+    TW_TRY(files.open());
+    const auto mask = files.variable(x == "xi_u" ? "mask_u" : y == "eta_v" ? "mask_v" : roms_mask);
+    if (!mask) continue;
+    TW_TRY(own.open(false));
+    const auto variable = own.variable(wind->name);
+    if (!variable) continue;
+    const Result<Plane> is_wet = files.read_plane(*mask), speeds = own.read_plane(*variable);
+    TW_TRY(is_wet);
+    TW_TRY(speeds);
+    if (is_wet->columns != speeds->columns || is_wet->rows != speeds->rows) continue;
+    const double factor = cf::conversion_to_rate(wind->units, "m").value_or(1);
+    for (std::size_t n = 0; n < speeds->values.size(); ++n)
+      if (is_wet->values[n] < 0.5 && std::abs(speeds->values[n]) * factor > still_max)
+        return wind->refuse(fmt::format(
+            R"(it is {:.6g} where "{}" has land; make it missing there, as xarray's `where` can, or trace the model's own )"
+            R"(u and v with its "{}")",
+            speeds->values[n], mask->array().name, roms_mask));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
+               const field::Description& field) {
+  for (const auto check : {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels,
+                           check_lowest_half_level, check_full_levels, check_land})
+    TW_TRY(check({objects, request, surveys, field}));
+  return {};
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,124 @@
+// Tools that pack, unpack or join values keep attributes that were true only of the old ones. A header can
+// only raise that doubt, since sound files have the same. The stored values settle it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/bytes.hpp"
+#include "dataset/cf/packing.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+// Three digits give it, as they do a limit that somebody chose.
+bool is_round(double number, double slack) {
+  if (number == 0 || std::isinf(number)) return true;
+  const double unit = std::pow(10, std::floor(std::log10(std::abs(number))) - 2);
+  return std::abs(std::remainder(number, unit)) <= slack * std::abs(number);
+}
+
+}  // namespace
+
+// NCO keeps the float, and stores the low bits of the nearest integer, or 0 if there is none.
+void Packing::doubt_fill_value(const Array& array) {
+  const std::vector<double> fill = array.numbers("_FillValue");
+  if (is_real(type_) || fill.size() != 1 || !is_real(array.attributes.at("_FillValue").type) ||
+      !array.has("scale_factor") || scale_ == 0 || can_store(in_own_type(fill[0])) ||
+      can_store(std::round((fill[0] - offset_) / scale_)))
+    return;
+  const std::int64_t nearest = std::abs(fill[0]) < 9e18 ? std::llround(fill[0]) : 0;
+  const double mark =
+      with_type(type_, [&]<class Raw>(Raw) { return static_cast<double>(static_cast<Raw>(nearest)); });
+  // A flow that is as strong either way is often 0, and land that is 0 moves nothing.
+  if (size_of(type_) <= 4 && std::abs(mark * scale_ + offset_) > std::abs(scale_))
+    lost_mark_ = static_cast<std::int64_t>(mark);
+}
+
+void Packing::doubt_range(Type given_as) {
+  const std::array bounds{valid_min_, valid_max_};
+  const auto is_of_codes = [&](double bound) {
+    const double size = std::abs(bound);
+    return std::isfinite(size) && (size_of(given_as) == 1 || (size >= 1000 && size <= 65'535));
+  };
+  // A limit that is only the most that its digits can hold is not measured either.
+  const auto is_measured = [&](double bound) {
+    const double size = std::abs(bound);
+    return !is_round(bound, 1e-6) && !is_round(bound * scale_ + offset_, 1e-6) && !looks_like_a_mark(bound) &&
+           (is_real(type_) || std::abs(size - std::exp2(std::round(std::log2(size)))) > 8);
+  };
+  if (is_real(type_) && !is_real(given_as) && scale_ == 1 && offset_ == 0 &&
+      (size_of(given_as) <= 2 || valid_max_ < 0) && std::ranges::any_of(bounds, is_of_codes))
+    range_doubt_ = RangeDoubt::packed;
+  else if (valid_min_ != -valid_max_ && std::ranges::any_of(bounds, is_measured))
+    range_doubt_ = RangeDoubt::extremes;
+}
+
+// A true value may be stored as the same number, but not far more often than those next to it.
+Result<> Packing::vet_marks(const std::byte* raw, std::size_t count) const {
+  if (!lost_mark_) return {};
+  const std::int64_t mark = *lost_mark_;
+  constexpr std::int32_t reach = 4096, neighbours = 8;  // codes on either side
+  std::size_t marks = 0, pairs = 0;
+  const auto for_each_code = [&](auto take) {
+    with_type(type_, [&]<class Raw>(Raw) {
+      for (std::size_t i = 0; i < count; ++i)
+        take(static_cast<std::int64_t>(load<Raw>(raw + i * sizeof(Raw))));
+    });
+  };
+  for_each_code([&, was_mark = false](std::int64_t code) mutable {
+    pairs += was_mark && code == mark ? 1 : 0;
+    was_mark = code == mark;
+    marks += was_mark ? 1 : 0;
+  });
+  if (marks < 4) return {};
+  std::vector<std::uint32_t> counts(2 * reach + 1);
+  for_each_code([&](std::int64_t code) {
+    if (std::abs(code - mark) <= reach) ++counts[code - mark + reach];
+  });
+  std::size_t usual = 0;
+  for (const std::int32_t way : {-1, 1})
+    for (std::int32_t apart = 1, seen = 0; apart <= reach && seen < neighbours; ++apart) {
+      const std::uint32_t its = counts[reach + way * apart];
+      usual = std::max<std::size_t>(usual, its);
+      seen += its > 0 ? 1 : 0;
+    }
+  if (marks <= 3 * usual + (pairs >= 2 ? 0 : 12)) return {};
+  return bad_input(
+      fmt::format("its _FillValue cannot be stored in its packed type, and it is {:.6g} so often that this "
+                  "may be what was "
+                  "missing, as after `ncpdq`; use the file from before it was packed, or pack that again "
+                  "after `ncatted -a "
+                  "_FillValue,,m,f,-32767`. If no value is missing, remove its _FillValue",
+                  mark * scale_ + offset_));
+}
+
+Result<> Packing::vet_range(const std::byte* raw, std::size_t count) const {
+  if (range_doubt_ == RangeDoubt::none) return {};
+  Packing unbounded = *this;
+  unbounded.valid_min_ = -INFINITY, unbounded.valid_max_ = INFINITY;
+  const auto size_of_bound = [](double bound) { return std::isinf(bound) ? 0 : std::abs(bound); };
+  const double reach = 10 * std::max(size_of_bound(valid_min_), size_of_bound(valid_max_));
+  return with_type(type_, [&]<class Raw>(Raw) -> Result<> {
+    for (std::size_t i = 0; i < count; ++i) {
+      const auto stored = static_cast<double>(load<Raw>(raw + i * sizeof(Raw)));
+      if (!(stored < valid_min_ || stored > valid_max_)) continue;
+      const double value = unbounded.unpack(stored);
+      const bool is_last_code = !is_real(type_) && (!can_store(stored - 2) || !can_store(stored + 2));
+      if (std::isnan(value) || !std::isnan(unpack(stored)) || looks_like_a_mark(stored) || is_last_code)
+        continue;
+      if (range_doubt_ == RangeDoubt::extremes && std::abs(stored) > reach) continue;
+      return bad_input(fmt::format(
+          "it has values such as {:.6g} outside its valid range of {:.6g} to {:.6g}, which may be {}; remove "
+          "its "
+          "valid_range, valid_min and valid_max, as `ncatted -a '^valid_',,d,,` does. Give values that are "
+          "truly missing its _FillValue",
+          value, limits()[0], limits()[1],
+          range_doubt_ == RangeDoubt::packed ? "left from before it was unpacked"
+                                             : "only the extremes of a file that it was made from"));
+    }
+    return {};
+  });
+}
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,83 @@
+"""Stored values are held against the attributes that say how to read them."""
+
+import closed_forms
+import numpy as np
+import pytest
+import xarray as xr
+from closed_forms import SPEED, blown_east, box
+
+bench = closed_forms.bench
+AT_THE_COAST = pytest.approx([12, 20], abs=0.1)
+
+
+def sea():
+    return box(u=lambda d: xr.where(d.lon > 12, np.nan, 10 + (d.lat - 20) ** 2 / 100), v=0)
+
+
+@pytest.mark.parametrize("fill", [1e20, np.nan, -99999, -999.9])
+def test_land_that_ncpdq_stored_as_a_current_is_refused(bench, fill):
+    floats = bench.save(sea(), encoding={"u": {"_FillValue": np.float32(fill)}})
+    bench.refusal("cannot be stored.*`ncatted -a _FillValue,,m,f,-32767`", bench.tool("ncpdq", floats))
+    assert bench.end(bench.tool("ncpdq", bench.tool("ncatted -a _FillValue,,m,f,-32767", floats))) == AT_THE_COAST
+
+
+def packed_as_by_noaa(bench, **more):
+    data = box()
+    for name in "uv":
+        data[name].attrs |= {"valid_range": np.int16([-32765, -8765])} | more
+    packing = {"dtype": "i2", "scale_factor": np.float32(0.01), "add_offset": np.float32(187.65), "_FillValue": -32767}
+    return bench.save(data, encoding=dict.fromkeys("uv", packing))
+
+
+def test_unpacked_values_go_by_the_unpacked_range(bench):
+    packed = packed_as_by_noaa(bench, unpacked_valid_range=np.float32([-140, 100]))
+    for file in (packed, bench.tool("ncpdq -U", packed), xr.load_dataset(packed).drop_encoding()):
+        assert bench.end(file) == blown_east(10)
+
+
+def test_a_packed_range_alone_that_hides_unpacked_values_is_refused(bench):
+    unpacked = bench.tool("ncpdq -U", packed_as_by_noaa(bench))
+    bench.refusal(r"left from before it was unpacked.*`ncatted -a '\^valid_',,d,,`", unpacked)
+    assert bench.end(bench.tool("ncatted -a ^valid_,,d,,", unpacked)) == blown_east(10)
+
+
+def test_the_extremes_of_the_first_of_joined_files_do_not_still_later_currents(bench):
+    data = box(hours=(0, 12, 24), u=lambda d: 1 + d.time / 24, v=0)
+    data.u.attrs |= {"valid_min": np.int16(-873), "valid_max": np.int16(1024 + 37)}
+    joined = bench.save(data, encoding={"u": {"dtype": "i2", "scale_factor": 0.001, "_FillValue": -32767}})
+    assert "only the extremes of a file" in bench.run(joined, (10, 20), 1, land="still").stderr
+    assert bench.end(bench.tool("ncatted -a ^valid_,,d,,", joined), land="still") == blown_east(1.5)
+
+
+def marked(stored, **said):
+    data = box()
+    return data.assign(
+        u=(data.u.dims, np.where(data.lon > 12, float(stored), data.u.values.astype("f8")), SPEED | said)
+    )
+
+
+def test_marks_that_were_rounded_or_are_spelled_otherwise_are_missing(bench):
+    assert bench.end(bench.save(marked(np.float32(1e20)), encoding={"u": {"_FillValue": 1e20}})) == AT_THE_COAST
+    assert bench.end(marked(-9999, fill_value=-9999.0)) == AT_THE_COAST
+    assert bench.end(marked(10, fill_value=10.0)) == blown_east(10)
+
+
+@pytest.mark.parametrize(("mark", "text"), [(1e20, "1e+20"), (-999, "-999"), (-32767, "-32767")])
+def test_a_mark_that_nothing_declares_is_no_wind(bench, mark, text):
+    command = f"ncatted -a missing_value,,o,f,{text}"
+    assert f"`{command}`" in bench.run(marked(mark), (10, 20), 2).stderr
+    assert bench.end(bench.tool(command, marked(mark))) == AT_THE_COAST
+
+
+def test_nor_is_it_in_a_later_snapshot_on_a_cluster(bench, start_cluster):
+    data = box(hours=(0, 12, 24), u=lambda d: xr.where((d.time > 12) & (d.lon > 12), -9999, 10), v=0)
+    assert "no wind blows" in bench.run(data, (10, 20), 1).stderr
+    cluster = start_cluster(2)
+    assert "no wind blows" in cluster("wait", cluster.submit(bench.folder / "job.toml"), expect=1).stderr
+
+
+def test_fast_winds_and_small_units_are_traced(bench):
+    data = box(u=999, v=0)
+    data.u.attrs["units"] = "cm/s"
+    assert bench.end(data) == blown_east(9.99)
+    assert bench.end(box(u=4000, v=0), radius=100 * closed_forms.RADIUS) == blown_east(40)
