@@ -43,9 +43,9 @@ void Courier::set_view(std::shared_ptr<const membership::View> view, NodeId self
 
 void Courier::deliver(Ticket ticket, SharedBytes chunk) {
   TW_CHECK(view_ && view_->alive(ticket.to));
-  const auto [place, fresh] =
-      deliveries_.try_emplace({ticket.to, ticket.key}, Delivery{ticket, std::move(chunk)});
-  if (!fresh) return;
+  const auto [place, fresh] = deliveries_.try_emplace({ticket.to, ticket.key});
+  if (!fresh && !(chunk && place->second.is_being_read)) return;
+  place->second = {ticket, std::move(chunk)};
   place->second.chunk ? put(place->second) : ask(ticket);
   if (!alarm_->is_set()) alarm_->set(tick_interval);
 }
@@ -128,7 +128,7 @@ void Courier::tick() {
   std::set<NodeId> slow;
   for (auto& [destination, delivery] : deliveries_) {
     const std::size_t travel_ticks = delivery.ticket.bytes / slow_link_bytes_each_tick;
-    ++delivery.ticks;
+    delivery.ticks = delivery.is_being_read ? 0 : delivery.ticks + 1;
     if (!platform_.network.reaches(peer_of(destination.first))) {
       unreached.push_back(destination);
     } else if (delivery.ticks > slow_disk_ticks + travel_ticks + 4 * usual_ticks_) {
@@ -157,14 +157,17 @@ void Courier::ask(const Ticket& ticket) {
 }
 
 void Courier::put(Delivery& delivery) {
+  if (delivery.is_being_read) return;
   ++delivery.ticket.attempt;
   const Ticket ticket = delivery.ticket;
   if (!delivery.chunk) {
+    delivery.is_being_read = true;
     return shelf_.read(ticket.key, [this, ticket](std::optional<Bytes> chunk) {
       const auto found = deliveries_.find({ticket.to, ticket.key});
       if (found == deliveries_.end() || found->second.chunk) return;
       if (!chunk) return give_up(found->first, "the chunk is no longer here");
       found->second.chunk = std::make_shared<const Bytes>(std::move(*chunk));
+      found->second.is_being_read = false;
       put(found->second);
     });
   }

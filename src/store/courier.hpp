@@ -45,6 +45,7 @@ class Courier {
     Ticket ticket;
     SharedBytes chunk;
     std::uint32_t ticks = 0;
+    bool is_being_read = false;  // from this node's disk, which is no fault of the other
   };
   struct Shunning {
     std::string why;

@@ -7,6 +7,8 @@ constexpr std::size_t reply_bytes_max = 2 * MiB;  // unless one leg is larger
 constexpr std::size_t reading_bytes_max = 8 * MiB;
 constexpr std::size_t queued_bytes_max = 4 * MiB;
 constexpr std::size_t read_cost_bytes_min = 4 * KiB;
+constexpr std::size_t first_reads = 8;
+constexpr std::chrono::milliseconds quick{100};
 constexpr std::size_t verified_bytes_each_reply = 8 * MiB;
 
 }  // namespace
@@ -29,40 +31,47 @@ void Server::serve(platform::Peer from, const Fetch& request) {
 
 void Server::serve(platform::Peer from, const ReadSlices& request) {
   if (swamped(from)) return void(send(network_, from, Busy{request.id}));
-  struct Reading {
-    Slices reply;
-    std::size_t bytes = 0, legs_left = 0;
-  };
-  const auto reading = std::make_shared<Reading>(Reading{{request.id, request.end_leg}});
+  read_more(std::make_shared<Reading>(Reading{from, request, {request.id, request.first_leg}, clock_.now()}));
+}
 
+// In growing rounds, so that a slow disk soon answers with what it has, and is not asked for all of it again.
+void Server::read_more(const std::shared_ptr<Reading>& reading) {
+  const ReadSlices& request = reading->request;
+  const std::size_t reads_max = std::max(first_reads, 7 * reading->reply.legs.size());
   const ChunkKey end = {request.job, request.shard, request.end_leg};
-  for (const auto* held = shelf_.readable_from({request.job, request.shard, request.first_leg});
+  const std::uint32_t first_leg = std::exchange(reading->reply.end_leg, request.end_leg);
+  for (const auto* held = shelf_.readable_from({request.job, request.shard, first_leg});
        held != nullptr && held->first < end;
        held = shelf_.readable_from({request.job, request.shard, held->first.leg + 1})) {
     const std::vector<std::uint32_t>& offsets = held->second.slice_offsets;
     if (request.first_slice > request.end_slice || request.end_slice >= offsets.size()) continue;
     const auto bytes =
         std::max<std::size_t>(offsets[request.end_slice] - offsets[request.first_slice], read_cost_bytes_min);
-    if (reading->bytes > 0 && reading->bytes + bytes > reply_bytes_max) {
+    if ((reading->bytes > 0 && reading->bytes + bytes > reply_bytes_max) || reading->legs_left == reads_max ||
+        (reading->bytes > 0 && reading_bytes_ >= reading_bytes_max + reply_bytes_max)) {
       reading->reply.end_leg = held->first.leg;
       break;
     }
     reading->bytes += bytes;
+    reading_bytes_ += bytes;
     if (request.first_slice == request.end_slice) {
       reading->reply.legs.push_back(Slices::Leg::of(held->first, held->second));
       continue;
     }
     ++reading->legs_left;
     shelf_.read_slices(held->first, request.first_slice, request.end_slice,
-                       [this, from, reading](std::optional<Slices::Leg> leg) {
+                       [this, reading](std::optional<Slices::Leg> leg) {
                          if (leg) reading->reply.legs.push_back(std::move(*leg));
                          if (--reading->legs_left > 0) return;
-                         reading_bytes_ -= reading->bytes;
-                         send(network_, from, std::move(reading->reply));
+                         clock_.now() - reading->began_at < quick ? read_more(reading) : answer(*reading);
                        });
   }
-  if (reading->legs_left == 0) return void(send(network_, from, std::move(reading->reply)));
-  reading_bytes_ += reading->bytes;
+  if (reading->legs_left == 0) answer(*reading);
+}
+
+void Server::answer(Reading& reading) {
+  reading_bytes_ -= reading.bytes;
+  send(network_, reading.from, std::move(reading.reply));
 }
 
 void Server::serve(platform::Peer from, const Verify& request) {

@@ -7,16 +7,28 @@ namespace tidewright::store {
 
 class Server {
  public:
-  Server(platform::Network& network, Shelf& shelf) : network_(network), shelf_(shelf) {}
+  Server(platform::Clock& clock, platform::Network& network, Shelf& shelf)
+      : clock_(clock), network_(network), shelf_(shelf) {}
 
   void serve(platform::Peer from, const Fetch& request);
   void serve(platform::Peer from, const ReadSlices& request);
   void serve(platform::Peer from, const Verify& request);
 
  private:
+  struct Reading {
+    platform::Peer from{};
+    ReadSlices request;
+    Slices reply;
+    platform::Instant began_at;
+    std::size_t bytes = 0, legs_left = 0;
+  };
+
+  void read_more(const std::shared_ptr<Reading>& reading);
+  void answer(Reading& reading);
   bool swamped(platform::Peer peer) const;
   void verify_next(platform::Peer to, JobId job, std::deque<ChunkKey> keys, Verified report);
 
+  platform::Clock& clock_;
   platform::Network& network_;
   Shelf& shelf_;
   std::size_t reading_bytes_ = 0;

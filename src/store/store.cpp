@@ -36,7 +36,7 @@ struct Store::Parts final : platform::Network::Receiver {
         replicator(platform.clock, courier, [this] { changed(); }),
         repairer(platform.clock, shelf, courier, unstored_bytes / 2),
         finder(platform, shelf),
-        server(platform.network, shelf),
+        server(platform.clock, platform.network, shelf),
         answerer(platform, shelf),
         papers(platform, shelf, cluster, [this] { changed(); }),
         drains(disk, cluster, [this] { changed(); }),
