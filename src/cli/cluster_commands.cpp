@@ -145,6 +145,10 @@ Result<> run_node(NodeOptions options) {
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
     options.settings.etcd_room =
         std::bind_front(room_in, folder, std::vector{folder / "data"}, cluster->etcd.size());
+  } else if (!cluster->etcd.front().node.empty() &&
+             fs::space(*data, ignored).capacity / 16 >= deploy::EtcdSupervisor::rejoining_bytes) {
+    // A move may give it a member.
+    options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
   }
   const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");
   if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored)) {

@@ -122,7 +122,7 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
 }
 
 // Raises the file's generation above every folder's.
-Result<> deal_folders(const fs::path& root, const ClusterFile& old, ClusterFile& cluster) {
+Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& old, ClusterFile& cluster) {
   const Result<std::vector<fs::path>> surveyed = survey(root, cluster.nodes, old);
   TW_TRY(surveyed);
   const std::vector<fs::path>& paths = *surveyed;
@@ -149,7 +149,7 @@ Result<> deal_folders(const fs::path& root, const ClusterFile& old, ClusterFile&
       TW_TRY(take(index));
       all.push_back(&folders.at(index));
     }
-    if (!with_new_ones) TW_TRY(store::check_owner(all, cluster.id()));
+    if (!with_new_ones) TW_TRY(store::check_papers(all, cluster.id()));
   }
 
   const Result<std::int64_t> last = generation_of(root, cluster);
@@ -159,6 +159,11 @@ Result<> deal_folders(const fs::path& root, const ClusterFile& old, ClusterFile&
   for (const fs::path& path : paths) TW_TRY(enter_generation(path, cluster));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index)
     TW_TRY(folders.at(index).begin_to_leave());
+  const auto kept = is_backup ? store::keep_done_jobs(all, cluster.id()) : std::set<JobId>();
+  TW_TRY(kept);
+  for (const JobId job : *kept)
+    fmt::print(stderr, "tidewright: job {:016x} was deleted, but the back-up has it as done, and keeps it\n",
+               job);
   TW_TRY(store::regroup(std::span(all).first(cluster.nodes), std::span(all).subspan(cluster.nodes),
                         cluster.id()));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index) folders.at(index).leave(cluster);
@@ -198,7 +203,7 @@ Result<> move_cluster(const Move& move) {
   const Result<fs::path> root = claim_folder(move.data);
   const Result<Locks> locks = root.and_then(lock);
   TW_TRY(locks);
-  TW_TRY(deal_folders(*root, *old, *next));
+  TW_TRY(deal_folders(*root, move.is_backup, *old, *next));
   return write_files();
 }
 

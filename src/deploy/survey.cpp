@@ -73,7 +73,9 @@ Result<> check_no_strays(const fs::path& root, Paths leaving, const platform::Cl
   if (cluster.generation == 0 || !fs::exists(generation_folder(root, cluster))) return {};
   for (const fs::path& folder : leaving) {
     const bool is_numbered = folder.filename().string().find_first_not_of("0123456789") == std::string::npos;
-    if (is_numbered || !is_data_folder(folder) || fs::exists(generation_folder(folder, cluster))) continue;
+    if (is_numbered || folder.extension() == leaving_suffix || !is_data_folder(folder) ||
+        fs::exists(generation_folder(folder, cluster)))
+      continue;
     return bad_input(
         fmt::format("{} has served no node since the last move, and seems to be a back-up, which a move "
                     "would use up: keep "

@@ -14,7 +14,7 @@ constexpr std::size_t folders_with_every_deed = 3;
 
 struct Listed {
   IdleFolder* folder = nullptr;
-  std::set<std::string> names;
+  std::set<std::string> names, unreadable;
   std::set<JobId> deeds, jobs;  // the latter have a deed or chunks
   std::uint64_t bytes = 0;
 };
@@ -35,39 +35,70 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
   return {};
 }
 
-Result<Bytes> read_if_there(const Listed& listed, const std::string& name) {
-  return listed.names.contains(name) ? listed.folder->read(name) : Bytes();
+// Gives `take` each folder's file of that name in turn, or no bytes. One that cannot be read is left as it
+// is, and done without if `take` has said of another that it will do.
+Result<> read_each(std::span<Listed> all, const std::string& name,
+                   const std::function<bool(ByteView)>& take) {
+  Result<> all_read;
+  bool one_will_do = false;
+  for (Listed& listed : all) {
+    const Result<Bytes> bytes = listed.names.contains(name) ? listed.folder->read(name) : Bytes();
+    one_will_do |= take(bytes ? ByteView(*bytes) : ByteView());
+    if (bytes) continue;
+    all_read =
+        failure(bytes.error().message + "; no other folder has a copy, so mend that file, or remove it");
+    listed.unreadable.insert(name);
+  }
+  return one_will_do ? Result<>() : all_read;
+}
+
+Result<> add_to(const Listed& listed, const std::string& name, ByteView bytes) {
+  return listed.unreadable.contains(name) ? Result<>() : listed.folder->append(name, bytes);
+}
+
+bool is_whole(const Deed& deed) { return !deed.definition.empty() && !deed.record.empty(); }
+
+Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, ClusterId cluster) {
+  std::vector<std::set<JobId>> noted;
+  TW_TRY(read_each(all, burials_name,
+                   [&](ByteView file) { return !noted.emplace_back(burials_in(file, cluster)).empty(); }));
+  return noted;
+}
+
+Result<std::vector<Drains>> read_drains(std::span<Listed> all, ClusterId cluster) {
+  std::vector<Drains> noted;
+  TW_TRY(read_each(all, drains_name,
+                   [&](ByteView file) { return !noted.emplace_back(drains_in(file, cluster)).empty(); }));
+  return noted;
+}
+
+std::set<JobId> all_of(const std::vector<std::set<JobId>>& sets) {
+  std::set<JobId> jobs;
+  for (const std::set<JobId>& each : sets) jobs.insert(each.begin(), each.end());
+  return jobs;
 }
 
 // Returns the jobs that were deleted.
 Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, ClusterId cluster) {
-  std::set<JobId> buried;
-  for (const Listed& listed : all) {
-    const Result<Bytes> bytes = read_if_there(listed, burials_name);
-    TW_TRY(bytes);
-    buried.merge(burials_in(*bytes, cluster));
-  }
-  for (const Listed& listed : all.first(staying)) {
-    const Result<Bytes> bytes = read_if_there(listed, burials_name);
-    TW_TRY(bytes);
+  const auto noted = read_burials(all, cluster);
+  TW_TRY(noted);
+  std::set<JobId> buried = all_of(*noted);
+  for (std::size_t index = 0; index < staying; ++index) {
     std::set<JobId> news;
-    std::ranges::set_difference(buried, burials_in(*bytes, cluster), std::inserter(news, news.end()));
-    if (!news.empty()) TW_TRY(listed.folder->append(burials_name, burial_lines(news, cluster)));
+    std::ranges::set_difference(buried, (*noted)[index], std::inserter(news, news.end()));
+    if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, cluster)));
   }
   return buried;
 }
 
 Result<> spread_drains(std::span<Listed> all, std::size_t staying, ClusterId cluster) {
+  auto noted = read_drains(all, cluster);
+  TW_TRY(noted);
   Drains latest;
-  std::vector<Drains> noted;
-  for (const Listed& listed : all) {
-    const Result<Bytes> bytes = read_if_there(listed, drains_name);
-    TW_TRY(bytes);
-    merge(latest, noted.emplace_back(drains_in(*bytes, cluster)));
-  }
+  for (const Drains& each : *noted) merge(latest, each);
   for (std::size_t index = 0; index < staying; ++index) {
-    const Drains news = merge(noted[index], latest);
-    if (!news.empty()) TW_TRY(all[index].folder->append(drains_name, drain_lines(news, cluster)));
+    const Drains news = merge((*noted)[index], latest);
+    if (!news.empty()) TW_TRY(add_to(all[index], drains_name, drain_lines(news, cluster)));
   }
   return {};
 }
@@ -75,17 +106,16 @@ Result<> spread_drains(std::span<Listed> all, std::size_t staying, ClusterId clu
 Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, ClusterId cluster) {
   Deed best;
   std::vector<Filed> filed;
-  for (const Listed& listed : all) {
-    const Result<Bytes> bytes = read_if_there(listed, deed_name(job));
-    TW_TRY(bytes);
-    Deed deed = deed_file_in(*bytes, job, cluster).deed;
+  TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+    Deed deed = deed_file_in(file, job, cluster).deed;
     filed.push_back({!deed.definition.empty(), deed.stamp});
     merge(best, std::move(deed));
-  }
+    return is_whole(best);
+  }));
   for (std::size_t index = 0; index < staying; ++index) {
     if (index >= folders_with_every_deed && !all[index].jobs.contains(job)) continue;
     const Bytes pages = pages_to_add(best, filed[index], job, cluster);
-    if (!pages.empty()) TW_TRY(all[index].folder->append(deed_name(job), pages));
+    if (!pages.empty()) TW_TRY(add_to(all[index], deed_name(job), pages));
   }
   return {};
 }
@@ -114,6 +144,7 @@ Result<> empty_into(const Listed& from, Listed& to) {
   }
   to.bytes += from.bytes;
   for (const std::string& name : from.names) {
+    if (from.unreadable.contains(name)) continue;
     if (name == burials_name || name == drains_name || deed_named_by(name) || format_named_by(name))
       TW_TRY(from.folder->remove(name));
   }
@@ -122,20 +153,58 @@ Result<> empty_into(const Listed& from, Listed& to) {
 
 }  // namespace
 
-Result<> check_owner(IdleFolders folders, ClusterId cluster) {
+Result<> check_papers(IdleFolders folders, ClusterId cluster) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
-  for (const Listed& listed : all) {
-    for (const JobId job : listed.deeds) {
-      const Result<Bytes> bytes = listed.folder->read(deed_name(job));
-      TW_TRY(bytes);
-      if (!deed_file_in(*bytes, job, cluster).foreign) continue;
+  TW_TRY(read_drains(all, cluster));
+  const auto buried = read_burials(all, cluster).map(all_of);
+  TW_TRY(buried);
+  std::set<JobId> jobs;
+  for (const Listed& listed : all) jobs.insert(listed.deeds.begin(), listed.deeds.end());
+  for (const JobId job : jobs) {
+    const Listed *next = all.data(), *foreign = nullptr;
+    const Result<> read = read_each(all, deed_name(job), [&](ByteView file) {
+      const DeedFile contents = deed_file_in(file, job, cluster);
+      if (contents.foreign) foreign = next;
+      ++next;
+      return is_whole(contents.deed) || buried->contains(job);
+    });
+    if (foreign != nullptr) {
       return bad_input(fmt::format(
           "{} holds job {:016x} of another cluster; give that cluster's file, or move the folder away",
-          listed.folder->name(), job));
+          foreign->folder->name(), job));
     }
+    TW_TRY(read);
   }
   return {};
+}
+
+Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
+  std::vector<Listed> all;
+  TW_TRY(list_into(all, folders));
+  auto noted = read_burials(all, cluster);
+  TW_TRY(noted);
+  std::set<JobId> stored, kept;
+  for (const Listed& listed : all)
+    for (const std::string& name : listed.names)
+      if (const auto job = job_named_by(name)) stored.insert(*job);
+  for (const JobId job : all_of(*noted)) {
+    if (!stored.contains(job)) continue;
+    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+      const Stamp stamp = deed_file_in(file, job, cluster).deed.stamp;
+      if (stamp.rank == Rank::finished || stamp.rank == Rank::done) kept.insert(job);
+      return true;
+    }));
+  }
+  const std::string draft = burials_name + ".draft";
+  for (std::size_t index = 0; index < all.size(); ++index) {
+    if (std::erase_if((*noted)[index], [&](JobId job) { return kept.contains(job); }) == 0) continue;
+    IdleFolder& folder = *all[index].folder;
+    if (all[index].names.contains(draft)) TW_TRY(folder.remove(draft));
+    TW_TRY(folder.append(draft, burial_lines((*noted)[index], cluster)));
+    TW_TRY(folder.give(draft, folder, burials_name));
+  }
+  return kept;
 }
 
 Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster) {

@@ -1,6 +1,7 @@
 // Deals the data folders of a stopped cluster to another number of nodes. No chunk is copied or removed.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "platform/disk.hpp"
@@ -22,8 +23,12 @@ class IdleFolder {
 };
 using IdleFolders = std::span<IdleFolder* const>;
 
-// Bad input if one holds a job of another cluster.
-Result<> check_owner(IdleFolders folders, ClusterId cluster);
+// Bad input if one holds a job of another cluster. Fails too if no copy of some paper can be read.
+Result<> check_papers(IdleFolders folders, ClusterId cluster);
+
+// For a back-up, whose folders were copied one after another: takes back the deletion of each job that some
+// folder has as done, and that has chunks. Returns those.
+Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster);
 
 // Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that
 // an old copy among them has caught up before its node starts. Then gives them the chunks of those that

@@ -100,6 +100,44 @@ def test_a_backup_of_hard_links_and_its_cluster_keep_their_deletions_apart(tmp_p
     backup("verify", theirs)
 
 
+def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    earlier, job = (live.trace(write_job(tmp_path)) for _ in range(2))
+    records = live.read(job)
+    for folder, deleted in (("0", earlier), ("1", job)):
+        live("delete", deleted)
+        shutil.copytree(live.root / folder, backup.root / folder, ignore=shutil.ignore_patterns("etcd", f"{deleted}*"))
+    shutil.copy(live.file, backup.file)
+    assert job in backup.deal("--backup").stderr
+    backup.start().wait(job)
+    assert backup.read(job) == records
+    backup("status", earlier, expect=2)
+
+
+def test_a_move_does_without_a_paper_that_it_cannot_read_unless_it_is_the_only_one(tmp_path, nodes):
+    def spoil(file):
+        file.unlink()
+        file.symlink_to("/proc/self/mem")
+
+    cluster = nodes().init().start()
+    earlier, job = (cluster.trace(write_job(tmp_path)) for _ in range(2))
+    records = cluster.read(job)
+    cluster("delete", earlier)
+    cluster.kill()
+    (cluster.root / "1").rename(cluster.root / "b")
+    deed = (kept := cluster.root / f"0/{job}.job").read_bytes()
+    for name in (f"0/{job}.job", f"b/{job}.job", "b/deleted.jobs"):
+        spoil(cluster.root / name)
+    assert "no other folder has a copy" in cluster.deal(expect=1).stderr
+    assert sorted(os.listdir(cluster.root)) == ["0", "b"]
+    kept.unlink()
+    kept.write_bytes(deed)
+    cluster.deal()
+    assert (cluster.root / f"b.emptied/{job}.job").is_symlink()
+    cluster.start().wait(job)
+    assert cluster.read(job) == records
+
+
 def test_a_drain_outlives_a_move_and_so_does_its_undoing(tmp_path, nodes):
     cluster = nodes(4).init().start()
     cluster("drain", *cluster.addresses[2:])
@@ -179,6 +217,37 @@ def test_verify_sees_a_sound_file_that_is_put_back_over_a_damaged_one(tmp_path, 
         (tmp_path / "copy").write_bytes(content)
         (tmp_path / "copy").rename(file)
     cluster("verify", job)
+
+
+def test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need(nodes):
+    cluster = nodes().init().start(0)
+    (cluster.root / "1").mkdir()
+    mounted = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        'mount -t tmpfs -o size=4g,mode=700 disk 1 && exec "$@"',
+        "sh",
+    ]
+    if subprocess.run([*mounted, "true"], cwd=cluster.root, check=False).returncode != 0:
+        pytest.skip("this user cannot mount")
+    cluster.running[1] = subprocess.Popen(
+        [*mounted, BINARY, *cluster.line(1), "--cluster", cluster.file], cwd=cluster.root
+    )
+    node = until(lambda: [node for node in cluster.status()["nodes"][1:] if node["ready"]], "it is ready")[0]
+    assert round(node["disk"]["free_bytes"] / 2**20) == 4096 - 160
+
+
+def test_a_member_whose_label_and_certificate_were_emptied_is_no_stranger(tmp_path, start_cluster):
+    cluster = start_cluster(2)
+    job = cluster.trace(write_job(tmp_path))
+    records = cluster.read(job)
+    cluster.down()
+    for name in ("data/member/snap/db", "data/label", "certificate.pem"):
+        os.truncate(cluster.folder / "etcd/1" / name, 0)
+    assert cluster.up().read(job) == records
 
 
 def test_an_error_that_may_pass_in_reading_the_cluster_file_is_not_bad_input(tmp_path):

@@ -66,6 +66,18 @@ auto refusal(const fs::path& data, const std::string& whose) {
       data.string(), whose));
 }
 
+// 0.4.0 wrote no label, but kept its cluster's keys beside the data. A file that is cut short tells nothing.
+Result<bool> has_other_keys(const fs::path& folder, const platform::Credentials& own) {
+  for (const auto& [name, ours] :
+       {std::pair("certificate.pem", &own.certificate), std::pair("key.pem", &own.private_key)}) {
+    if (std::error_code ignored; !fs::exists(folder / name, ignored)) return false;
+    const Result<std::string> text = platform::read_text(folder / name);
+    if (!text) return unavailable(text.error().message);
+    if (text->find("-----END") != std::string::npos) return !ours->starts_with(*text);
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string peer_url(const platform::ClusterFile::EtcdMember& member) { return "https://" + member.peer; }
@@ -153,12 +165,10 @@ Result<> EtcdMember::check_folder() const {
     TW_TRY(label);
     bool foreign = *label && (*label)->cluster != own_label().cluster;
     std::error_code ignored;
-    // 0.4.0 wrote no label, but kept its cluster's certificate beside the data.
-    if (const fs::path file = process_.folder() / "certificate.pem";
-        !*label && fs::exists(data / "member", ignored) && fs::exists(file, ignored)) {
-      const auto certificate = platform::read_text(file);
-      if (!certificate) return unavailable(certificate.error().message);
-      foreign = *certificate != cluster_.credentials.certificate;
+    if (!*label && fs::exists(data / "member", ignored)) {
+      const Result<bool> by_keys = has_other_keys(process_.folder(), cluster_.credentials);
+      TW_TRY(by_keys);
+      foreign = *by_keys;
     }
     if (foreign) return refusal(data, "another cluster");
     if (*label && (*label)->member != index_) {
