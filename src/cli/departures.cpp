@@ -131,6 +131,7 @@ Result<> set_service(const Options& options, Service service) {
   TW_TRY(addresses);
   TW_TRY(service == Service::draining ? drain(**client, *addresses, options)
                                       : (*client)->set_service(*addresses, service));
+  if (options.absent && !addresses->empty()) TW_TRY((*client)->set_service({}, service));
   for (const std::string& address : *addresses)
     fmt::print("{} is {}\n", address, service == Service::draining ? "safe to stop" : name_of(service));
   return {};

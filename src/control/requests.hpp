@@ -117,6 +117,8 @@ struct SetService {
   std::vector<std::string> addresses;
   membership::Service service = membership::Service::serving;
 
+  // With no addresses, it forgets the nodes that a move expected, and that have never come.
+  bool is_of_awaited() const { return addresses.empty() && service == membership::Service::forgotten; }
   void serialize(auto& archive) { archive(addresses, service); }
 };
 // Of nodes that are draining. Answer: Departure.

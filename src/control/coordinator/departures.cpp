@@ -45,15 +45,17 @@ Result<> Departures::begin(const ask::SetService& change) {
     return unavailable(fmt::format("node {} ({}) is alive: drain it and stop it first", node,
                                    nodes_.view().members[node].address));
   }
+  if (change.is_of_awaited()) roster_.forget_awaited();
   for (const NodeId node : *ids) roster_.set_service(node, change.service);
   return {};
 }
 
 bool Departures::is_made(const ask::SetService& change) const {
+  if (change.is_of_awaited()) return roster_.has_forgotten_awaited();
   const auto ids = ids_of(change.addresses);
   return ids && std::ranges::all_of(*ids, [&](NodeId node) {
-           return nodes_.view().members[node].service == change.service &&
-                  roster_.coming_service(node) == change.service;
+           return nodes_.view().members[node].service == change.service && roster_.is_written(node) &&
+                  roster_.service(node) == change.service;
          });
 }
 
@@ -74,6 +76,9 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (!census.nodes[node].status.ready) return of(node, "is checking its disk");
     if (census.nodes[node].status.homes > 0) return of(node, "is handing over the shards that it traces");
   }
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && census.nodes[node].status.disk.noting)
+      return of(node, "is noting the drain");
 
   std::size_t shards = 0;
   std::string other;

@@ -26,6 +26,7 @@ class Roster {
   // It is written soon, and is meanwhile the coming one.
   void set_service(NodeId node, membership::Service service);
   membership::Service coming_service(NodeId node) const;
+  bool is_written(NodeId node) const { return !changes_.contains(addresses_.at(node)); }
   std::uint64_t service_serial(NodeId node) const;  // as the registry has it
   // Takes up those of a disk's notes that are later than what the registry has.
   void recall(const store::Drains& drains);
