@@ -91,7 +91,11 @@ export TIDEWRIGHT_CLUSTER=$TURN.toml
 (umask 077 && cp "$STATE/cluster.toml" "$TIDEWRIGHT_CLUSTER")
 SECONDS=0
 
-# A node that crashes is started again. A task that is lost altogether is done without.
+# The first three machines run etcd, and are all that a job needs.
+FIRST=$(awk '!seen[$1]++ && found++ < 3 { print $1 }' "$TURN.nodes" | paste -sd' ')
+export FIRST
+
+# A node that crashes is started again. A lost task is done without, but on the first three machines.
 keep_node_running() {
   local address=$1 folder=$2 status
   shift 2
@@ -112,14 +116,52 @@ run_machine() {
     if ((FILLS)); then share=(--threads $((threads > 0 ? threads : 1))); fi
     keep_node_running "$address" "${folder:-$name}" --nodes-here ${#own[@]} "${share[@]}" "$@" &
   done
+  while [[ " $FIRST " == *" $SLURMD_NODENAME "* && -n $(jobs -r) ]]; do
+    echo "$$ $SECONDS" >"$TURN.pulse.$SLURMD_NODENAME"
+    sleep 1
+  done
   wait
 }
 # Both counts are given, or srun would take those of `sbatch --ntasks`, and start several nodes on one folder.
-srun --export=ALL --nodes="$SLURM_JOB_NUM_NODES" --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --whole \
-  --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
-  bash -c "$(declare -f keep_node_running run_machine); run_machine \"\$@\"" node "$@" &
+start_tasks() {
+  srun --export=ALL --nodes="$1" --ntasks="$1" --ntasks-per-node=1 --whole --overlap "${@:2}" \
+    --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+    bash -c "$(declare -f keep_node_running run_machine); run_machine \"\$@\"" node "${options[@]}" &
+}
+options=("$@")
+start_tasks "$SLURM_JOB_NUM_NODES"
 nodes=$!
 trap 'kill $nodes $(jobs -p) 2>/dev/null || true; wait' EXIT
+trap 'exit 1' USR1
+
+# If too many of them stay lost, the allocation ends.
+keep_first_tasks_running() {
+  local name pulse any_lost well_at=0
+  local -A pulses silences steps
+  trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
+  while sleep 2 & wait $!; do
+    any_lost=0
+    for name in $FIRST; do
+      pulse=$(cat "$TURN.pulse.$name" 2>/dev/null) || ((SECONDS > 120)) || continue
+      [[ $pulse == "${pulses[$name]-none}" ]] || silences[$name]=0
+      pulses[$name]=$pulse silences[$name]=$((${silences[$name]} + 1))
+      ((${silences[$name]} > 5)) || continue
+      any_lost=1
+      if kill -0 "${steps[$name]:-}" 2>/dev/null; then continue; fi
+      echo "The task on $name is lost, and is started again." >&2
+      start_tasks 1 --nodelist="$name"
+      steps[$name]=$!
+    done
+    if ((!any_lost)) || "$TIDEWRIGHT" status --json 2>/dev/null | grep '"trouble": *""' >/dev/null; then
+      well_at=$SECONDS
+    elif ((SECONDS - well_at > 300)); then
+      echo "Too many machines are lost. Submit the same command again to go on." >&2
+      kill -USR1 $$
+    fi
+    if ((any_lost)); then sleep 20 & wait $!; fi
+  done
+}
+keep_first_tasks_running &
 
 ready() { "$TIDEWRIGHT" status --json 2>/dev/null | grep -o '"ready": *true' | wc -l; }
 await_nodes() {
@@ -136,10 +178,13 @@ fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
-# Whether the cluster denies the job, or it has ended without results.
+# Whether the cluster denies the job, or it has ended without results. While nodes are late, it cannot tell.
 is_gone() {
-  local told status=0
-  told=$("$TIDEWRIGHT" status --json "$id" 2>/dev/null) || status=$?
+  local told status
+  while status=0 && told=$("$TIDEWRIGHT" status --json "$id" 2>&1) || status=$?; ((status == 1 && SECONDS < 600)); do
+    if ((SECONDS > 120)) && [[ $told == *"since the move"* ]]; then "$TIDEWRIGHT" forget --absent || true; fi
+    sleep 1
+  done
   ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"' <<<"$told"
 }
 is_stuck() {
@@ -169,14 +214,21 @@ fi
 if [[ -z $id ]]; then
   # A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
   await_nodes "$count"
-  id=$("$TIDEWRIGHT" submit "$job")
-  if [[ $("$TIDEWRIGHT" fingerprint "$job") == "$fingerprint" ]]; then
-    echo "$id" >"$known"
-  else
+  # The id is noted before the job is taken, since the allocation may end at any moment.
+  rm -f "$known"
+  id=$("$TIDEWRIGHT" submit "$job" --note-id "$known")
+  now=$("$TIDEWRIGHT" fingerprint "$job") || (($? < 128)) # a signal says nothing of the files
+  if [[ $now != "$fingerprint" ]]; then
+    rm "$known"
     echo "A file of $job has just changed, or its server does not say when it does." \
       "A later allocation cannot know this job again, and will trace it anew." >&2
   fi
 fi
 echo "$id" >"$STATE/job"
-"$TIDEWRIGHT" wait "$id"
+# `wait` gives up on a cluster that it has never reached, as when a task is lost just now.
+until "$TIDEWRIGHT" wait "$id" & wait $!; do
+  status=$?
+  if ((status != 1)) || is_gone; then exit $status; fi
+  sleep 1
+done
 "$TIDEWRIGHT" export "$id" -o "$out"

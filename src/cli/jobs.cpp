@@ -7,25 +7,31 @@
 #include "cli/commands.hpp"
 #include "cli/progress.hpp"
 #include "physics/prepare.hpp"
+#include "platform/real/files.hpp"
 
 namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string cluster_file, job_file, id;
+  std::string cluster_file, job_file, id, id_file;
   std::vector<std::string> settings;
   std::optional<double> timeout_s;
   std::optional<int> priority;
 };
 
 Result<> submit(Options options) {
+  if (std::filesystem::exists(options.id_file))
+    return bad_input(options.id_file + " exists; choose another name");
   if (options.priority) options.settings.push_back(fmt::format("priority={}", *options.priority));
   auto submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
   TW_TRY(submission);
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);
-  const Result<JobId> id = (*client)->submit(std::move(*submission));
+  const JobId drawn = (*client)->connection().random();
+  if (!options.id_file.empty())
+    TW_TRY(platform::write_private(options.id_file, control::job_id_text(drawn) + "\n"));
+  const Result<JobId> id = (*client)->submit(std::move(*submission), drawn);
   TW_TRY(id);
   fmt::print("{}\n", control::job_id_text(*id));
   return {};
@@ -93,6 +99,8 @@ void add_submit(CLI::App& app, Action& action) {
       "Examples:\n"
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"
       "  ID=$(tidewright submit co2.toml --set particles.count=1000 --set 'time.step=\"1min\"')");
+  command.add_option("--note-id", options->id_file, "For trace.sbatch: first write the id to this new file")
+      ->group("");
   when_chosen(command, action, [options] { return submit(*options); });
 }
 

@@ -99,7 +99,7 @@ Client::Client(std::unique_ptr<Connection> connection)
 
 Client::~Client() = default;
 
-Result<JobId> Client::submit(job::Submission submission) {
+Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> drawn) {
   const auto shape = answer_in<job::ClusterShape>(enquirer_->ask(ask::Shape{}));
   TW_TRY(shape);
   if (shape->nodes < submission.job.copies)
@@ -112,7 +112,7 @@ Result<JobId> Client::submit(job::Submission submission) {
 
   TW_TRY(check_room(*enquirer_, submission));
 
-  const JobId id = connection_->random();
+  const JobId id = drawn ? *drawn : connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable) {

@@ -20,7 +20,7 @@ class Client {
   Connection& connection() { return *connection_; }
 
   // Completes the plan to suit the cluster, and returns once the job is durable.
-  Result<JobId> submit(job::Submission submission);
+  Result<JobId> submit(job::Submission submission, std::optional<JobId> drawn = {});  // an unused id
 
   // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.

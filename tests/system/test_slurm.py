@@ -150,6 +150,45 @@ def test_a_job_whose_file_or_physics_has_changed_is_traced_anew(slurm, tmp_path)
     shutil.rmtree(state)
 
 
+def test_the_task_that_runs_the_only_member_of_etcd_is_started_again(slurm, tmp_path):
+    state, out, job = tmp_path / "state", tmp_path / "out.nc", GatedJob(tmp_path)
+    line = [ROOT / "deploy/trace.sbatch", state, job.file, out, "--threads", "1"]
+    slurm("sbatch", "--nodes=2", f"--output={tmp_path}/told", *line)
+    until((state / "job").exists, "the job is submitted")
+    for pid in reversed(node_process(state / "data/0")):
+        os.kill(pid, signal.SIGKILL)
+    job.let_through()
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    print((tmp_path / "told").read_text())
+    assert job.reference().digest.encode() in subprocess.check_output(["ncdump", "-h", out])
+    shutil.rmtree(state)
+
+
+def wrapped(folder, script):
+    """Options of `sbatch` that put a shell script in the place of the program, which it knows as $real."""
+    (folder / "wrapper").write_text(f"#!/bin/sh\nreal={BINARY}\n{script}\nexec $real \"$@\"\n")
+    (folder / "wrapper").chmod(0o755)
+    return ["--nodes=2", f"--export=ALL,TIDEWRIGHT={folder}/wrapper"]
+
+
+def test_a_job_that_was_taken_as_its_allocation_ended_is_not_submitted_again(slurm, tmp_path):
+    state, job = tmp_path / "state", write_job(tmp_path)
+    options = wrapped(tmp_path, f'[ "$1" = submit ] && $real "$@" >{tmp_path}/id && exit 143')
+    slurm("sbatch", *options, f"--output={tmp_path}/%j.out", ROOT / "deploy/trace.sbatch", state, job, tmp_path / "out.nc")
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    assert trace_to_its_end(slurm, state, job) == (tmp_path / "id").read_text()
+    shutil.rmtree(state)
+
+
+def test_a_lost_job_is_traced_anew_though_the_cluster_cannot_tell_at_first(slurm, tmp_path):
+    state, job = tmp_path / "state", write_job(tmp_path)
+    first = trace_to_its_end(slurm, state, job, ["--nodes=2"])
+    shutil.rmtree(state / "data")
+    options = wrapped(tmp_path, f'[ "$1 $3" = "status {first.strip()}" ] && mkdir {tmp_path}/asked && exit 1')
+    assert trace_to_its_end(slurm, state, job, options) != first
+    shutil.rmtree(state)
+
+
 def test_a_job_that_the_cluster_no_longer_has_is_traced_anew(slurm, tmp_path):
     state, job = tmp_path / "state", write_drifters(tmp_path, particles={"count": 50})
     first = trace_to_its_end(slurm, state, job)
