@@ -1,7 +1,7 @@
 # keeper-10: a move gave etcd to disks that results had left too little room on
 
 - Class: other promise
-- State: partly fixed
+- State: fixed in part: disks under 2.5 GiB, and those that something else has filled, may still lack the room
 - Test: `tests/system/test_moving_safely.py`, `test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need`
 - Found by: an independent test (keeper)
 

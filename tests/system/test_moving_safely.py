@@ -237,7 +237,7 @@ def test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need
         [*mounted, BINARY, *cluster.line(1), "--cluster", cluster.file], cwd=cluster.root
     )
     node = until(lambda: [node for node in cluster.status()["nodes"][1:] if node["ready"]], "it is ready")[0]
-    assert round(node["disk"]["free_bytes"] / 2**20) == 4096 - 160
+    assert round(node["free_bytes"] / 2**20) == 4096 - 160
 
 
 def test_a_member_whose_label_and_certificate_were_emptied_is_no_stranger(tmp_path, start_cluster):

@@ -34,6 +34,7 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       inherited_(std::move(inherited)),
       inherited_strain_(inherited_strain),
       nodes_expected_(nodes_expected),
+      nodes_moved_(nodes_expected),
       tenure_(platform, watch, epoch, self_.incarnation),
       roster_(platform.clock, tenure_, watch, self_,
               [this](Roster::Joined joined) { on_join(std::move(joined)); }),
@@ -251,6 +252,14 @@ bool Coordinator::have_all_arrived() const {
          watch_.now() - last_arrival_at_ > arrival_awaited_for;
 }
 
+// They may hold jobs that nobody here knows of.
+std::string Coordinator::who_is_awaited() const {
+  const std::size_t come = roster_.addresses().size();
+  if (come >= nodes_moved_ || roster_.has_forgotten_awaited()) return "";
+  return fmt::format("{} of the {} nodes have not come since the move: start them, or `forget --absent`",
+                     nodes_moved_ - come, nodes_moved_);
+}
+
 void Coordinator::look_around() {
   const Census census = nodes_->census();
   const Duration tenure = census.now - began_at_;
@@ -265,6 +274,7 @@ void Coordinator::look_around() {
   if (nodes_expected_ > 0 && have_all_arrived()) nodes_expected_ = 0;
   outlook_.gathering = nodes_expected_ > 0 || !informed_ || nodes_->any_checking() ||
                        census.now - nodes_->last_join_at() < stragglers_within;
+  outlook_.awaited = who_is_awaited();
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
   std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();
   if (trouble != outlook_.trouble) platform_.log.warn(trouble.empty() ? "jobs can run again" : trouble);

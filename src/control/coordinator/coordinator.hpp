@@ -38,6 +38,7 @@ class Coordinator final : private Nodes::Listener {
   void provide_for(Supervisor& job);
   OrdersByNode reconcile();
   bool have_all_arrived() const;
+  std::string who_is_awaited() const;
   void announce(const JobStatus& status);
   bool is_slow() const;
 
@@ -48,7 +49,8 @@ class Coordinator final : private Nodes::Listener {
   const Epoch epoch_;
   membership::View inherited_;
   const Duration inherited_strain_;
-  std::uint32_t nodes_expected_;  // 0 once they are no longer waited for
+  std::uint32_t nodes_expected_;     // 0 once they are no longer waited for
+  const std::uint32_t nodes_moved_;  // as many, for good
   std::set<NodeId> arrived_;
   Duration last_arrival_at_{};
 

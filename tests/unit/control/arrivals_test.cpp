@@ -1,4 +1,5 @@
 // A moved cluster, some of whose nodes are late.
+#include "control/health.hpp"
 #include "unit/control/losses.hpp"
 
 namespace tidewright::control {
@@ -36,6 +37,25 @@ TEST(Arrivals, ARestartingNodeDoesNotProlongTheWaitForALostOne) {
   const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
   ASSERT_TRUE(std::holds_alternative<JobStatus>(answer));
   EXPECT_EQ(std::get<JobStatus>(answer).digest, digest);
+}
+
+TEST(Arrivals, NoJobIsDeniedAndNothingIsHealthyUntilAllHaveComeOrAreForgotten) {
+  Cluster cluster(3);
+  move(cluster, 5);
+  cluster.world.run_for(90s);
+  const auto ask_for_job = [&] {
+    return std::get<Error>(cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer);
+  };
+  const auto health = [&] { return Health::of(std::get<ClusterStatus>(cluster.ask(ask::Cluster{}))); };
+  EXPECT_EQ(ask_for_job().kind, Error::Kind::unavailable);
+  EXPECT_NE(ask_for_job().message.find("2 of the 5 nodes have not come since the move"), std::string::npos);
+  EXPECT_FALSE(health().is_healthy);
+
+  EXPECT_TRUE(
+      std::holds_alternative<Accepted>(cluster.ask(ask::SetService{{}, membership::Service::forgotten})));
+  cluster.world.run_for(2s);
+  EXPECT_EQ(ask_for_job().kind, Error::Kind::bad_input);
+  EXPECT_TRUE(health().is_healthy);
 }
 
 }  // namespace
