@@ -11,4 +11,4 @@
 
 **Fix.** A comparison breaks a tie by what the rounding lost, and a quotient is corrected by its remainder. Names are mangled. Ties go as in numpy 2.4.
 
-**Cost.** About ten more instructions to compare a particle's integer with a float that is no small constant, or to divide two integers.
+**Cost.** About ten more instructions to compare a particle's integer with a float that is no small constant. Dividing two integers runs a few more, but takes the room of about 40, so a physics that unrolls over a thousand such divisions is now too long, and must loop over a range.

@@ -281,10 +281,10 @@ class MixedWriter(Writer):
 
 
 def mixed_program(seed, risk=None):
-    """The text of a file with one physics, which takes the parameter `gain`."""
+    """The text of a file with one physics, which needs the parameter gain = 5."""
     writer = MixedWriter(seed, risk)
     arguments = writer.random.choice(["p, field, dt", "p, *others", "p, field, /, dt, *", "p, field, dt, *rest"])
-    first = "dt = 0.1; f0, n0, v0, v1, v2 = p.x, p.id, 0, p.d, LAND[p.id % 3]"
+    first = "assert gain == 5; dt = 0.1; f0, n0, v0, v1, v2 = p.x, p.id, 0, p.d, LAND[p.id % 3]"
     first += "; field = others[0]" * ("others" in arguments)
     ending = "p.total += gain + seen(v0) + 2 * seen(v1) + 3 * seen(v2); return"
     step = writer.function(f"def generated({arguments}, gain=1.0):", first, 10, 2, lambda: ending)

@@ -139,7 +139,7 @@ class Arithmetic(Builder):
             return other
         if known(x) and widest(x) == Kind.INT and not -(2**63) <= value_of(x) < 2**63:
             return x
-        return marked(self.value(unmarked(x), widest(x)), marks, own_of(x))
+        return marked(x if isinstance(x, Value) else self.value(x, widest(x)), marks, own_of(x))
 
     def real(self, x: Any) -> Any:
         """A number that is to be kept, and so must not be complex."""
