@@ -39,7 +39,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | paths | With gaps in the temperature, 7 particles end otherwise than in 0.8.0. | Seen once. **Not tried** again. |
 | paths | Extreme values in Zarr and Parquet, packing under faults, and heights for each point on ring grids, in GRIB or with Python physics. | **Not tried.** |
 | query | `~p.flag`, on a recorded truth, matches every record. | **Breaks no promise.** Plain Python does the same (P73). |
-| query | A lazy Dataset shows the values of the export that replaces its own. | **Open:** [reader-03](bugs/bug-reader-03.md). |
+| query | A lazy Dataset shows the values of the export that replaces its own. | **Fixed:** [reader-03](bugs/bug-reader-03-a-result-takes-the-next-runs-values.md). |
 | query | A recorded `id` or `member` hides the condition's own. | **Breaks no promise.** `p.NAME` is documented as a recorded variable. |
 | query | `--member 1 --members 2` gives both. | **Fixed:** the pair is refused. |
 | query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Open:** [reader-06](bugs/bug-reader-06.md). |
@@ -49,7 +49,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | Seen once. **Not tried** again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Open:** [reader-16](bugs/bug-reader-16.md), [user-14](bugs/bug-user-14.md). Pickling was not tried. |
-| query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Open:** [reader-01](bugs/bug-reader-01.md), [reader-02](bugs/bug-reader-02.md). |
+| query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md). **Open:** [reader-02](bugs/bug-reader-02.md). |
 | query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Open:** [record-01](bugs/bug-record-01.md). Lost copies were not tried. |
 | spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Not tried.** |
 | spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
@@ -69,31 +69,31 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | step | `self.__name` in a helper's method is not mangled, and `np.maximum(-0.0, 0.0)` gives the other zero. | **Not tried.** |
 | step | A constructor that takes a non-const `tw::Parameters&` is passed over, with only a warning. | **Not tried.** |
 | step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Open:** [reader-02](bugs/bug-reader-02.md), [reader-13](bugs/bug-reader-13.md). |
-| store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Open:** [record-06](bugs/bug-record-06.md). |
+| store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Fixed:** [record-06](bugs/bug-record-06-a-slow-disk-is-never-copied.md). |
 | store | A deed whose sync failed may count after a restart. | **Fixed:** [spec-05](bugs/bug-spec-05-an-unsynced-deed-counts.md). |
 | store | One unwritable deed may keep a job from being done. | **Open:** [keeper-05](bugs/bug-keeper-05.md). |
 | store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
 | store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
 | sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-02](bugs/bug-paths-02.md), [paths-03](bugs/bug-paths-03.md). |
 | sums | `tuning.halo`. | **Not tried.** |
-| sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Open:** [reader-15](bugs/bug-reader-15.md). |
+| sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Fixed:** [reader-15](bugs/bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md). |
 | user | `to_netcdf` raises `TypeError` on a padded result in a 360-day calendar. | **Breaks no promise.** xarray fails loudly, and `job.export` works. |
 | user | `out="~/x.nc"` is refused. | Seen once. **Not tried** again. |
 | user | A job file that is not UTF-8 raises `UnicodeDecodeError`. | **Open:** [reader-16](bugs/bug-reader-16.md). |
 | user | A physics file ending in `.PY` goes to the C++ compiler. | Seen once. **Not tried** again. |
 | user, wind | Seeds' columns of hemispheres or time zones are ignored, and `2020-01-01_12-05` is 17:00. | **Open:** [reader-07](bugs/bug-reader-07.md). |
 | user | The tutorial's backward run traces nothing for three of its five days. | Seen once. **Not tried** again. |
-| user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Open:** [reader-14](bugs/bug-reader-14.md). The refusal did not repeat in the one file tried. |
+| user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Fixed:** [reader-14](bugs/bug-reader-14-hours-in-32-bit-days-are-seconds-off.md). The refusal did not repeat in the one file tried. |
 | wind | CMIP's `wmo` is left out. | **Breaks no promise.** It is a transport in kg/s, and no speed. |
 | wind | GRIB's ensemble spread is traced as wind. | **Open:** [spec-03](bugs/bug-spec-03.md). |
 | wind | A seed's `level` of 55 on model levels is 55 Pa. | **Open:** [reader-11](bugs/bug-reader-11.md). |
 | wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
 | wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | Seen once. **Not tried** again. |
 | wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
-| wind | CAM's and POP's means are dated at their end. | **Open:** [reader-09](bugs/bug-reader-09.md). |
+| wind | CAM's and POP's means are dated at their end. | **Fixed:** [reader-09](bugs/bug-reader-09-cams-means-are-traced-half-a-period-late.md). |
 | wind | Geometric w on heights above the ground ignores slopes. Scalars were not run. | **Not tried.** |
 | wind | wrf-python's `dm` means decametres. | **Breaks no promise.** In CF's grammar it is decimetres. |
-| wind | ICON's NetCDF was never run. | About 65 variants gave two bugs. **Open:** [reader-04](bugs/bug-reader-04.md), [reader-05](bugs/bug-reader-05.md). A small region that was remapped to the globe is refused for a false cause, which has no test. |
+| wind | ICON's NetCDF was never run. | About 65 variants gave two bugs. **Fixed:** [reader-04](bugs/bug-reader-04-icons-heights-of-another-vertical-grid.md), [reader-05](bugs/bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md). A small region that was remapped to the globe is refused for a false cause, which has no test. |
 | stalling-seeds (a) | In simulator seed `950036285`, after torn files and emptied disks, no living node has part of an acknowledged job's seed file, so it pauses for good; a loss by the system's own fault is not ruled out. | No seeds were lost: a sound copy was forgotten. **Fixed:** [stall-04](bugs/bug-stall-04-a-sound-copy-is-forgotten.md). |
 | promises-01 (rest) | A job pauses for good if every copy of its seeds is lost, which etcd used to outlive up to 0.9.0; under `up`, emptying every data folder is enough. | **Fixed:** [lead-06](bugs/bug-lead-06-up-keeps-no-seeds-with-etcd.md). |
 | known-01 | `submit` stops waiting for extra copies of seeds after 30 s without a new one, etcd's nodes get no full copy above 4 GiB, and half-full disks may decline them, so a loss of disks that etcd outlives can still take the seeds. | **Fixed:** [lead-01](bugs/bug-lead-01-half-full-disks-keep-seeds-twice.md). Seeds above 4 GiB were not tried. |
@@ -111,7 +111,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Open:** [reader-08](bugs/bug-reader-08.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
 | durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Open:** [lead-08](bugs/bug-lead-08.md). With no such node left, it is still taken on trust. |
-| ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Open:** [wind-18](bugs/bug-wind-18.md). Without any sign it is still taken on trust. |
+| ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |
 | known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Open:** [lead-10](bugs/bug-lead-10.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
 | known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12.md). |
@@ -122,24 +122,24 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-17 | One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. | **Not tried.** |
 | files-66 (rest) | `{**,x}/*.nc` and `**.nc` silently match only one level of folders, and files that lie only more than six levels down are not noticed. | **Breaks no promise.** All three forms miss files, but the manual says that `**` does not recurse. |
 | rings-01 (rest) | GRIB 1 maps from other centres that use NCEP's software are drawn on too small a sphere, which put NCEP's own 4.4 km off at a corner. | **Not tried.** |
-| rings-03 (rest) | A HEALPix order that is contradicted only by an attribute of the whole file is not noticed; a wrong order put particles 1,300 km off or more. | **Open:** [reader-10](bugs/bug-reader-10.md). |
+| rings-03 (rest) | A HEALPix order that is contradicted only by an attribute of the whole file is not noticed; a wrong order put particles 1,300 km off or more. | **Fixed:** [reader-10](bugs/bug-reader-10-a-files-own-healpix-order-is-unheard.md). |
 | heights-03 (rest) | `level_heights`, or an earlier job's z, measured from the ground with no sign of it pass for altitudes, and ring grids are not compared with the ground. | **Not tried.** |
-| heights-02 (rest) | Faces or half levels that were cut otherwise than their centres are misplaced if no coordinates show it. | For files that carry a sign: **Open:** [wind-14](bugs/bug-wind-14.md), [reader-05](bugs/bug-reader-05.md). The rest was not tried. |
+| heights-02 (rest) | Faces or half levels that were cut otherwise than their centres are misplaced if no coordinates show it. | For files that carry a sign: **Fixed:** [wind-14](bugs/bug-wind-14-mitgcms-faces-are-cut-a-cell-off.md), [reader-05](bugs/bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md). The rest was not tried. |
 | science-43 (rest) | Renumbered model levels in a file that still names its centre get other levels' coefficients. | **Not tried.** |
-| known-18 | The lowest model levels may have been cut away unnoticed if no variable gives the ground. | For WRF's files, which carry a sign: **Open:** [wind-19](bugs/bug-wind-19.md). The rest was not tried. |
-| known-19 | Rows and columns reversed together under winds along the grid, and unmarked dimensions with x before y, are misread. | For files that carry a sign: **Open:** [wind-12](bugs/bug-wind-12.md), [wind-16](bugs/bug-wind-16.md). The rest was not tried. |
-| known-20 | A ring grid without coordinates whose cells were reordered, a Gaussian one that does not start at 0° east, and the first quarter of a finer HEALPix grid are misread. | For a quarter that names its nside: **Open:** [wind-30](bugs/bug-wind-30.md). The rest was not tried. |
-| known-21 | An unmarked `z` that is a depth, with an unmarked upward `w`, sends particles the wrong way. | For files that carry a sign: **Open:** [wind-15](bugs/bug-wind-15.md). The rest was not tried. |
-| known-22 | Lost files that leave an even series, such as the first or every other one, are not noticed. | For means with bounds: **Open:** [wind-13](bugs/bug-wind-13.md). The rest was not tried. |
+| known-18 | The lowest model levels may have been cut away unnoticed if no variable gives the ground. | For WRF's files, which carry a sign: **Fixed:** [wind-19](bugs/bug-wind-19-wrfs-lowest-layers-are-cut-away-unnoticed.md). The rest was not tried. |
+| known-19 | Rows and columns reversed together under winds along the grid, and unmarked dimensions with x before y, are misread. | For files that carry a sign: **Fixed:** [wind-12](bugs/bug-wind-12-a-reversed-grid-blows-backward-despite-its-angle.md), [wind-16](bugs/bug-wind-16-longitude-is-taken-for-latitude.md). The rest was not tried. |
+| known-20 | A ring grid without coordinates whose cells were reordered, a Gaussian one that does not start at 0° east, and the first quarter of a finer HEALPix grid are misread. | For a quarter that names its nside: **Fixed:** [wind-30](bugs/bug-wind-30-a-quarter-of-healpix-passes-despite-its-nside.md). The rest was not tried. |
+| known-21 | An unmarked `z` that is a depth, with an unmarked upward `w`, sends particles the wrong way. | For files that carry a sign: **Fixed in part:** [wind-15](bugs/bug-wind-15-a-seas-depths-called-z-point-up.md). The rest was not tried. |
+| known-22 | Lost files that leave an even series, such as the first or every other one, are not noticed. | For means with bounds: **Fixed:** [wind-13](bugs/bug-wind-13-every-other-mean-is-lost-unnoticed.md). The rest was not tried. |
 | clients-24 (rest) | A level, member or vertical wind that is lost under a wildcard, or a file that an index page omits, is not noticed. | **Not tried.** |
 | python-59 (rest) | In a Dataset that was joined while packed, or whose later files have their own missing-value markers, marks can be traced as wind or good values misread. | **Breaks no promise.** It was seen (108 km), but xarray made the wrong values, and P292 traces a Dataset's present ones. |
 | clients-25 (rest) | A fill value that arithmetic has changed, an unusual one in a Zarr 3 scalar, and a lost chunk in xarray's copy of an export are taken as data. | **Not tried.** |
 | science-49 (rest) | A value recorded without units goes on in other units than the next job expects, and only one particle is probed. | **Breaks no promise.** It was seen, but P314 converts no units. |
 | python-81 (rest) | Times written as plain numbers in a seed file are ignored, so all leave at the start, and a row of totals becomes a particle. | For the times: **Fixed:** [wind-17](bugs/bug-wind-17-release-times-in-numbers-are-ignored.md). A row of totals breaks no promise, since P303 makes row n particle n. |
 | known-23 | Seeds named `lon` and `lat` on a flat field are taken as metres. | **Open:** [reader-11](bugs/bug-reader-11.md). |
-| known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Open:** [lead-17](bugs/bug-lead-17.md). A plain v without members is as documented. |
+| known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Fixed:** [lead-17](bugs/bug-lead-17-one-members-wind-serves-all.md). A plain v without members is as documented. |
 | files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Not tried.** |
-| clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Open:** [lead-16](bugs/bug-lead-16.md). |
+| clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Fixed:** [lead-16](bugs/bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md). |
 | known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Not tried.** |
 | known-26 | A vertical speed on pressure levels is converted without the change of pressure at a fixed height. | **Not tried.** |
 | known-27 | `ncdump` silently prints wrong numbers for Zarr exports, and plain xarray shows the padding of `time` as 1970-01-01 in a model calendar. | **Breaks no promise.** This `ncdump` prints wrong numbers for xarray's own compressed stores too. The padding was not tried. |
@@ -164,11 +164,11 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | durable-58 | Five members of etcd do not come back from a stop of all if the fullest log is linked only to one that was rejoining; unfixed, and relabelled an allowed pause. | **Open:** [durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md). |
 | durable-66 | If a machine is lost for good while another member rejoins, `--trust-etcd-disk` does not bring etcd back; unfixed, and relabelled an allowed pause. | **Open:** [durable-66](bugs/bug-durable-66-trust-with-a-learner.md). |
 | core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Not tried.** |
-| durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | It repeats by way of `move`. **Open:** [keeper-10](bugs/bug-keeper-10.md). |
+| durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | It repeats by way of `move`. **Fixed in part:** [keeper-10](bugs/bug-keeper-10-no-room-for-a-new-member.md). |
 | known-37 | After a stop of all, etcd waits until every member is there, so one lost machine, or one that cannot run etcd and has the fullest log, pauses the cluster until an operator acts. | **Not tried.** |
 | known-38 | If all of etcd is killed in its first second and only one of five members keeps its log, it gets no quorum. | **Not tried.** |
 | known-39 | With four of five members wiped, one that is frozen as it starts holds up the rest. | **Not tried.** |
-| known-40 | Under Slurm, if one task with a member of etcd is lost and another restarts, the allocation stalls. | **Open:** [keeper-03](bugs/bug-keeper-03.md). |
+| known-40 | Under Slurm, if one task with a member of etcd is lost and another restarts, the allocation stalls. | **Fixed:** [keeper-03](bugs/bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md). |
 | known-41 | With `copies = 3` and under three nodes, the Slurm script waits until its time runs out. | **Not tried.** |
 | core-22 (rest) | Two nodes that keep dying could pass a shard between them without end. | **Not tried.** |
 | known-42 | A coordinator that never lives for 3 s may never begin a repair. | **Not tried.** |
@@ -183,7 +183,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | guest-49 (rest) | If all nodes have a limit on memory, a physics that leaks pauses its job and never fails it. | **Not tried.** |
 | known-46 | A physics can keep its own job from ending, and one that loops for ever held `submit` for 55 s. | **Not tried.** |
 | known-47 | A passing error in reading the cluster file ends a node with exit 2, which neither systemd's unit nor Slurm's script restarts. | **Fixed:** [lead-14](bugs/bug-lead-14-a-passing-error-ends-a-node.md). |
-| known-48 | `up` exits 2 if one member's label, certificate and database were all emptied, and cannot start on a disk with no free inodes. | **Open:** [keeper-08](bugs/bug-keeper-08.md). A disk without inodes was not tried. |
+| known-48 | `up` exits 2 if one member's label, certificate and database were all emptied, and cannot start on a disk with no free inodes. | **Fixed:** [keeper-08](bugs/bug-keeper-08-a-damaged-member-is-a-stranger.md). A disk without inodes was not tried. |
 | known-49 | `verify` keeps an entry for every shard and leg, and waits long for a frozen disk. | **Breaks no promise.** P37 gives no time. A frozen disk did not delay `verify`, and hanging reads on one holder kept it over 40 s. |
 | durable-41 | Nodes that start while etcd is down serve no results; unfixed, and relabelled an allowed pause. | **Open:** [durable-41](bugs/bug-durable-41-nodes-that-start-without-etcd.md). |
 | core-46 | A node exceeds its stated memory with very many shards (159 MiB for 133 at 150,000), very large grids, or a large mesh beside other jobs. | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). |

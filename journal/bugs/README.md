@@ -38,7 +38,7 @@ Worst class first. Each entry names its test in full.
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
-| [keeper-01](bug-keeper-01.md) | opening a back-up erases a job that was deleted during the copying | lost data | `bugs/keeper-01-opening-a-back-up-erases-a-job-that-it-holds.py` | open |
+| [keeper-01](bug-keeper-01-opening-a-backup-erases-a-job.md) | opening a back-up erased a job that was deleted while it was copied | lost data | `system/test_moving_safely.py` | fixed |
 | [keeper-02](bug-keeper-02.md) | nodes are called safe to stop while their files, the only copies, cannot be read | lost data | `bugs/keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.py` | open |
 | [keeper-04](bug-keeper-04.md) | a job submitted while nodes check their disks gets only two copies of its seeds | lost data | `bugs/keeper-04-seeds-skip-nodes-that-are-checking.py` | open |
 | [lead-01](bug-lead-01-half-full-disks-keep-seeds-twice.md) | on half-full disks seeds get only two copies | lost data | `unit/control/safety_test.cpp` | fixed |
@@ -52,7 +52,7 @@ Worst class first. Each entry names its test in full.
 | [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
 | [reader-08](bug-reader-08.md) | an export replaces a Zarr export whose values were edited | lost data | `bugs/reader-08-an-export-replaces-a-store-that-was-edited.py` | open |
 | [record-03](bug-record-03.md) | a passing read error on leaving nodes ends a drain with chunks uncopied | lost data | `bugs/record-03-drain-gives-up-copies-that-it-could-not-read.py` | open |
-| [record-04](bug-record-04.md) | a deletion during a back-up erases the job from it | lost data | `bugs/record-04-a-deletion-during-a-back-up-erases-the-job-from-it.py` | open |
+| [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
@@ -308,12 +308,12 @@ Worst class first. Each entry names its test in full.
 | [lead-10](bug-lead-10.md) | a replaced wind file that keeps its size and time is used | wrong answer | `bugs/lead-10-a-wind-that-keeps-its-time-is-traced.py` | open |
 | [lead-11](bug-lead-11.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
 | [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
-| [lead-16](bug-lead-16.md) | going on at 10 m takes the wind of 300 m | wrong answer | `bugs/lead-16-going-on-at-10-m-takes-the-wind-of-300-m.py` | open |
-| [lead-17](bug-lead-17.md) | one member's wind serves all | wrong answer | `bugs/lead-17-one-members-wind-serves-all.py` | open |
+| [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [lead-17](bug-lead-17-one-members-wind-serves-all.md) | one member's wind serves all | wrong answer | `system/test_field_audit.py` | fixed |
 | [lead-18](bug-lead-18-an-unconfirmed-runs-grid-is-served.md) | the grid of a run that was never confirmed is exported | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [ops-02](bug-ops-02-old-nodes-found-an-empty-cluster.md) | old nodes founded an empty cluster beside a moved one | wrong answer | `system/test_moving_safely.py` | fixed |
-| [ops-03](bug-ops-03.md) | after a move, a done job whose holders are late is said not to exist | wrong answer | `bugs/ops-03-done-job-is-denied-after-a-move.py` | open |
-| [ops-05](bug-ops-05.md) | a moved cluster is healthy, with no jobs, while their holders are away | wrong answer | `bugs/ops-05-healthy-with-no-jobs-while-a-move-gathers.py` | open |
+| [ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md) | a done job was denied while its holders were late after a move | wrong answer | `unit/control/arrivals_test.cpp` | fixed |
+| [ops-05](bug-ops-05-healthy-while-a-move-gathers.md) | a moved cluster was healthy, with no jobs, while all their holders were away | wrong answer | `unit/control/arrivals_test.cpp` | fixed |
 | [ops-06](bug-ops-06.md) | a cluster is healthy with all copies on its last host | wrong answer | `bugs/ops-06-healthy-with-all-copies-on-the-last-host.py` | open |
 | [ops-07](bug-ops-07.md) | a cancelled job's lost chunks are not counted as missing | wrong answer | `bugs/ops-07-healthy-while-a-cancelled-jobs-results-are-gone.py` | open |
 | [ops-11](bug-ops-11-move-finds-nothing.md) | `move --data` exited 0 though it found no data folder | wrong answer | `system/test_moving_safely.py` | fixed |
@@ -330,19 +330,19 @@ Worst class first. Each entry names its test in full.
 | [query-08](bug-query-08.md) | a variable's name gives another that is spelt alike | wrong answer | `bugs/query-08-name-gives-another-variable.py` | open |
 | [query-09](bug-query-09.md) | `scan FILE.py` runs an imported condition | wrong answer | `bugs/query-09-scan-picks-another-condition.py` | open |
 | [query-16](bug-query-16.md) | a grid of records ignores their units | wrong answer | `bugs/query-16-grid-of-records-ignores-units.py` | open |
-| [reader-01](bug-reader-01.md) | dask's processes garble a Dataset's wind | wrong answer | `bugs/reader-01-dasks-processes-garble-a-datasets-wind.py` | open |
-| [reader-03](bug-reader-03.md) | an open result takes the values of the next run to the same path | wrong answer | `bugs/reader-03-a-result-takes-the-next-runs-values.py` | open |
-| [reader-04](bug-reader-04.md) | ICON's winds are traced on another vertical grid's heights | wrong answer | `bugs/reader-04-icons-heights-of-another-vertical-grid.py` | open |
-| [reader-05](bug-reader-05.md) | after CDO, ICON's w is half a level off | wrong answer | `bugs/reader-05-icons-w-is-half-a-level-off-after-cdo.py` | open |
+| [reader-01](bug-reader-01-dasks-processes-garble-a-datasets-wind.md) | dask's processes garble a Dataset's wind | wrong answer | `system/test_lazy_datasets.py` | fixed |
+| [reader-03](bug-reader-03-a-result-takes-the-next-runs-values.md) | a result takes the next run's values | wrong answer | `system/test_lazy_datasets.py` | fixed |
+| [reader-04](bug-reader-04-icons-heights-of-another-vertical-grid.md) | ICON's heights of another vertical grid | wrong answer | `system/test_field_audit.py` | fixed |
+| [reader-05](bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md) | ICON's w is half a level off after CDO | wrong answer | `system/test_field_audit.py` | fixed |
 | [reader-06](bug-reader-06.md) | a recorded truth selects trajectories 0 and 1 | wrong answer | `bugs/reader-06-a-recorded-truth-selects-trajectories-0-and-1.py` | open |
 | [reader-07](bug-reader-07.md) | seeds' hemispheres and time zones are ignored | wrong answer | `bugs/reader-07-seeds-hemispheres-and-zones-are-ignored.py` | open |
-| [reader-09](bug-reader-09.md) | means of CAM and POP are traced half a period late | wrong answer | `bugs/reader-09-cams-means-are-traced-half-a-period-late.py` | open |
-| [reader-10](bug-reader-10.md) | a file's own `healpix_order` is ignored | wrong answer | `bugs/reader-10-healpix-order-of-the-whole-file-is-unheard.py` | open |
+| [reader-09](bug-reader-09-cams-means-are-traced-half-a-period-late.md) | CAM's means are traced half a period late | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [reader-10](bug-reader-10-a-files-own-healpix-order-is-unheard.md) | a file's own HEALPix order is unheard | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [reader-11](bug-reader-11.md) | seeds' degrees and level numbers become metres and pascals | wrong answer | `bugs/reader-11-seeds-degrees-and-level-numbers-become-metres-and-pascals.py` | open |
-| [reader-12](bug-reader-12.md) | Parquet's times are not marked as UTC | wrong answer | `bugs/reader-12-parquets-times-are-not-marked-as-utc.py` | open |
+| [reader-12](bug-reader-12-parquets-times-are-not-marked-as-utc.md) | Parquet's times are not marked as UTC | wrong answer | `system/test_parquet.py` | fixed |
 | [reader-13](bug-reader-13.md) | going on from some variables resets the mass | wrong answer | `bugs/reader-13-going-on-from-some-variables-resets-the-mass.py` | open |
-| [reader-14](bug-reader-14.md) | hours in 32-bit days are a second off | wrong answer | `bugs/reader-14-hours-in-32-bit-days-are-seconds-off.py` | open |
-| [reader-15](bug-reader-15.md) | a step beside the wet end of a tripolar fold leaps across the ocean | wrong answer | `bugs/reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.py` | open |
+| [reader-14](bug-reader-14-hours-in-32-bit-days-are-seconds-off.md) | hours in 32-bit days are seconds off | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
 | [record-02](bug-record-02.md) | a replaced coordinator confirms `drain --undo`, and the node goes on draining | wrong answer | `bugs/record-02-an-undo-is-confirmed-and-the-node-drains.py` | open |
 | [spec-01](bug-spec-01.md) | a message dated by its valid time gets its step added | wrong answer | `bugs/spec-01-grib-valid-time-gets-its-step-added.py` | open |
@@ -353,15 +353,16 @@ Worst class first. Each entry names its test in full.
 | [step-02](bug-step-02.md) | a sum counts terms twice | wrong answer | `bugs/step-02-a-sum-counts-terms-twice.py` | open |
 | [step-03](bug-step-03.md) | an integer becomes minus zero | wrong answer | `bugs/step-03-an-integer-becomes-minus-zero.py` | open |
 | [step-05](bug-step-05.md) | large unsigned values are recorded negative | wrong answer | `bugs/step-05-unsigned-values-are-recorded-negative.py` | open |
-| [step-06](bug-step-06.md) | numpy's truths are added as integers | wrong answer | `bugs/step-06-numpys-truths-are-added-as-integers.py` | open |
-| [step-07](bug-step-07.md) | large integers lose digits where paths meet | wrong answer | `bugs/step-07-large-integers-lose-digits-where-paths-meet.py` | open |
-| [step-08](bug-step-08.md) | an integer zero is negated to minus zero | wrong answer | `bugs/step-08-an-integer-zero-is-negated-to-minus-zero.py` | open |
-| [step-09](bug-step-09.md) | a root of a negative number is NaN | wrong answer | `bugs/step-09-a-root-of-a-negative-number-is-nan.py` | open |
-| [step-10](bug-step-10.md) | a helper with a `__signature__` gets other defaults | wrong answer | `bugs/step-10-a-helper-gets-other-arguments.py` | open |
+| [step-06](bug-step-06-numpys-truths-are-added-as-integers.md) | numpy's truths are added as integers | wrong answer | `system/test_python_types.py` | fixed |
+| [step-07](bug-step-07-large-integers-lose-digits-where-paths-meet.md) | large integers lose digits where paths meet | wrong answer | `system/test_python_types.py` | fixed |
+| [step-08](bug-step-08-an-integer-zero-is-negated-to-minus-zero.md) | an integer zero is negated to minus zero | wrong answer | `system/test_python_types.py` | fixed |
+| [step-09](bug-step-09-a-root-of-a-negative-number-is-nan.md) | a root of a negative number is NaN | wrong answer | `system/test_python_types.py` | fixed |
+| [step-10](bug-step-10-a-helper-gets-other-arguments.md) | a helper gets another function's defaults | wrong answer | `system/test_python_types.py` | fixed |
 | [step-12](bug-step-12.md) | AVX-512 code takes the wrong element | wrong answer | `bugs/step-12-avx512-takes-the-wrong-element.py` | open |
-| [step-14](bug-step-14.md) | a parameter after `*args` keeps its default | wrong answer | `bugs/step-14-a-parameter-does-not-reach-a-step.py` | open |
+| [step-14](bug-step-14-a-parameter-does-not-reach-a-step.md) | a parameter does not reach a step | wrong answer | `system/test_python_types.py` | fixed |
 | [step-15](bug-step-15.md) | a position is zeroed before it is read | wrong answer | `bugs/step-15-a-position-is-zeroed-before-it-is-read.py` | open |
 | [step-16](bug-step-16.md) | a loop keeps the wrong last value | wrong answer | `bugs/step-16-a-loop-keeps-the-wrong-last-value.py` | open |
+| [step-leads](bug-step-leads-small-differences-from-python.md) | four smaller differences from plain Python | wrong answer | `system/test_python_types.py` | fixed |
 | [store-03](bug-store-03-verify-skips-seeds.md) | `verify` passes with every copy of the seeds ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
 | [store-06](bug-store-06-verify-skips-deeds.md) | `verify` passes with every deed ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
 | [store-07](bug-store-07-healthy-while-a-disk-is-unchecked.md) | healthy while a restarted node has not checked its disk (also ops-14) | wrong answer | `unit/control/safety_test.cpp` | fixed |
@@ -381,35 +382,35 @@ Worst class first. Each entry names its test in full.
 | [wind-01](bug-wind-01-a-seed-files-x-and-y-beat-its-lon.md) | a seed file's x and y beat its lon and lat | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-02](bug-wind-02-grib-that-lacks-a-message-loses-its.md) | GRIB that lacks a message loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [wind-03](bug-wind-03-grib-that-is-split-by-height-loses.md) | GRIB that is split by height loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [wind-04](bug-wind-04.md) | after CDO, forecasts' starts pass for valid times | wrong answer | `bugs/wind-04-forecast-starts-pass-for-valid-times-after-cdo.py` | open |
-| [wind-05](bug-wind-05.md) | CMIP levels cut by CDO get other levels' coefficients | wrong answer | `bugs/wind-05-cmip-levels-cut-by-cdo-get-other-coefficients.py` | open |
-| [wind-06](bug-wind-06.md) | after `ncpdq`, land becomes a current | wrong answer | `bugs/wind-06-land-becomes-current-after-ncpdq.py` | open |
+| [wind-04](bug-wind-04-forecasts-starts-pass-for-valid-times-after-cdo.md) | forecasts' starts pass for valid times after CDO | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-05](bug-wind-05-cmips-levels-get-other-coefficients-after-cdo.md) | CMIP's levels get other coefficients after CDO | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-06](bug-wind-06-land-becomes-a-current-after-ncpdq.md) | land becomes a current after ncpdq | wrong answer | `system/test_judged_values.py` | fixed |
 | [wind-07](bug-wind-07-a-seeds-date-is-used-without-its-clock.md) | a seed's date is used without its clock | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [wind-08](bug-wind-08.md) | WRF winds that were already turned are turned again | wrong answer | `bugs/wind-08-turned-wrf-winds-are-turned-again.py` | open |
-| [wind-09](bug-wind-09.md) | terrain-following levels are traced at their nominal depths | wrong answer | `bugs/wind-09-nominal-depths-of-terrain-following-levels.py` | open |
-| [wind-10](bug-wind-10.md) | a packed `valid_range` on unpacked floats masks everything | wrong answer | `bugs/wind-10-packed-valid-range-on-unpacked-floats.py` | open |
-| [wind-11](bug-wind-11.md) | dropped columns are bridged | wrong answer | `bugs/wind-11-dropped-columns-are-bridged.py` | open |
-| [wind-12](bug-wind-12.md) | a reversed grid passes despite `COSALPHA` or `angle` | wrong answer | `bugs/wind-12-reversed-grid-despite-cosalpha-or-angle.py` | open |
-| [wind-13](bug-wind-13.md) | the loss of every other daily mean goes unnoticed | wrong answer | `bugs/wind-13-every-other-daily-mean-is-lost.py` | open |
-| [wind-14](bug-wind-14.md) | MITgcm's faces may be cut one cell off | wrong answer | `bugs/wind-14-mitgcm-faces-cut-one-cell-off.py` | open |
-| [wind-15](bug-wind-15.md) | a sea's depths called `z` point up | wrong answer | `bugs/wind-15-sea-depths-called-z-point-up.py` | open |
-| [wind-16](bug-wind-16.md) | longitude is taken for latitude, despite `long_name` | wrong answer | `bugs/wind-16-longitude-taken-for-latitude.py` | open |
+| [wind-08](bug-wind-08-wrfs-turned-winds-are-turned-again.md) | WRF's turned winds are turned again | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-09](bug-wind-09-nominal-depths-of-levels-that-follow-the-terrain.md) | nominal depths of levels that follow the terrain | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-10](bug-wind-10-a-packed-valid-range-hides-unpacked-values.md) | a packed valid range hides unpacked values | wrong answer | `system/test_judged_values.py` | fixed |
+| [wind-11](bug-wind-11-dropped-columns-are-bridged.md) | dropped columns are bridged | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-12](bug-wind-12-a-reversed-grid-blows-backward-despite-its-angle.md) | a reversed grid blows backward despite its angle | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-13](bug-wind-13-every-other-mean-is-lost-unnoticed.md) | every other mean is lost unnoticed | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-14](bug-wind-14-mitgcms-faces-are-cut-a-cell-off.md) | MITgcm's faces are cut a cell off | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-15](bug-wind-15-a-seas-depths-called-z-point-up.md) | a sea's depths called z point up | wrong answer | `system/test_signs_in_conflict.py` | fixed in part |
+| [wind-16](bug-wind-16-longitude-is-taken-for-latitude.md) | longitude is taken for latitude | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [wind-17](bug-wind-17-release-times-in-numbers-are-ignored.md) | release times in numbers are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [wind-18](bug-wind-18.md) | regridded winds along a map pass for east and north | wrong answer | `bugs/wind-18-interpolated-map-winds-pass-for-east.py` | open |
-| [wind-19](bug-wind-19.md) | WRF's lowest levels may be cut away | wrong answer | `bugs/wind-19-wrf-lowest-levels-cut-away.py` | open |
-| [wind-20](bug-wind-20.md) | WRF's `Times` may contradict `XTIME` | wrong answer | `bugs/wind-20-wrf-times-contradict-xtime.py` | open |
-| [wind-21](bug-wind-21.md) | half levels of another model are accepted | wrong answer | `bugs/wind-21-half-levels-of-another-model.py` | open |
-| [wind-22](bug-wind-22.md) | `calendar_type` is ignored | wrong answer | `bugs/wind-22-calendar-type-is-ignored.py` | open |
-| [wind-23](bug-wind-23.md) | a map given by `proj4` or `crs_wkt` is taken for flat | wrong answer | `bugs/wind-23-a-map-is-taken-for-flat.py` | open |
-| [wind-24](bug-wind-24.md) | ROMS's land masks are ignored | wrong answer | `bugs/wind-24-roms-land-masks-are-ignored.py` | open |
+| [wind-18](bug-wind-18-interpolated-map-winds-pass-for-eastward.md) | interpolated map winds pass for eastward | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-19](bug-wind-19-wrfs-lowest-layers-are-cut-away-unnoticed.md) | WRF's lowest layers are cut away unnoticed | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-20](bug-wind-20-wrfs-times-contradict-xtime.md) | WRF's Times contradict XTIME | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-21](bug-wind-21-the-half-levels-of-another-model.md) | the half levels of another model | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-22](bug-wind-22-calendar-type-is-ignored.md) | calendar_type is ignored | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-23](bug-wind-23-a-map-is-taken-for-flat.md) | a map is taken for flat | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-24](bug-wind-24-romss-masks-are-ignored.md) | ROMS's masks are ignored | wrong answer | `system/test_field_audit.py` | fixed |
 | [wind-25](bug-wind-25-a-seeds-depth-and-time-are-dropped.md) | a seed's depth and Time are dropped | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [wind-26](bug-wind-26.md) | the first of two surface pressures wins | wrong answer | `bugs/wind-26-first-of-two-surface-pressures-wins.py` | open |
-| [wind-27](bug-wind-27.md) | a C-grid's u and v may lie at different depths | wrong answer | `bugs/wind-27-c-grid-u-and-v-at-different-depths.py` | open |
-| [wind-28](bug-wind-28.md) | omega's comment "positive upward" is ignored | wrong answer | `bugs/wind-28-omega-said-to-be-positive-upward.py` | open |
-| [wind-29](bug-wind-29.md) | `etadot` is taken for levels a second | wrong answer | `bugs/wind-29-etadot-taken-for-levels-a-second.py` | open |
-| [wind-30](bug-wind-30.md) | a quarter of a HEALPix grid passes for a whole one | wrong answer | `bugs/wind-30-quarter-of-healpix-despite-its-nside.py` | open |
-| [wind-32](bug-wind-32.md) | following a refusal's advice gives a wrong answer | wrong answer | `bugs/wind-32-a-refusals-advice-gives-a-wrong-answer.py` | open |
-| [wind-33](bug-wind-33.md) | undeclared fill values are traced as wind | wrong answer | `bugs/wind-33-a-fill-value-blows-round-the-globe.py` | open |
+| [wind-26](bug-wind-26-the-first-of-two-surface-pressures-wins.md) | the first of two surface pressures wins | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-27](bug-wind-27-a-c-grids-u-and-v-at-different-depths.md) | a C-grid's u and v at different depths | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-28](bug-wind-28-omega-is-said-to-be-positive-upward.md) | omega is said to be positive upward | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-29](bug-wind-29-etadot-counts-as-levels-a-second.md) | etadot counts as levels a second | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-30](bug-wind-30-a-quarter-of-healpix-passes-despite-its-nside.md) | a quarter of HEALPix passes despite its nside | wrong answer | `system/test_field_audit.py` | fixed |
+| [wind-32](bug-wind-32-a-refusals-advice-gives-a-wrong-answer.md) | a refusal's advice gives a wrong answer | wrong answer | `system/test_signs_in_conflict.py` | fixed |
+| [wind-33](bug-wind-33-a-fill-value-blows-round-the-globe.md) | a fill value blows round the globe | wrong answer | `system/test_judged_values.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -515,19 +516,19 @@ Worst class first. Each entry names its test in full.
 | [flow-01](bug-flow-01.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
 | [flow-02](bug-flow-02.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
 | [flow-05](bug-flow-05.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
-| [keeper-03](bug-keeper-03.md) | an allocation stalls after a lost task and a crash | hang or crash | `bugs/keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.py` | open |
+| [keeper-03](bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md) | under Slurm, a lost task and then a crash stalled the allocation | hang or crash | `system/test_slurm.py` | fixed |
 | [keeper-05](bug-keeper-05.md) | one unwritable deed keeps a job running, with no reason | hang or crash | `bugs/keeper-05-one-unwritable-deed-keeps-a-job-running.py` | open |
 | [lead-07](bug-lead-07.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
 | [lead-14](bug-lead-14-a-passing-error-ends-a-node.md) | a passing error in reading the cluster file ended a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [ops-08](bug-ops-08-a-restarting-node-keeps-a-cluster-empty.md) | one restarting node kept a moved cluster from restoring its jobs | hang or crash | `unit/control/arrivals_test.cpp` | fixed |
-| [ops-13](bug-ops-13.md) | the script waits for ever for a lost task | hang or crash | `bugs/ops-13-slurm-script-waits-for-ever-for-lost-tasks.py` | open |
+| [ops-13](bug-ops-13-slurm-waits-for-a-lost-task.md) | the Slurm script waited for a lost task until its time ran out | hang or crash | `system/test_slurm.py` | fixed |
 | [ops-17](bug-ops-17.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
 | [ops-20](bug-ops-20.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
 | [query-10](bug-query-10.md) | a parallel export of very long rows kills the nodes | hang or crash | `bugs/query-10-parallel-export-kills-the-nodes.py` | open |
 | [query-11](bug-query-11.md) | a key with 60,000 dots crashes the client | hang or crash | `bugs/query-11-long-dotted-key-crashes-the-client.py` | open |
 | [query-12](bug-query-12.md) | growing histories hang a scan | hang or crash | `bugs/query-12-growing-histories-hang-the-scan.py` | open |
 | [query-15](bug-query-15.md) | a parallel export kills a node that is short of descriptors | hang or crash | `bugs/query-15-parallel-export-without-descriptors.py` | open |
-| [record-06](bug-record-06.md) | a slow disk's only copies are hardly copied | hang or crash | `bugs/record-06-a-slow-disks-only-copies-are-never-copied.py` | open |
+| [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08.md) | one slow disk keeps a large seed file from being copied | hang or crash | `bugs/record-08-one-slow-disk-keeps-a-large-seed-file-from-being-copied.py` | open |
 | [stall-01](bug-stall-01.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
 | [stall-02](bug-stall-02.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
@@ -644,22 +645,22 @@ Worst class first. Each entry names its test in full.
 | [cloud-13](bug-cloud-13-a-files-second-restoration-fails-a-job.md) | a file's second restoration fails a job at once | other promise | `unit/platform/file_store_test.cpp` | fixed |
 | [cloud-19](bug-cloud-19-a-throttled-token-service-refuses-the-job.md) | a throttled token service refuses the job | other promise | `system/test_credentials_stay.py` | fixed |
 | [cloud-21](bug-cloud-21-a-second-of-odd-answers-fails-a.md) | a second of odd answers fails a job | other promise | `system/test_odd_answers.py` | fixed |
-| [field-14](bug-field-14.md) | axes named unlike their dimensions are not found | other promise | `bugs/field-14-axes-named-unlike-their-dimensions.py` | open |
-| [field-15](bug-field-15.md) | the refusal of a date in the year 0 names the wrong key | other promise | `bugs/field-15-year-zero-names-the-wrong-key.py` | open |
+| [field-14](bug-field-14-axes-named-unlike-their-dimensions.md) | axes named unlike their dimensions | other promise | `system/test_signs_in_conflict.py` | fixed |
+| [field-15](bug-field-15-the-year-0-names-the-wrong-key.md) | the year 0 names the wrong key | other promise | `system/test_signs_in_conflict.py` | fixed |
 | [flow-03](bug-flow-03.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
 | [flow-04](bug-flow-04.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
-| [keeper-06](bug-keeper-06.md) | one unreadable deed stops a move | other promise | `bugs/keeper-06-one-unreadable-deed-stops-a-move.py` | open |
+| [keeper-06](bug-keeper-06-an-unreadable-deed-stops-a-move.md) | one unreadable deed made every `move --data` fail | other promise | `system/test_moving_safely.py` | fixed |
 | [keeper-07](bug-keeper-07.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
-| [keeper-08](bug-keeper-08.md) | `up` takes a damaged member of etcd for another cluster's | other promise | `bugs/keeper-08-up-takes-a-damaged-member-for-a-stranger.py` | open |
-| [keeper-10](bug-keeper-10.md) | a move puts etcd on disks that results have filled | other promise | `bugs/keeper-10-a-move-puts-etcd-on-disks-that-results-filled.py` | open |
+| [keeper-08](bug-keeper-08-a-damaged-member-is-a-stranger.md) | `up` took a damaged member of etcd for another cluster's | other promise | `system/test_moving_safely.py` | fixed |
+| [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
 | [lead-13](bug-lead-13.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `bugs/lead-13-a-long-repair-is-given-up-at-once.py` | open |
 | [lead-15](bug-lead-15.md) | a deleted job is served again after a move | other promise | `bugs/lead-15-a-deleted-job-is-served-again.py` | open |
-| [ops-09](bug-ops-09.md) | the script gives up when a machine is late | other promise | `bugs/ops-09-slurm-script-gives-up-when-a-machine-is-late.py` | open |
+| [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-14](bug-ops-14.md) | a cluster is healthy before a restarted node has checked its disk | other promise | `bugs/ops-14-healthy-before-a-restarted-node-has-checked-its-disk.py` | open |
 | [ops-15](bug-ops-15.md) | `down` misses a moved folder behind a link | other promise | `bugs/ops-15-down-misses-a-moved-folder-behind-a-link.py` | open |
-| [ops-18](bug-ops-18.md) | the script submits a job twice if an allocation ends just after the first | other promise | `bugs/ops-18-slurm-script-forgets-a-job-that-it-submitted.py` | open |
+| [ops-18](bug-ops-18-slurm-submits-twice.md) | the Slurm script submitted a job twice | other promise | `system/test_slurm.py` | fixed |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
 | [outside-06](bug-outside-06-s3s-temporary-redirect-is-not-followed.md) | S3's temporary redirect is not followed | other promise | `system/test_credentials_stay.py` | fixed |
 | [paths-03](bug-paths-03.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
@@ -669,7 +670,7 @@ Worst class first. Each entry names its test in full.
 | [reader-02](bug-reader-02.md) | a job's Dataset denies its NaN | other promise | `bugs/reader-02-a-jobs-dataset-denies-its-nan.py` | open |
 | [reader-16](bug-reader-16.md) | some failures raise no `TidewrightError` | other promise | `bugs/reader-16-python-failures-that-are-not-tidewright-errors.py` | open |
 | [record-05](bug-record-05.md) | drain takes the member that joins the other two | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
-| [record-07](bug-record-07.md) | a reader swamps slow disks, and fails | other promise | `bugs/record-07-a-reader-swamps-slow-disks-and-fails.py` | open |
+| [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04.md) | a NaN in the State fails a sound job | other promise | `bugs/step-04-a-nan-in-the-state-fails-the-job.py` | open |
 | [step-13](bug-step-13.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
@@ -681,4 +682,4 @@ Worst class first. Each entry names its test in full.
 | [user-11](bug-user-11.md) | a `count` alone is refused on curvilinear grids for a false cause | other promise | `bugs/user-11-a-count-alone-is-refused-on-curvilinear-grids.py` | open |
 | [user-12](bug-user-12.md) | some files are taken by only one of two readers | other promise | `bugs/user-12-files-that-only-one-reader-takes.py` | open |
 | [user-14](bug-user-14.md) | the plot of a selection raises `KeyError` | other promise | `bugs/user-14-plot-of-a-selection-raises-keyerror.py` | open |
-| [wind-31](bug-wind-31.md) | four kinds of sound file are refused for a false cause | other promise | `bugs/wind-31-sound-files-refused-for-a-false-cause.py` | open |
+| [wind-31](bug-wind-31-sound-files-are-refused-for-false-causes.md) | sound files are refused for false causes | other promise | `system/test_field_audit.py` | fixed |
