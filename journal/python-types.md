@@ -16,3 +16,5 @@
 **A wrong guess.** Four of the first 30 generated programs of mixed types differed from plain Python, which seemed to blame the marks in loops. All four had `v, v = v, x`, where Python 3.11.2 itself keeps the first value. The generator no longer writes that.
 
 **What is left.** Once an integer held as a float has been rounded, products and quotients of it may differ from Python's in the last bits. Dividing such a variable by zero gives what floats give.
+
+A physics with a hidden keyword runs its seed function for an earlier job's particles even if they bring every keyword. Their values are restored, but an `assert` there can fail, and a keyword that it sets keeps the type that it gave. Skipping the whole routine was tried, and is wrong, since it also sets the hidden keyword. The routine needs to be told to skip only the user's function.
