@@ -36,6 +36,8 @@ def _options(**given: object) -> list[str]:
 
 
 def _ids(ids: range | None) -> str | None:
+    if not isinstance(ids, range | None):
+        raise BadInput("ids: give a range, such as range(10)")
     if ids is not None and ids.step != 1:
         raise BadInput(f"ids: {ids} has gaps; give a range with a step of 1")
     return None if ids is None else f"{ids.start}:{ids.stop}"

@@ -64,6 +64,9 @@ def _dates_by_rows(time: xr.Variable) -> Array:
 
 
 def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
+    if not raw.attrs.keys() & {"tidewright_start", "tidewright_grid"}:
+        raw.close()
+        raise BadInput("that file is no export of Tidewright's; open it with xarray.open_dataset")
     if "tidewright_grid" not in raw.attrs:
         rows = int(min(raw.sizes.get("trajectory", 1), searched_max / raw.sizes.get("obs", 1) + 1))
         ends = [raw.isel(trajectory=part, missing_dims="ignore") for part in (slice(rows), slice(-1, None))]

@@ -75,6 +75,9 @@ def write_field(
     has_store = any(each.keys() & {"compressor", "compressors"} for each in encodings)  # of Zarr 2 as well
     has_lost_file = has_store and not any(map(os.path.isdir, sources)) or not all(map(os.path.exists, sources))
     copy = dataset.drop_vars(list(unused)).copy()
+    for key, each in copy.copy().variables.items():
+        if each.ndim == 0 and each.dtype == object and getattr(moment := each.values.item(), "tzinfo", None):
+            copy[key] = xr.Variable((), pd.Timestamp(moment).to_datetime64(), each.attrs)
     copy.encoding = {}
     counted = {}
     for key, variable in copy.variables.items():

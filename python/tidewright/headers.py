@@ -39,6 +39,11 @@ def packing_of(stored: Mapping[Any, Any]) -> Packing | None:
     return Packing(marks, -np.inf if low is None else low, np.inf if high is None else high)
 
 
+def dates_in(texts: Collection[str]) -> list[Any]:
+    """For each that a seed file would take for a date: a number that puts it in order, and its text for a job file."""
+    return list(_ask("dates", json.dumps(list(texts))))
+
+
 def variables_to_read(
     members: Sequence[xr.Dataset], wind: Sequence[str], scalars: Collection[str], keys: Mapping[str, Any]
 ) -> tuple[list[str], list[list[str]]]:

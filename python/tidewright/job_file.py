@@ -21,6 +21,7 @@ from .language.physics import physics as physics_of
 from .language.program import compile_physics
 from .seeds import (
     SeedTable,
+    attributes_of,
     columns_of,
     doubtful_names,
     floats_in,
@@ -93,7 +94,28 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
         if key == "physics.name":  # as with --set, it replaces the job's own physics
             inner.pop("source", None)
         inner[last] = _plain(value, key)
+    for key, value in (("", job), *changes.items()):
+        _note_attributes(table, key, value)
     return table
+
+
+def _note_attributes(table: dict[str, Any], key: str, value: Any) -> None:
+    """The program compares the units that came with a value with those of its key."""
+    if key == "physics" or key.startswith("physics."):
+        if not isinstance(physics := table.get("physics"), dict) or physics.get("name") != "atmosphere":
+            return
+    elif key.partition(".")[0] not in ("", "time", "particles", "release", "grid"):
+        return
+    if isinstance(value, Mapping):
+        for name, each in value.items():
+            _note_attributes(table, f"{key}.{name}".lstrip("."), each)
+    elif isinstance(value, list | tuple):
+        for axis, each in enumerate(value):
+            _note_attributes(table, f"{key}[{axis}]" if key.endswith((".place", ".region")) else key, each)
+    elif not (isinstance(value, str | int | float) or is_duration(bare(value)) or is_moment(bare(value))) and (
+        attributes := attributes_of(value)
+    ):
+        table.setdefault("particles", {}).setdefault("attributes", {})[key] = attributes
 
 
 def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:
@@ -141,6 +163,8 @@ def write_job(
         unused = unused_columns(seeds, columns)
         if table.get("physics", {}).get("name") == "atmosphere":  # it would take a column of names for its numbers
             unused.pop("source", None)
+        if columns.attributes:
+            particles["attributes"] = particles.get("attributes", {}) | columns.attributes
         particles |= write_seeds(path.with_name("seeds.csv"), columns, unused)
     path.write_text(tomli_w.dumps(_plain(table, "job")), encoding="utf-8")
 

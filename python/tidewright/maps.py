@@ -21,6 +21,7 @@ def plot_grid(grid: xr.Dataset, *, time: int | None = None, layer: int | None = 
     name = grid.attrs["tidewright_variable"]
     has_members = name in grid  # a summary's spreads cannot be added up
     described = grid[name if has_members else f"{name}_mean"].attrs  # names say nothing: a user chooses the grid's
+    grid = _with_all_axes(grid, [name] if has_members else [f"{name}_mean", f"{name}_spread"])
     adds_over_time = described.get("cell_methods") == "time: sum"
     is_sum = adds_over_time and name == grid.attrs["tidewright_grid"] and described["long_name"] != "footprint"
     if time is None and not (has_members and adds_over_time):
@@ -43,6 +44,19 @@ def plot_grid(grid: xr.Dataset, *, time: int | None = None, layer: int | None = 
     count = 1 if has_members and len(maps) == 1 else int(grid.attrs["tidewright_members"])
     panels = {"": mean} if count == 1 else {f"mean of {count} members": mean, "spread (standard deviation)": spread}
     return _draw(part, panels, part[name if has_members else f"{name}_mean"])
+
+
+def _with_all_axes(grid: xr.Dataset, names: list[str]) -> xr.Dataset:
+    """Selecting one time or layer takes its dimension away."""
+    for axis in ("x", "y", "z", "time"):
+        if axis not in grid.variables or f"{axis}_bounds" not in grid.variables:
+            raise BadInput(f"the grid has lost its {axis}; give the grid, or a selection from it")
+        if axis in ("x", "y") and axis not in grid.dims:
+            raise BadInput(f"a single {axis} makes no map; select a list or a slice of them")
+        if axis not in grid.dims:
+            along = {name: grid[name].expand_dims(axis).variable for name in (*names, f"{axis}_bounds")}
+            grid = grid.drop_vars([axis, *along]).assign_coords({axis: grid[axis].expand_dims(axis).variable}).assign(along)
+    return grid
 
 
 def _added_up(variable: xr.DataArray) -> Array:

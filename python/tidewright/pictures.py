@@ -31,6 +31,12 @@ def plot(dataset: xr.Dataset, count: int = 500, *, time: int | None = None, laye
     across, along = ("lon", "lat") if sphere else ("x", "y")
     if across not in dataset.variables or along not in dataset.variables:
         raise BadInput("there is no position to draw: call out.position(p) in the physics' record()")
+    if "time" not in dataset.variables or set(dataset[across].dims) - {"trajectory", "obs"} or not dataset[across].size:
+        raise BadInput("there are no trajectories to draw: give a result, or a part of one that has its times")
+    dataset = dataset.reset_coords()[[name for name in (across, along, "z", "time") if name in dataset.variables]]
+    if dataset[across].dims != ("trajectory", "obs"):
+        lacking = [axis for axis in ("trajectory", "obs") if axis not in dataset.dims]
+        dataset = dataset.expand_dims(lacking).transpose("trajectory", "obs")
     total = dataset.sizes["trajectory"]
     sample = dataset.isel(trajectory=_spread(total, min(count, SEGMENTS_MAX // dataset.sizes["obs"] + 1)))
     x, y = sample[across].load(), sample[along].load()

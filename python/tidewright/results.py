@@ -149,6 +149,7 @@ def job_dataset(
     dataset["trajectory"].attrs.update(sample["trajectory"].attrs)
     # Those of the sample speak of one trajectory.
     del dataset.attrs["tidewright_ids"], dataset.attrs["tidewright_digest"]
+    dataset.attrs.pop("tidewright_without_nan", None)
     if status.get("digest") and all(part is None for part in vars(selection).values()):
         dataset.attrs["tidewright_digest"] = status["digest"]
     return dataset

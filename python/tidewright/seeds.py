@@ -12,6 +12,7 @@ import pandas as pd
 import xarray as xr
 
 from .command import BadInput
+from .headers import dates_in
 from .times import bare, moment_text, widened
 
 Columns = dict[str, Any]  # by name, each with a value for every seed
@@ -33,7 +34,9 @@ class SeedTable(Columns):
     def __init__(self, columns: Columns, given: Mapping[str, tuple[str, Any]], arguments: Collection[str]) -> None:
         super().__init__(columns)
         self.names = [name for name, _ in given.values()]
-        self.headings = [name if ours == "z" else ours for ours, (name, _) in given.items()]
+        # Parcels' users call metres lon and lat. That is clear only if they cannot be degrees.
+        as_named = set("xyz" if (abs(columns["x"]) <= 360).all() and (abs(columns["y"]) <= 90).all() else "z")
+        self.headings = [name if ours in as_named else ours for ours, (name, _) in given.items()]
         # Those that no other column can rival: an argument, a longitude that is written as x, or x beside the value X.
         self.chosen = [
             ours
@@ -98,7 +101,7 @@ def unused_columns(seeds: Any, columns: SeedTable) -> dict[str, list[str]]:
     named |= {f"{name} (the index)": each for name, each in labels if named[name] is not each and name.lower() not in ALIASES}
     count, texts = len(columns["x"]), {}
     for name, each in named.items():
-        if name in columns or name in columns.names or ALIASES.get(name.lower()) in ("z", "time"):
+        if name in columns or name in columns.names or ALIASES.get(name.lower()) in ("z", "time", name.lower()):
             continue
         if np.prod(getattr(each, "shape", ())) <= count:  # a Dataset's other variables may be of any size
             values = pd.Series(each).to_numpy() if isinstance(each, list) else np.asarray(each).ravel()
@@ -361,6 +364,26 @@ def _numbered(times: Any) -> tuple[Any, list[str]]:
     return np.array([known.setdefault(text, len(known)) for text in _time_texts(times)]), list(known)
 
 
+def first_release(times: Any, end: Any, backward: bool) -> Any:
+    """The earliest, or the latest if the run goes backward, as it does to an `end` that no seed is before."""
+    if times.dtype.kind in "Miuf" and not pd.isna(times).any():
+        times = np.array([times.min(), times.max()])
+    texts = [*_numbered(times)[1], "" if end is None else str(moment_text("end", end))]
+    *moments, last = dates_in(texts)
+    if not any(moments):  # a synthetic flow's
+        *moments, last = (None if np.isnan(x) else [float(x)] * 2 for x in map(_number_in, texts))
+    if not (known := sorted(filter(None, moments))):
+        return None
+    return known[-1 if backward or last and last[0] <= known[0][0] else 0][1]
+
+
+def _number_in(text: str) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        return np.nan
+
+
 def write_seeds(path: Path, seeds: SeedTable, unused: Mapping[str, list[str]]) -> dict[str, Any]:
     """Returns the keys of [particles] that name them. Only the first rows are text; see src/job/packed_rows.hpp."""
 
@@ -370,7 +393,7 @@ def write_seeds(path: Path, seeds: SeedTable, unused: Mapping[str, list[str]]) -
     def quoted(text: str) -> str:
         return '"' + one_line(text).replace('"', '""') + '"'
 
-    keys = {"file": path.name, "columns": {name: name for name in seeds.chosen}, "attributes": seeds.attributes}
+    keys = {"file": path.name, "columns": {name: name for name in seeds.chosen}}
     keys = {key: value for key, value in keys.items() if value}
     columns: Columns = seeds
     times: list[str] = []

@@ -26,7 +26,7 @@ from .language.physics import Physics
 from .language.plain import Conversation
 from .language.program import compile_physics, variables_in
 from .piped import read_records
-from .seeds import ALIASES, Columns, columns_of, floats_in, with_pythons_remedies
+from .seeds import ALIASES, Columns, columns_of, first_release, floats_in, with_pythons_remedies
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature", "ground_height"]
@@ -93,7 +93,8 @@ def trace(
         raise BadInput(f"changes: the seeds take the place of {min(replaced)}; leave out one or the other")
     if start is None and columns and "time" in columns:  # the run begins with the first release
         backward = any(_is_negative(duration) for duration in (step, runtime))
-        start = (max if backward else min)(columns["time"])
+        start = first_release(columns["time"], end, backward)
+    out = out and Path(out).expanduser()
     if cluster is not None and not isinstance(cluster, Cluster):
         cluster = Cluster(cluster)
     if cluster and holds_datasets(field) and scratch is None and not cluster.is_local():
@@ -324,7 +325,10 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
     dataset = job.dataset() if out is None else open_dataset(job.export(out))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
         try:
-            dataset.load()
+            recorded = {str(name): each for name, each in dataset.load().items() if each.ndim == 2 and name != "time"}
+            has_record = dataset["time"].notnull()
+            whole = [name for name, each in recorded.items() if not (each.isnull() & has_record).any()]
+            dataset.attrs["tidewright_without_nan"] = " ".join(whole)
         except LargeInteger:
             dataset = load_dataset(job.export(path.with_name("trajectories.nc")))
     return _with_warning(dataset.assign_attrs(tidewright_job=job.id))

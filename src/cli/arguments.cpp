@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "client/results.hpp"
 
@@ -76,6 +77,9 @@ void read_values_as_typed(CLI::App& command) {
   const auto refuse_empty = [](const std::string& text) {
     return text.empty() ? "it is empty; give it a value, or leave it out" : "";
   };
+  const auto refuse_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? "give a number" : "";
+  };
   // CLI11 would read 010 as octal.
   const auto as_decimal = [](std::string& text) {
     const std::size_t first = std::min(text.find_first_not_of(" \t+-"), text.size());
@@ -88,6 +92,7 @@ void read_values_as_typed(CLI::App& command) {
     const std::string type = option->get_type_name().substr(0, option->get_type_name().find(':'));
     if (type == "INT" || type == "UINT" || type == "N" || type == "SIZE" || type == "SECONDS")
       option->transform(CLI::Validator(as_decimal, ""));
+    if (type == "FLOAT" || type == "SECONDS") option->transform(CLI::Validator(refuse_nan, ""));
     option->transform(CLI::Validator(refuse_empty, ""));
   }
 }

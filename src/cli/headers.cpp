@@ -11,7 +11,9 @@
 #include "dataset/cf/ground.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/wind_choice.hpp"
+#include "field/calendar.hpp"
 #include "job/job_file.hpp"
+#include "job/written_dates.hpp"
 #include "platform/real/objects/objects.hpp"
 
 namespace tidewright::cli {
@@ -97,10 +99,31 @@ json packing_of(const json& question) {
   return {{"marks", packing->marks()}, {"limits", packing->limits()}};
 }
 
+// For each text, a number that puts it in order, and the date as a job file takes it. Null if it is no date.
+// The field's calendar is not known yet, so it takes the first that has all their days.
+json dates_in(const json& texts) {
+  using enum field::Calendar;
+  json answer;
+  for (const field::Calendar calendar : {proleptic_gregorian, all_leap, days_360}) {
+    answer = json::array();
+    bool has_all = true;
+    for (const json& given : texts) {
+      const std::string text = job::in_iso_order(given.get<std::string>());
+      const std::optional<field::Date> date = field::parse_date(text);
+      const std::optional<double> seconds = date ? field::seconds_since_1970(*date, calendar) : std::nullopt;
+      has_all &= !date || seconds;
+      answer.push_back(seconds ? json::array({*seconds, text}) : json());
+    }
+    if (has_all) break;
+  }
+  return answer;
+}
+
 Result<> answer(const std::string& topic, const std::string& path) {
   try {
     const json question = json::parse(std::ifstream(path));
     const Result<json> found = topic == "keys"      ? Result<json>(json(job::field_keys()))
+                               : topic == "dates"   ? Result<json>(dates_in(question))
                                : topic == "packing" ? Result<json>(packing_of(question))
                                                     : variables_to_read(question);
     TW_TRY(found);
@@ -116,7 +139,9 @@ Result<> answer(const std::string& topic, const std::string& path) {
 void add_headers(CLI::App& app, Action& action) {
   const auto topic = std::make_shared<std::string>(), path = std::make_shared<std::string>();
   CLI::App& command = *app.add_subcommand("headers")->group("");
-  command.add_option("topic", *topic)->required()->check(CLI::IsMember({"keys", "packing", "variables"}));
+  command.add_option("topic", *topic)
+      ->required()
+      ->check(CLI::IsMember({"keys", "dates", "packing", "variables"}));
   command.add_option("question", *path)->required();
   when_chosen(command, action, [=] { return answer(*topic, *path); });
 }

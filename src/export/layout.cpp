@@ -5,8 +5,9 @@
 
 #include <ctime>
 #include <limits>
+#include <set>
 
-#include "dataset/cf/units.hpp"
+#include "job/grids.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::exports {
@@ -15,6 +16,7 @@ namespace {
 // Of all variables together. It bounds the memory of an export, and gives chunks of a few MiB.
 constexpr std::uint64_t band_bytes = 16 * MiB;
 constexpr std::uint64_t selected_rows_max = 65'536;  // in a band, whose list a scribe may have to be sent
+constexpr std::size_t prefixed_bytes_max = 240;      // a folder's name may have 255
 
 Type type_of(job::Column::Type type) {
   switch (type) {
@@ -26,15 +28,32 @@ Type type_of(job::Column::Type type) {
   broken_invariant("a known column type", __FILE__, __LINE__);
 }
 
-// A column's name becomes a folder's in Zarr, and must not hide one of our own variables.
-std::string free_name(std::string name, const std::vector<Variable>& taken) {
-  std::ranges::replace_if(
-      name, [](unsigned char c) { return std::isalnum(c) == 0; }, '_');
-  while (name.empty() || name[0] == '_' || name == "obs" ||
-         std::ranges::find(taken, name, &Variable::name) != taken.end()) {
-    name.insert(0, "recorded_");
+// A column's name becomes a folder's in Zarr, and must not hide one of our own variables. One that needs no
+// change is kept, so no name stands for one column as recorded and for another as exported.
+std::vector<std::string> exported_names(const std::vector<job::Column>& columns,
+                                        const std::vector<Variable>& own) {
+  std::set<std::string> taken = {"obs"};
+  for (const Variable& variable : own) taken.insert(variable.name);
+  const auto take = [&](const std::string& name) {
+    return !name.empty() && name[0] != '_' && taken.insert(name).second;
+  };
+  std::vector<std::string> names;
+  std::vector<std::size_t> changed;
+  for (const job::Column& column : columns) {
+    std::string& name = names.emplace_back(column.name);
+    std::ranges::replace_if(
+        name, [](unsigned char c) { return std::isalnum(c) == 0; }, '_');
+    if (name != column.name || !take(name)) changed.push_back(names.size() - 1);
   }
-  return name;
+  for (const std::size_t place : changed) {
+    std::string& name = names[place];
+    const std::string plain = name;
+    for (std::size_t number = place; !take(name);)
+      name = name.size() < prefixed_bytes_max && number == place
+                 ? fmt::format("recorded_{}", name)
+                 : fmt::format("recorded_{}_{}", number++, plain);
+  }
+  return names;
 }
 
 Attributes vertical_attributes(const field::Description& field) {
@@ -57,19 +76,10 @@ std::string units_of(const job::Column& column, const field::Description& field)
   return same == field.variables.end() || same->to_grid_units != 1 || same->logarithmic ? "" : same->units;
 }
 
-bool name_the_same(const std::string& units, const std::string& others) {
-  return dataset::cf::conversion(units, others) == 1 ||
-         (units.starts_with("deg") && others.starts_with("deg"));
-}
-
 // None, if the physics has given that name to something in other units.
 Attributes position_attributes_of(const job::Column& column, const field::Description& field) {
-  Attributes attributes = position_attributes(column.name, field);
-  for (const auto& [name, value] : attributes)
-    if (name == "units" && !column.units.empty() &&
-        !name_the_same(column.units, std::get<std::string>(value)))
-      return {};
-  return attributes;
+  const int axis = column.name == "z" ? 2 : column.name == "y" || column.name == "lat" ? 1 : 0;
+  return job::has_units_of_axis(column, field, axis) ? position_attributes(column.name, field) : Attributes();
 }
 
 }  // namespace
@@ -155,6 +165,7 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories, const job
     const job::Column& column = job.physics.columns[place];
     if (!position_attributes_of(column, job.field).empty()) coordinates += " " + column.name;
   }
+  const std::vector<std::string> names = exported_names(job.physics.columns, variables);
   for (const job::Column& column : job.physics.columns) {
     Attributes attributes = position_attributes_of(column, job.field);
     if (attributes.empty()) {
@@ -163,7 +174,7 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories, const job
         attributes.emplace_back("units", units);
       }
     }
-    variables.push_back({free_name(column.name, variables), type_of(column.type), true, attributes});
+    variables.push_back({names[variables.size() - first_column], type_of(column.type), true, attributes});
   }
   // Only now, so that each has the name that it has in a whole export.
   for (auto column = std::ssize(job.physics.columns); column-- > 0;)
@@ -218,6 +229,12 @@ Attributes provenance(const job::Job& job, const job::Selection& selection, cons
   const auto span =
       ranges.empty() ? job::TrajectoryRange{} : job::TrajectoryRange{ranges.front().first, ranges.back().end};
   Attributes attributes = provenance(job, span, digest, partial);
+  std::vector<std::string_view> left_out;
+  for (std::uint32_t column = 0; column < job.physics.columns.size(); ++column)
+    if (!std::ranges::binary_search(selection.columns, column))
+      left_out.push_back(job.physics.columns[column].name);
+  if (!left_out.empty())
+    attributes.emplace_back("tidewright_left_out", fmt::format("{}", fmt::join(left_out, "\n")));
   if (selection.has_all_times(job)) return attributes;
   const auto text_of = [&](Step step) { return job::moment_text(job.timeline.time_at(step), job.field); };
   std::vector<std::string> times;

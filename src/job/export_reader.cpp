@@ -22,12 +22,16 @@ using dataset::Array;
 
 constexpr std::uint64_t values_at_once = 1 << 21;
 
-// An export puts '_' for all but letters and digits, and "recorded_" before a name that is taken. The long
-// name is then what the physics recorded, unless a user has changed either.
+// An export puts '_' for all but letters and digits, and "recorded_" or "recorded_7_" before a name that is
+// taken. The long name is then what the physics recorded, unless a user has changed either.
 std::string recorded_name(const Array& array) {
   std::string plain = array.text("long_name");
   std::ranges::replace_if(
       plain, [](unsigned char c) { return std::isalnum(c) == 0; }, '_');
+  if (const std::size_t after = array.name.find_first_not_of("0123456789", 9);
+      array.name.starts_with("recorded_") && after != std::string::npos && after > 9 &&
+      array.name.substr(after) == '_' + plain)
+    plain = array.name;
   while (plain.size() < array.name.size()) plain.insert(0, "recorded_");
   return array.has("long_name") && plain == array.name ? array.text("long_name") : array.name;
 }
@@ -78,6 +82,10 @@ class Export {
     }
     found.physics = text("physics");
     found.wind = wind_named_in(text("job"));
+    std::istringstream left_out(text("left_out"));
+    for (std::string name; std::getline(left_out, name);)
+      if (std::ranges::count(found.variables, name, &LastRecords::Variable::name) == 0)
+        found.variables.push_back({name, "", std::vector(rows_, Seed::left_out)});
     std::istringstream lines(text("releases"));
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers(found.members);

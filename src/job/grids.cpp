@@ -199,4 +199,11 @@ double metres_in(std::string_view units) {
   return dataset::cf::conversion(std::string(units), "m").value_or(0);
 }
 
+bool has_units_of_axis(const Column& column, const field::Description& field, int axis) {
+  const std::string& stated = field.axes[axis].units;
+  const std::string units = axis < 2 && field.radius > 0 ? "degrees" : stated.empty() ? "1" : stated;
+  return column.units.empty() || dataset::cf::conversion(column.units, units) == 1 ||
+         (column.units.starts_with("deg") && units.starts_with("deg"));
+}
+
 }  // namespace tidewright::job

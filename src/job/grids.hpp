@@ -23,4 +23,7 @@ Result<std::uint32_t> grid_named(const Job& job, std::string_view name);
 double pascals_in(std::string_view units);
 double metres_in(std::string_view units);
 
+// Or none. Otherwise the physics has given a position's name to something else.
+bool has_units_of_axis(const Column& column, const field::Description& field, int axis);
+
 }  // namespace tidewright::job

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
-#include <fstream>
 #include <sstream>
 
 #include "dataset/describe.hpp"
@@ -17,6 +16,7 @@
 #include "job/seeds.hpp"
 #include "job/series.hpp"
 #include "job/times.hpp"
+#include "job/toml_text.hpp"
 #include "job/windows.hpp"
 #include "platform/real/objects/objects.hpp"
 
@@ -25,28 +25,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t text_bytes_max = 1 * MiB;
 constexpr std::size_t program_bytes_max = 256 * MiB;  // with its tables; a cluster takes less
 constexpr std::int64_t members_max = 65'536;
 constexpr std::int64_t cells_in_all_max = std::int64_t{1} << 36;  // so that 32 bits count even small bricks
 constexpr double snapshots_max = 50'000;  // of a synthetic field; the job carries each one's time
-
-Result<std::string> read_text(const fs::path& path, std::size_t bytes_max = text_bytes_max) {
-  std::error_code ignored;
-  std::ifstream file(path, std::ios::binary);
-  if (!file || fs::is_directory(path, ignored)) {
-    return bad_input(fmt::format("cannot read {}; check its path and permissions", path.string()));
-  }
-  std::string text;
-  for (char part[16 * KiB]; file.read(part, sizeof part).gcount() > 0 && text.size() <= bytes_max;)
-    text.append(part, file.gcount());
-  if (file.bad()) return bad_input(fmt::format("cannot read all of {}; check its disk", path.string()));
-  if (text.size() > bytes_max) {
-    return bad_input(fmt::format("{} is larger than {} MiB; check that it is the right file", path.string(),
-                                 bytes_max / MiB));
-  }
-  return text;
-}
 
 // Dotted keys make tables that are merged. A table in braces is a value, and replaces the old one.
 void overrule(toml::table& old, const toml::table& changes) {
@@ -92,18 +74,19 @@ void apply_all(const std::vector<toml::table>& settings, toml::table& job) {
 
 toml::table parse_setting(const std::string& setting) {
   try {
-    if (toml::table change = toml::parse(setting); !change.empty()) return change;
+    if (toml::table change = parse_toml(setting); !change.empty()) return change;
   } catch (const toml::parse_error&) {
   }
   // A shell eats the quotes of --set physics.name="euler", so what is not TOML is taken as text.
   const std::size_t equals = setting.find('=');
   try {
     if (equals != std::string::npos && setting.find_first_of("[{\"'", equals) == std::string::npos) {
-      return toml::parse(fmt::format("{}='{}'", setting.substr(0, equals), setting.substr(equals + 1)));
+      return parse_toml(fmt::format("{}='{}'", setting.substr(0, equals), setting.substr(equals + 1)));
     }
   } catch (const toml::parse_error&) {
   }
-  throw Mistake{fmt::format("--set {}: write it as section.key=TOML_VALUE, such as time.end=2.0", setting)};
+  throw Mistake{
+      fmt::format("--set {:.200}: write it as section.key=TOML_VALUE, such as time.end=2.0", setting)};
 }
 
 void read_synthetic(const Section& field, const Section& time, field::Flow flow, Job& job) {
@@ -311,11 +294,15 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   return plan;
 }
 
+void refuse_unknown_sections(const Section& root) {
+  root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
+                   "physics", "grid", "tuning"});
+}
+
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
                          const JobReader& read_job) {
   const Section root(table);
-  root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
-                   "physics", "grid", "tuning"});
+  refuse_unknown_sections(root);
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
@@ -349,7 +336,7 @@ template <class Read>
 Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, const fs::path& file,
                                                        const std::vector<std::string>& settings, Read read) {
   try {
-    toml::table table = toml::parse(text);
+    toml::table table = parse_toml(text);
     std::vector<toml::table> changes;
     std::ranges::transform(settings, std::back_inserter(changes), parse_setting);
     apply_all(changes, table);
@@ -395,6 +382,7 @@ Result<Outline> read_outline(const fs::path& file, const std::vector<std::string
   TW_TRY(text);
   return parsed(*text, file, settings, [&](const toml::table& table) {
     const Section root(table);
+    refuse_unknown_sections(root);
     Job job;
     const fs::path folder = fs::absolute(file).parent_path();
     if (root.has("physics")) job.physics = shown_physics_in(root.section("physics"), folder, on_physics);

@@ -1,5 +1,7 @@
 #include "job/last_records.hpp"
 
+#include "job/toml_text.hpp"
+
 namespace tidewright::job {
 namespace {
 
@@ -26,7 +28,7 @@ Result<> add(const Job& job, std::span<const Track> tracks, LastRecords& found) 
 
 std::string wind_named_in(const std::string& job_text) {
   try {
-    return toml::parse(job_text)["field"]["wind"][0].value_or("");
+    return parse_toml(job_text)["field"]["wind"][0].value_or("");
   } catch (const toml::parse_error&) {
     return {};
   }

@@ -83,6 +83,9 @@ struct Seed {
   static constexpr std::uint64_t reshaped_bits = too_long_bits + 1, lost_bits = too_long_bits + 2;
   static constexpr double reshaped = std::bit_cast<double>(reshaped_bits),
                           lost = std::bit_cast<double>(lost_bits);
+  // And for one that `export --variables` left out.
+  static constexpr std::uint64_t left_out_bits = too_long_bits + 3;
+  static constexpr double left_out = std::bit_cast<double>(left_out_bits);
   // Why it may not be taken up; empty if it may.
   static std::string_view flaw_of(double value) {
     switch (std::bit_cast<std::uint64_t>(value)) {
@@ -93,6 +96,9 @@ struct Seed {
       case lost_bits:
         return "has missing values, and had none when it was exported; restore them, or if they are meant, "
                "take its name out of the attribute tidewright_without_nan";
+      case left_out_bits:
+        return "was recorded, but left out of the export; export it too, or to start it afresh, remove the "
+               "attribute tidewright_left_out";
       default: return {};
     }
   }

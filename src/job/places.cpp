@@ -69,6 +69,20 @@ void check_on_grid(const Section& section, const field::Description& field, cons
     section.refuse(section.has("place") ? "place" : "region", why + "; give one that is within it");
 }
 
+void check_whole_grid(const Section& section, const field::Description& field, const Region& box) {
+  constexpr int probes = 100, hits_min = 200;  // so that none of a job's seeds misses it in 2,000 draws
+  const auto grid = field::Grid::of(field);
+  if (grid->has_axes()) return;
+  int hits = 0;
+  for (int j = 0; j < probes; ++j)
+    for (int i = 0; i < probes && hits < hits_min; ++i)
+      hits += grid->has_cell_at(std::lerp(box[0][0], box[0][1], (i + 0.5) / probes),
+                                std::lerp(box[1][0], box[1][1], (j + 0.5) / probes));
+  if (hits < hits_min)
+    section.refuse("region",
+                   "is needed, since the grid fills under 2% of the box round it; give one within it");
+}
+
 std::string extent_text(const field::Description& field, int a) {
   const auto [low, high] = extent_of(field, a);
   if (const std::optional<double> apart = field.vertical.height_apart; apart && a == 2)

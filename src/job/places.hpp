@@ -16,6 +16,8 @@ bool covers(const field::Description& field, int axis, Span span);
 // not.
 std::string why_off_grid(const field::Description& field, Span x, Span y);
 void check_on_grid(const Section& section, const field::Description& field, const Region& region);
+// The same for the box round the whole grid, in which seeds are drawn until they fall in a cell.
+void check_whole_grid(const Section& section, const field::Description& field, const Region& box);
 std::string extent_text(const field::Description& field, int axis);
 std::string run_text(const Job& job);
 

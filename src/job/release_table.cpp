@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "job/table.hpp"
-#include "job/times.hpp"
+#include "job/written_dates.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -23,15 +23,16 @@ std::string role_of(const std::string& heading, const field::Description& field)
 
 class Rows {
  public:
-  Rows(const std::string& path, const field::Description& field)
+  Rows(const std::string& path, const Job& job)
       : table(
             path,
             [&](const Table::Names& names) {
-              const auto role = [&](const std::string& name) { return role_of(name, field); };
+              const auto role = [&](const std::string& name) { return role_of(name, job.field); };
               return std::ranges::count(names, "x", role) > 0 && std::ranges::count(names, "y", role) > 0;
             },
-            field.radius > 0 ? "has no columns lon and lat" : "has no columns x and y"),
-        field_(field) {
+            job.field.radius > 0 ? "has no columns lon and lat" : "has no columns x and y"),
+        job_(job) {
+    const field::Description& field = job.field;
     using enum Table::Content;
     // A column that was ignored might be meant for the time or the height.
     for (const std::string& heading : table.names()) {
@@ -76,10 +77,9 @@ class Rows {
     toml::array period;
     for (const char* role : {"time", "time", "from", "until"}) {
       if (!has(role)) continue;
-      if (!moment_of(cell(role), field_))
-        table.refuse(fmt::format("the time '{}' cannot be read; write it like {}", cell(role),
-                                 moment_text(0, field_)));
-      has_dates() ? period.push_back(cell(role)) : period.push_back(number(role));
+      const Result<double> time = time_in(cell(role), job_);
+      if (!time) table.refuse(time.error().message);
+      has_dates() ? period.push_back(in_iso_order(cell(role))) : period.push_back(number(role));
     }
     if (!period.empty()) keys.insert("period", std::move(period));
     return keys;
@@ -88,7 +88,7 @@ class Rows {
   Table table;
 
  private:
-  bool has_dates() const { return field_.flow == field::Flow::files; }
+  bool has_dates() const { return job_.field.flow == field::Flow::files; }
   bool has(const std::string& role) const { return columns_.contains(role); }
   std::string_view cell(const char* role) const { return table.cell(columns_.at(role)); }
   double number(const char* role) const {
@@ -98,18 +98,18 @@ class Rows {
     return *value;
   }
 
-  const field::Description& field_;
+  const Job& job_;
   std::map<std::string, std::size_t> columns_;  // by role
   double row_number_ = -1;
 };
 
 }  // namespace
 
-void for_each_row(const Section& section, const std::filesystem::path& folder,
-                  const field::Description& field, const std::function<void(const Section&)>& take) try {
+void for_each_row(const Section& section, const std::filesystem::path& folder, const Job& job,
+                  const std::function<void(const Section&)>& take) try {
   section.allow_only({"file", "height", "period", "mass", "rate", "count"});
   const std::filesystem::path path = folder / section.text("file", "\"receptors.csv\"");
-  Rows rows(path, field);
+  Rows rows(path, job);
   std::size_t count = 0;
   for (; rows.next(); ++count) {
     toml::table keys = rows.keys();

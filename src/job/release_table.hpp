@@ -11,7 +11,7 @@ namespace tidewright::job {
 
 // Gives `take` each row as a [[release]] of its own, with the section's other keys. A Mistake gets the row's
 // line.
-void for_each_row(const Section& section, const std::filesystem::path& folder,
-                  const field::Description& field, const std::function<void(const Section&)>& take);
+void for_each_row(const Section& section, const std::filesystem::path& folder, const Job& job,
+                  const std::function<void(const Section&)>& take);
 
 }  // namespace tidewright::job

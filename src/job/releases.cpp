@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "job/places.hpp"
@@ -26,6 +27,12 @@ void read_place(const Section& section, const field::Description& field, Region&
   }
 }
 
+bool is_utf8(const std::string& text) {
+  using Handler = nlohmann::json::error_handler_t;
+  const nlohmann::json value = text;
+  return value.dump(-1, ' ', false, Handler::ignore) == value.dump(-1, ' ', false, Handler::replace);
+}
+
 // Its mass is 0 if it has none, and so is its count.
 Release release_in(const Section& section, const Job& job) {
   section.allow_only(
@@ -35,6 +42,7 @@ Release release_in(const Section& section, const Job& job) {
   if (release.name.find('\n') != std::string::npos ||
       release.name.find_first_not_of(" \t\r") == std::string::npos)
     section.refuse("name", "must be one line of text, since exports list the names a line each");
+  if (!is_utf8(release.name)) section.refuse("name", "is not in UTF-8; save the table as CSV in UTF-8");
   if (section.has("place") == section.has("region"))
     section.refuse("place", "give either this or a region, such as place = [7.0, 51.5]");
   for (int a = 0; a < 3; ++a) release.region[a] = extent_of(job.field, a);
@@ -88,7 +96,7 @@ void read_releases(const Section& root, const Section& particles, const std::fil
       section.refuse("name", "is another release's too; change one");
   };
   for (const Section& section : root.sections("release"))
-    section.has("file") ? for_each_row(section, folder, job.field, add) : add(section);
+    section.has("file") ? for_each_row(section, folder, job, add) : add(section);
   std::uint64_t counted = 0;
   std::vector<Release*> uncounted;
   for (Release& release : seeding.releases) {

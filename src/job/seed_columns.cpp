@@ -5,8 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 
-#include "job/carried_values.hpp"
-#include "job/grids.hpp"
+#include "job/attributes.hpp"
 #include "job/headings.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
@@ -118,6 +117,13 @@ std::optional<std::string> column_for(int role, const Section& particles, const 
                                          ways_to_give_times(near[0], job)));
   }
   if (near.empty() && job.field.axes[role].points.size() == 1) return std::nullopt;
+  if (role < 2 && !near.empty() && is_heading(near[0], role))
+    particles.refuse(
+        "file",
+        fmt::format("{}: `{}` is named like degrees, but the field is flat; give a column {} "
+                    "for {}. If these values are that already, add under [particles]{}{}",
+                    path, near[0], axis_names[role], extent_text(job.field, role), line_naming(role, near[0]),
+                    role == 0 ? line_for_its_y(near[0], particles, free) : ""));
   if (role == 2 && !near.empty() && !suits(near[0], role, job.field))
     particles.refuse("file",
                      fmt::format("{}: `{}` points down, but the field's z points up; give a column z "
@@ -128,32 +134,6 @@ std::optional<std::string> column_for(int role, const Section& particles, const 
                                "units, name it under [particles]:{}",
                                path, axis_names[role], extent_text(job.field, role),
                                lines_naming(role, near.empty() ? Table::Names{"its heading"} : near)));
-}
-
-bool are_degrees(const std::string& units) {
-  return boost::icontains(units, "deg") || units.starts_with("°");
-}
-
-// They are never converted, since arithmetic on an array may leave it with its old attributes.
-void check_attributes(const Section& particles, const std::string& path, const std::string& name,
-                      const std::string& our_units, const std::string& our_direction) {
-  const Section attributes = particles.section("attributes").section(name);
-  attributes.allow_only({"units", "positive"});
-  const auto refuse = [&](const std::string& theirs, const std::string& ours, const char* attribute) {
-    particles.refuse("file",
-                     fmt::format(R"({}: `{}` has {} = "{}", where "{}" is needed; convert it, and set )"
-                                 "or remove that attribute",
-                                 path, name, attribute, theirs, ours));
-  };
-  const auto is_stated = [](const std::string& units) { return !units.empty() && units != "1"; };
-  const std::string units = attributes.has("units") ? attributes.text("units", "\"hPa\"") : "";
-  if (is_stated(units) && is_stated(our_units) && !are_same_units(units, our_units) &&
-      !(are_degrees(units) && are_degrees(our_units)))
-    refuse(units, our_units, "units");
-  if (!attributes.has("positive") || our_direction.empty() || pascals_in(our_units) > 0) return;
-  if (const std::string direction = attributes.text("positive", "\"up\"");
-      !boost::iequals(direction, our_direction))
-    refuse(direction, our_direction, "positive");
 }
 
 // Other columns are ignored, but "Mass" or "mass [kg]" is surely meant for "mass". "R" and "r" often differ.
@@ -218,12 +198,9 @@ SeedColumns choose_columns(const Section& particles, const std::string& path, Ta
   const field::Description& field = job.field;
   for (int a = 0; a < 3; ++a) {
     if (const std::optional<std::size_t> column = columns.place[a])
-      check_attributes(particles, path, table.names()[*column],
-                       a < 2 && field.radius > 0 ? "degrees" : field.axes[a].units,
-                       a == 2 ? field.z_positive : "");
+      check_along_axis(particles, table.names()[*column], field, a);
   }
-  for (const auto& [keyword, units] : job.physics.keyword_units)
-    check_attributes(particles, path, keyword, units, "");
+  for (const auto& [keyword, units] : job.physics.keyword_units) check_units(particles, keyword, units);
   if (const std::optional<std::size_t> z = columns.place[2];
       z && boost::iequals(table.names()[*z], "level") && !named_by_the_job(particles, 2))
     columns.level_numbers = field.vertical.is_hybrid() ? model_levels_max

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "base/huge_pages.hpp"
+#include "job/attributes.hpp"
 #include "job/buried.hpp"
 #include "job/continuation.hpp"
 #include "job/packed_rows.hpp"
@@ -238,7 +239,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     }
     unused.finish([&](double seconds) {
       return std::ranges::all_of(known, [&](const auto& each) {
-        const std::optional<field::Date> date = written_date(each.first);
+        const std::optional<field::Date> date = field::parse_typed_date(in_iso_order(each.first));
         return date && std::fmod(date->seconds, seconds) == 0;
       });
     });
@@ -291,9 +292,10 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   const Section particles = root.section("particles");
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
+  check_attributes_of_keys(particles, job.field);
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
-  for (const char* key : {"columns", "packed", "attributes", "offered"})
+  for (const char* key : {"columns", "packed", "offered"})
     if (!particles.has("file") && particles.has(key))
       particles.refuse(key, "is only for particles.file, and there is none; remove it");
   if (!particles.has("file") && !particles.has("from")) refuse_keys_of_a_file(particles);
@@ -308,7 +310,8 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   if (!seeding.listed || particles.has("count")) {
     seeding.count = particles.whole("count", 1, trajectories_max / job.field.members);
   }
-  if (!seeding.listed) return check_on_grid(particles, job.field, seeding.region);
+  if (!seeding.listed)
+    return (particles.has("region") ? check_on_grid : check_whole_grid)(particles, job.field, seeding.region);
 
   for (const char* key : {"region", "height", "uniform"})
     if (particles.has(key)) particles.refuse(key, "particles.file places them too; remove one or the other");

@@ -82,10 +82,10 @@ std::vector<std::string> readings_of(std::string_view date) {
   return readings;
 }
 
-std::optional<field::Date> written_date(std::string_view text) {
-  if (const std::optional<field::Date> date = field::parse_typed_date(text)) return date;
-  const std::vector<std::string> readings = readings_of(text);
-  return readings.size() == 1 ? field::parse_typed_date(readings[0]) : std::nullopt;
+std::string in_iso_order(std::string_view date) {
+  if (field::parse_typed_date(date)) return std::string(date);
+  const std::vector<std::string> readings = readings_of(date);
+  return readings.size() == 1 ? readings[0] : "";
 }
 
 Result<double> time_in(std::string_view text, const Job& job) {

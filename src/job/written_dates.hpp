@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "field/calendar.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::job {
@@ -15,8 +14,8 @@ namespace tidewright::job {
 // order. 1/2/2020 has two readings. Other text has none, and nor has a date whose year has two digits.
 std::vector<std::string> readings_of(std::string_view date);
 
-// If it has exactly one reading.
-std::optional<field::Date> written_date(std::string_view text);
+// Empty unless it has exactly one reading.
+std::string in_iso_order(std::string_view date);
 // A cell's time in the job's calendar, or a synthetic flow's number.
 Result<double> time_in(std::string_view text, const Job& job);
 

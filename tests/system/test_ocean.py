@@ -232,7 +232,7 @@ def test_what_is_in_doubt_is_refused_with_the_key_to_set(tmp_path):
     refused(tmp_path, saved(tmp_path, plain.rename(lon="nav_lon", lat="nav_lat")), "staggering")
     refused(tmp_path, saved(tmp_path, plain.isel(y=slice(None, None, -1))), "mirrored")
     refused(tmp_path, saved(tmp_path, plain), "outside the grid", seeds=[[0, 0]])
-    refused(tmp_path, saved(tmp_path, plain), "particles.region", particles={"count": 10})
+    refused(tmp_path, saved(tmp_path, plain), "particles.region", particles={"count": 10, "region": [[-180, 180], [-89, 89]]})
     refused(tmp_path, saved(tmp_path, mitgcm(lambda i, j: tripolar(i, j - 0.5), 240, 41)), "fold", seeds=OVER_FOLD)
     refused(tmp_path, saved(tmp_path, roms(patch, 80, 70).expand_dims(s_rho=3)), "sigma levels", "depths")
     refused(tmp_path, saved(tmp_path, plain.rename(x="node")), "unstructured")

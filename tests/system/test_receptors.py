@@ -44,7 +44,7 @@ def test_a_row_is_like_a_release_of_its_own(spec, tmp_path):
     [
         ("lon,lat,z,date\n1,2,700,2020-01-02", "`date` is unknown"),
         ("lon,lat,z,time\n1,2,700,2020-01-02\n1,2,700,2021-01-02", "line 3.*outside the run"),
-        ("lon,lat,z,time\n1,2,700,02/01/2020", "cannot be read"),
+        ("lon,lat,z,time\n1,2,700,02/01/2020", "could be 2020-01-02 or 2020-02-01"),
         ("lon,lat,z,from\n1,2,700,2020-01-02", "both from and until"),
         ("lon,lat,z,count\n1,2,700,5", "gives it too"),
         ("lon,lat,z\n1,,700", "lat is ''"),

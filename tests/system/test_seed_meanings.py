@@ -1,9 +1,11 @@
 """A seed starts where and when its table says, or the table is refused. Python and seed files agree."""
 
 import io
+import random
 import re
 from datetime import timedelta
 
+import model_levels as model
 import numpy as np
 import pandas as pd
 import pytest
@@ -155,3 +157,93 @@ def test_a_duration_takes_the_unit_of_its_parameter():
     assert traced(max_age_days=np.timedelta64(3, "h")).time.max() == np.datetime64("2020-01-01T03")
     with pytest.raises(tw.BadInput, match="give it as a number"):
         traced(cape_min=timedelta(hours=1))
+
+
+def test_degrees_are_not_metres_on_a_flat_field(either):
+    with pytest.raises(tw.BadInput, match="`lon` is named like degrees"):
+        either("lon,lat,z\n5,50,10\n", box())
+
+
+def test_the_units_of_a_keys_value_count():
+    def traced(units):
+        release = {"name": "a", "place": [10, 20, xr.DataArray(500, attrs={"units": units})], "count": 1}
+        return starts(tw.trace("rk4", globe(), releases=[release], **RUN, **QUIET))
+
+    assert traced("hPa") == [(10, 20, 500, START)]
+    with pytest.raises(tw.BadInput, match=r"place\[2\]` has units"):
+        traced("m")
+    hours = {"half_life_days": xr.DataArray(12, attrs={"units": "h"})}
+    with pytest.raises(tw.BadInput, match="half_life_days` has units"):
+        tw.trace("atmosphere", globe(), lon=10, lat=20, z=500, parameters=hours, **RUN, **QUIET)
+
+
+@pytest.mark.parametrize(
+    ("times", "run"),
+    [
+        (pd.to_datetime(["2020-01-02 09:00", "2020-01-02 12:00"]), {"end": "2020-01-01"}),
+        (["2020-01-02 9:00", "2020-01-02 12:00"], {"runtime": "6h"}),
+        (["02.01.2020 9:00", "2 Jan 2020 12:00"], {"end": "2020-01-03"}),
+        (["2020-01-02T18:00+09:00", "2020-01-02T12:00Z"], {"runtime": "-6h"}),
+    ],
+)
+def test_a_run_starts_with_the_seed_that_leaves_first(times, run):
+    result = tw.trace("rk4", globe(), lon=10, lat=20, z=500, time=times, step="1h", **run, **QUIET)
+    assert [each[3] for each in starts(result)] == ["2020-01-02T09:00", "2020-01-02T12:00"]
+
+
+def test_receptors_have_a_seed_files_dates_and_names_in_utf_8(tmp_path):
+    def traced(encoding):
+        (tmp_path / "sites.csv").write_text("name,lon,lat,z,time\nUtö,10,20,500,01.01.2020 12:00\n", encoding)
+        return tw.trace("rk4", globe(), releases=[{"file": tmp_path / "sites.csv", "count": 1}], **RUN, **QUIET)
+
+    assert (starts(result := traced("utf-8")), result.tidewright_releases) == ([(10, 20, 500, NOON)], "Utö")
+    with pytest.raises(tw.BadInput, match="line 2: name: is not in UTF-8"):
+        traced("cp1252")
+
+
+def test_a_count_alone_fills_a_mesh_evenly_and_no_seed_is_redrawn_off_it():
+    """A ring whose outer half is too high for the seeds of the second job, round a hole that no check finds."""
+    radius, angle = np.meshgrid([130, 400, 500, 16000], np.radians(np.arange(0, 361, 10)), indexing="ij")
+    mesh = xr.Dataset(coords={"time": pd.date_range("2020-01-01", periods=2), "lev": [1.0, 2.0]})
+    for name, values in (("x", radius * np.cos(angle)), ("y", radius * np.sin(angle))):
+        mesh.coords[name] = (
+            ("j", "i"),
+            values.round(6),
+            {"units": "m", "standard_name": f"projection_{name}_coordinate"},
+        )
+    mesh["ground"] = (("j", "i"), np.where(radius >= 500, 500.0, 0), {"units": "m"})
+    heights = np.broadcast_to(mesh.ground.values + np.array([10.0, 1000])[:, None, None], (2, 2, *radius.shape))
+    for name, values, units in (("heights", heights, "m"), ("u", 0 * heights, "m/s"), ("v", 0 * heights, "m/s")):
+        mesh[name] = (("time", "lev", "j", "i"), values, {"units": units})
+    how = {"wind": ["u", "v"], "wind_along": "east and north", "level_heights": "heights", "ground_height": "ground"}
+    how |= {"runtime": "1h", "step": "1h", "count": 2000} | QUIET
+
+    valley = tw.trace("rk4", mesh, region=[[-9900, 10100], [100, 101], [50, 100]], **how)
+    assert (valley.status == 1).all() and np.hypot(valley.x, valley.y).max() < 500
+    whole = tw.trace("rk4", mesh, **how)
+    assert (whole.status == 1).all()
+    assert (np.hypot(whole.x, whole.y) < 8000).mean() == pytest.approx(0.25, abs=0.03)
+
+
+def test_a_model_levels_number_is_not_taken_for_pascals(tmp_path):
+    model.write_cf(tmp_path / "a.nc")
+    run = {"lon": 5, "lat": 45, "runtime": "1h", "step": "1h", "outside": "drop"} | QUIET
+    assert tw.trace("rk4", tmp_path / "a.nc", level=50_000, **run).z[0, 0] == 50_000
+    with pytest.raises(tw.BadInput, match="model level's number"):
+        tw.trace("rk4", tmp_path / "a.nc", level=[50_000, 5], **run)
+
+
+@pytest.mark.parametrize("number", range(12))
+def test_a_generated_table_gives_its_seeds_both_ways(from_file, number):
+    draw = random.Random(number)
+    rows = range(draw.choice([1, 3, 130]))
+    places = [(draw.randrange(170), draw.randrange(-70, 70) / 2, draw.randrange(300, 850)) for _ in rows]
+    times = pd.Timestamp(START) + pd.to_timedelta([draw.randrange(200) * 10 for _ in rows], "min")
+    headings = [*draw.choice([("x", "y"), ("lon", "lat"), ("Longitude", "LATITUDE")]), draw.choice(["z", "Z", "Level"])]
+    form = draw.choice(["%Y-%m-%dT%H:%MZ", "%d.%m.%Y %H:%M", "%d %b %Y %I:%M %p", "%Y/%m/%d %H:%M:%S"])
+    table = pd.DataFrame(places, columns=headings).assign(**{draw.choice(["time", "Time"]): times.strftime(form)})
+    others = {"name": "S", "mass": 2.5, "wmo": 10385, "hour": times.hour, "year": times.year, "tz": "UTC", "note": None}
+    table = table.assign(**dict(draw.sample(sorted(others.items()), 4)))
+    text = table[draw.sample(list(table), table.shape[1])].to_csv(index=draw.choice([False, True]))
+    expected = [(*place, time) for place, time in zip(places, times.strftime("%Y-%m-%dT%H:%M"), strict=True)]
+    assert from_file(text) == from_python(text) == expected

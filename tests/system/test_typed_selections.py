@@ -116,3 +116,16 @@ def test_masks_and_repeats_select_alike_in_every_method(job, tmp_path, selection
 def test_doubtful_masks_are_refused(job, tmp_path, selection, words):
     with pytest.raises(tw.BadInput, match=words):
         job.export(tmp_path / "out.nc", **selection)
+
+
+def test_an_exports_times_keep_their_fractions_of_a_second(lab, tmp_path):
+    globe().to_netcdf(tmp_path / "wind.nc")
+    time = {"runtime": 60, "step": 0.003125, "record_every": 0.003125}
+    spec = {
+        "field": {"files": [tmp_path / "wind.nc"]},
+        "time": time,
+        "particles": {"count": 1},
+        "physics": {"name": "rk4"},
+    }
+    times = ["2020-01-01T00:00:00.1Z", "2020-01-01T00:00:50.015625Z"]
+    assert lab.submit(spec).wait(progress=False).dataset(time=times).tidewright_times == ",".join(times)

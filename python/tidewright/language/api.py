@@ -97,18 +97,24 @@ class Record(Particle):
             raise AttributeError(name)
         return self._engine.get(name)
 
+    def __getattribute__(self, name: str) -> Any:
+        found = super().__getattribute__(name)
+        if name.startswith("_") or not callable(found) or name not in self._engine.names():
+            return found
+        return _Method(name, found)
+
     def __setattr__(self, name: str, value: Any) -> None:
         self._engine.set(name, value)
 
     @property
     def first(self) -> Any:
         """The trajectory's first record, of those that are scanned."""
-        return _Earlier(self._engine, "first")
+        return _Earlier("first", self._engine, "first")
 
     @property
     def previous(self) -> Any:
         """The record before this one, or this one if it is the first."""
-        return _Earlier(self._engine, "1")
+        return _Earlier("previous", self._engine, "1")
 
     def history(self, name: str, count: int) -> tuple[Any, ...]:
         """A variable in the `count` records before this one, oldest first. The first stands in for any before it."""
@@ -118,12 +124,35 @@ class Record(Particle):
 
     def recorded(self, name: str) -> Any:
         """A variable whose name is that of a method, or is no name in Python."""
-        return self._engine.get(str(name).replace(" ", "_"))
+        exported = str(name).replace(" ", "_")
+        if exported != name and f"recorded_{exported}" in self._engine.names():
+            raise Misuse(f"`{name}` could be `{exported}` or `recorded_{exported}`; name it as an export does")
+        return self._engine.get(exported)
 
 
-class _Earlier:
-    def __init__(self, engine: Engine, when: str) -> None:
-        self._engine, self._when = engine, when
+class _NoNumber:
+    """A part of a Record that may be taken for the recorded variable of its name."""
+
+    _name: str
+
+    def __bool__(self) -> bool:
+        raise Misuse(f'`p.{self._name}` is no number; for a variable of that name, write p.recorded("{self._name}")')
+
+    def __eq__(self, other: object) -> bool:
+        return bool(self)
+
+
+class _Method(_NoNumber):
+    def __init__(self, name: str, method: Any) -> None:
+        self._name, self._method = name, method
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        return self._method(*arguments, **keywords)
+
+
+class _Earlier(_NoNumber):
+    def __init__(self, name: str, engine: Engine, when: str) -> None:
+        self._name, self._engine, self._when = name, engine, when
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("__"):

@@ -3,6 +3,7 @@
 python -m tidewright.language.condition_command FILE.py[:NAME]|EXPRESSION VARIABLES.json OUT
 """
 
+import ast
 import inspect
 import sys
 import tempfile
@@ -24,13 +25,19 @@ def compiled(source: str, recorded: Mapping[str, bool]) -> str:
     file, name = parts
     if not file.is_file():
         raise BadInput(f"there is no file {file}")
-    names = names_in(file, file.read_bytes())
+    names = names_in(file, text := file.read_bytes())
     conditions = [key for key, value in names.items() if isinstance(value, Condition)]
     functions = [
         key for key, value in names.items() if inspect.isfunction(value) and value.__module__ == names["__name__"]
     ]
-    if name is None and len(conditions or functions) == 1:
-        (name,) = conditions or functions
+    # Beside a condition of the file's own, a function that the file uses is a part of that.
+    has_its_own = any(getattr(names[key].function, "__module__", "") == names["__name__"] for key in conditions)
+    used = {
+        node.id for node in ast.walk(ast.parse(text)) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)
+    }
+    candidates = conditions + [key for key in functions if not (has_its_own and key in used)]
+    if name is None and len(candidates) == 1:
+        (name,) = candidates
     if name is None or name not in names:
         raise BadInput(
             f"say which condition is meant, as {file}:NAME; it has {', '.join(conditions + functions) or 'none'}"

@@ -59,6 +59,7 @@ class _Test:
         self.compiler = Compiler()
         self.b = self.compiler.b
         self.keywords: list[str] = []
+        self.looks_back = dict.fromkeys(needs.records, 0)
         with self.compiler.explaining(), self.b.routine() as self.code:
             self._load()
             result = self.compiler.call(given.function, [Record(self)], {})
@@ -130,12 +131,14 @@ class _Test:
             variable = _OTHER_NAMES[variable]
         if variable not in self.names():
             raise Misuse(f"a record has no `{variable}`, but only {', '.join(self.names())}")
-        if variable + space + when in self._values:
-            return self._values[variable + space + when]
         back = int(when) if when.isdigit() else 0
+        if variable + space + when in self._values:
+            self.looks_back[variable] = max(self.looks_back[variable], back)
+            return self._values[variable + space + when]
         if back > HISTORY_MAX:
             raise Misuse(f"a history has {HISTORY_MAX} records at most")
-        self._needs.records[variable] = max(self._needs.records.get(variable, 0), back)
+        # Twice as many, or one that looks back ever further would be compiled once for each record.
+        self._needs.records[variable] = max(min(2 * self._needs.records.get(variable, 0), HISTORY_MAX), back)
         self._needs.firsts += [variable] * (when == "first")
         raise _NeedsMore
 
@@ -160,6 +163,9 @@ def compile_condition(given: Condition | Function, recorded: Mapping[str, bool])
         try:
             test = _Test(given, kinds, needs)
         except _NeedsMore:
+            continue
+        if test.looks_back != needs.records:
+            needs.records = test.looks_back
             continue
         program = encoded("the condition", test.compiler, {"step": test.code})
         return json.dumps(program | {"keywords": test.keywords}, separators=(",", ":"))

@@ -65,13 +65,16 @@ field::Vec Placer::draw(const job::Release& release, std::uint64_t id, std::uint
   return position;
 }
 
-// A mesh may have holes that are too small for the check of a region to find.
+// A mesh need not fill the box round it, and may have holes too small for the check of a region to find.
+std::uint64_t Placer::next_on_grid(const job::Release& release, std::uint64_t id,
+                                   std::uint64_t attempt) const {
+  for (; mesh_ && attempt + 1 < attempts_max; ++attempt)
+    if (const field::Vec at = draw(release, id, attempt); mesh_->has_cell_at(at[0], at[1])) break;
+  return attempt;
+}
+
 field::Vec Placer::draw_on_grid(const job::Release& release, std::uint64_t id) const {
-  field::Vec position = draw(release, id, 0);
-  for (std::uint64_t attempt = 1;
-       mesh_ && attempt < attempts_max && !mesh_->has_cell_at(position[0], position[1]); ++attempt)
-    position = draw(release, id, attempt);
-  return position;
+  return draw(release, id, next_on_grid(release, id, 0));
 }
 
 job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
@@ -121,7 +124,7 @@ Placer::Fit Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampl
     z = found;
     return job::Airspace(sampler, seed.position, time).is_above_top(z) ? Fit::no_air : Fit::in_the_air;
   }
-  for (std::uint64_t attempt = 1; attempt < attempts_max; ++attempt) {
+  for (std::uint64_t attempt = next_on_grid(release, id, 0) + 1; attempt < attempts_max; ++attempt) {
     const field::Walls walls = sampler.walls(seed.position, time);
     if (std::isnan(walls.high) || (z >= walls.low && z <= walls.high)) return Fit::in_the_air;
     // By air mass, a column with less air gets fewer. Otherwise each keeps its share, if it has any air at
@@ -132,6 +135,7 @@ Placer::Fit Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampl
       z = std::min(between(air, fraction(id, 2, attempt)), air[1]);
       return Fit::in_the_air;
     }
+    attempt = next_on_grid(release, id, attempt);
     seed.position = draw(release, id, attempt);
   }
   return Fit::no_air;

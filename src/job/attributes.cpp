@@ -1,0 +1,74 @@
+#include "job/attributes.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "job/carried_values.hpp"
+#include "job/grids.hpp"
+
+namespace tidewright::job {
+namespace {
+
+constexpr std::pair<const char*, const char*> units_of_keys[] = {
+    {"time.step", "s"},
+    {"time.runtime", "s"},
+    {"time.record_every", "s"},
+    {"grid.every", "s"},
+    {"particles.height", "m"},
+    {"release.height", "m"},
+    {"release.mass", "kg"},
+    {"physics.parameters.boundary_layer_height", "m"},
+    {"physics.parameters.cloud_top_height", "m"},
+    {"physics.parameters.horizontal_diffusivity", "m2 s-1"},
+    {"physics.parameters.vertical_diffusivity", "m2 s-1"},
+    {"physics.parameters.mixing_time_s", "s"},
+    {"physics.parameters.convection_time_s", "s"},
+    {"physics.parameters.half_life_days", "days"},
+    {"physics.parameters.max_age_days", "days"}};
+
+bool are_degrees(const std::string& units) {
+  return boost::icontains(units, "deg") || units.starts_with("°");
+}
+
+// Empty if it has none.
+std::string attribute_of(const Section& particles, const std::string& name, const char* attribute) {
+  const Section attributes = particles.section("attributes").section(name);
+  attributes.allow_only({"units", "positive"});
+  return attributes.has(attribute) ? attributes.text(attribute, "\"hPa\"") : "";
+}
+
+[[noreturn]] void refuse(const std::string& name, const char* attribute, const std::string& theirs,
+                         const std::string& ours) {
+  throw Mistake{fmt::format(R"(`{}` has {} = "{}", where "{}" is needed; convert it, and set or remove that )"
+                            "attribute",
+                            name, attribute, theirs, ours)};
+}
+
+}  // namespace
+
+void check_units(const Section& particles, const std::string& name, const std::string& units) {
+  const auto is_stated = [](const std::string& each) { return !each.empty() && each != "1"; };
+  const std::string theirs = attribute_of(particles, name, "units");
+  if (is_stated(theirs) && is_stated(units) && !are_same_units(theirs, units) &&
+      !(are_degrees(theirs) && are_degrees(units)) &&
+      !(units == "kg" && (theirs == "kilogram" || theirs == "kilograms")))
+    refuse(name, "units", theirs, units);
+}
+
+void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
+                      int axis) {
+  check_units(particles, name, axis < 2 && field.radius > 0 ? "degrees" : field.axes[axis].units);
+  const std::string direction = attribute_of(particles, name, "positive");
+  if (axis == 2 && !direction.empty() && !field.z_positive.empty() && pascals_in(field.axes[2].units) == 0 &&
+      !boost::iequals(direction, field.z_positive))
+    refuse(name, "positive", direction, field.z_positive);
+}
+
+void check_attributes_of_keys(const Section& particles, const field::Description& field) {
+  for (const auto& [key, units] : units_of_keys) check_units(particles, key, units);
+  for (const char* key : {"particles.region", "release.region", "release.place"})
+    for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("{}[{}]", key, a), field, a);
+}
+
+}  // namespace tidewright::job

@@ -1,0 +1,17 @@
+// particles.attributes: the units and directions that came with the values which a job was given in Python.
+// They are never converted, since arithmetic on an array may leave it with its old attributes.
+#pragma once
+
+#include "job/job.hpp"
+#include "job/section.hpp"
+
+namespace tidewright::job {
+
+// Each throws a Mistake if those of `name`, a seed column's heading or a key, say something else.
+void check_units(const Section& particles, const std::string& name, const std::string& units);
+void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
+                      int axis);
+// Of the job's own keys, such as "release.place[2]".
+void check_attributes_of_keys(const Section& particles, const field::Description& field);
+
+}  // namespace tidewright::job
