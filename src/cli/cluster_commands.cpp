@@ -206,7 +206,7 @@ void add_down(CLI::App& app, Action& action) {
   CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started, and keep its data");
   down.footer("Example: tidewright down --dir /tmp/tw");
   down.add_option("--dir", *folder, "The cluster's folder")->required()->type_name("DIR");
-  when_chosen(down, action, [folder] { return deploy::down(*folder); });
+  when_chosen(down, action, [folder] { return deploy::down(deploy::through_dead_links(*folder)); });
 }
 
 void add_init(CLI::App& app, Action& action) {

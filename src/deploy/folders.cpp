@@ -112,6 +112,20 @@ Result<fs::path> claim_folder(const fs::path& folder, Check check) {
   return found;
 }
 
+fs::path through_dead_links(fs::path path) {
+  std::error_code ignored;
+  for (int links = 0; links < links_max; ++links) {
+    fs::path reached;
+    for (const fs::path& part : path) {
+      reached /= part;
+      if (fs::is_symlink(reached, ignored) && !fs::exists(reached, ignored))
+        reached = reached.parent_path() / fs::read_symlink(reached, ignored);
+    }
+    if (std::exchange(path, reached) == reached) break;
+  }
+  return path;
+}
+
 Result<> renew_claim(const fs::path& folder) {
   Status status{};
   if (::lstat(folder.c_str(), &status) != 0) {

@@ -20,6 +20,9 @@ Result<> check_data_folder(const std::filesystem::path& data);
 using Check = Result<> (*)(const std::filesystem::path&);
 Result<std::filesystem::path> claim_folder(const std::filesystem::path& folder, Check check = check_private);
 
+// Where a path led, if a link on it now leads to nothing. Any other path is returned as it is.
+std::filesystem::path through_dead_links(std::filesystem::path path);
+
 // For a folder that was claimed, before each later use. Bad input if it is now another user's. If it has gone
 // from a sticky folder, where anyone could take its name, it is made again.
 Result<> renew_claim(const std::filesystem::path& folder);

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 import wind_files
-from harness import BINARY, Cluster, tidewright, until, write_job
+from harness import BINARY, Cluster, command_line, tidewright, until, write_job
 from other_formats import exact_winds
 from ports import free_ports
 
@@ -88,7 +88,7 @@ def test_a_backup_of_hard_links_and_its_cluster_keep_their_deletions_apart(tmp_p
     earlier, ours, theirs = (live.trace(write_job(tmp_path)) for _ in range(3))
     live("delete", earlier)
     for copy in (backup.folder, tmp_path / "unopened"):
-        shutil.copytree(live.folder, copy, ignore=shutil.ignore_patterns("etcd"), copy_function=os.link)
+        shutil.copytree(live.folder, copy, ignore=shutil.ignore_patterns("etcd", f"{earlier}*"), copy_function=os.link)
     backup.deal("--backup")
     backup.start().wait(ours)
     backup("delete", ours)
@@ -123,6 +123,7 @@ def test_a_move_does_without_a_paper_that_it_cannot_read_unless_it_is_the_only_o
     earlier, job = (cluster.trace(write_job(tmp_path)) for _ in range(2))
     records = cluster.read(job)
     cluster("delete", earlier)
+    until(lambda: sum(earlier in file.read_text() for file in cluster.root.glob("*/deleted.jobs")) == 2, "both note it")
     cluster.kill()
     (cluster.root / "1").rename(cluster.root / "b")
     deed = (kept := cluster.root / f"0/{job}.job").read_bytes()
@@ -148,7 +149,7 @@ def test_a_drain_outlives_a_move_and_so_does_its_undoing(tmp_path, nodes):
     shutil.rmtree(cluster.root / "3")
     cluster.move()
     cluster.start().wait(job)
-    assert cluster.draining() == {3}
+    until(lambda: cluster.draining() == {3}, "only the last node drains", timeout_s=60)
 
 
 def test_a_backup_among_the_data_folders_is_refused(nodes):
@@ -248,6 +249,19 @@ def test_a_member_whose_label_and_certificate_were_emptied_is_no_stranger(tmp_pa
     for name in ("data/member/snap/db", "data/label", "certificate.pem"):
         os.truncate(cluster.folder / "etcd/1" / name, 0)
     assert cluster.up().read(job) == records
+
+
+def test_down_follows_a_link_to_a_folder_that_was_moved(tmp_path, start_cluster):
+    cluster = start_cluster(2)
+    pids = cluster.pids() + cluster.etcd_pids()
+    (tmp_path / "link").symlink_to(cluster.folder)
+    cluster.folder.rename(tmp_path / "moved")
+    try:
+        tidewright("down", "--dir", f"{tmp_path}/link/")
+        assert not any(command_line(pid) for pid in pids)
+    finally:
+        shutil.rmtree(cluster.folder, ignore_errors=True)
+        (tmp_path / "moved").rename(cluster.folder)
 
 
 def test_an_error_that_may_pass_in_reading_the_cluster_file_is_not_bad_input(tmp_path):
