@@ -6,6 +6,8 @@
 
 It paid at once. The first check for `ncpdq`'s lost fill values refused seven entries. Three were sound: two have a flow that is as strong either way, so that the doubtful code is 0 m/s, and one has a mask. In four, what was missing had indeed become a wind, and they left the corpus: particles in the NEMO and POP samples ended up to 0.6 and 18 degrees off, and those in the other two never came to such a point. A comparison of medians had let them in.
 
+**A guard.** `test_changed_signs.py` drops each attribute of twenty sources in turn, contradicts their directions, turns their grids round, and drops a row and a column. 0.11.0 misreads 14 of those changes that leave a sign, and this version none.
+
 **Where checks live.**
 
 | Place | Sees | Runs |

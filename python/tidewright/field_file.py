@@ -11,7 +11,7 @@ import xarray as xr
 
 from .command import BadInput
 from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time
-from .fills import note_fills
+from .fills import check_lost_fill, note_fills
 from .joins import check_join
 from .limits import check_plain_marks, settle_limits
 from .netcdf import add_headers, write
@@ -67,6 +67,7 @@ def write_field(
             raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
     sampled = {*wind, *scalars, *others, *_named_by(dataset, ["formula_terms"])}
     used, large = sampled | _named_by(dataset, _REFERENCES), max(4, dataset[wind[0]].ndim)
+    used |= {str(name) for name, each in dataset.items() if _may_place_levels(each)}
     unused = {name: each.variable for name, each in dataset.items() if each.ndim >= large and name not in used}
     encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
     # Coordinates remember them when changed values do not.
@@ -91,6 +92,7 @@ def write_field(
         origins = origins_of(name, dataset, own_first) if is_sampled else []
         if is_sampled:
             check_join(dataset[key], origins)
+            check_lost_fill(name, variable, origins)
         note_fills(variable, origins)
         settle_limits(name, variable, origins, is_sampled, key in wind)
         if is_sampled and is_from_zarr and not origins and "dtype" not in variable.encoding:
@@ -111,6 +113,11 @@ def write_field(
 def _named_by(dataset: xr.Dataset, attributes: Sequence[str]) -> set[str]:
     texts = [(each.encoding | each.attrs).get(key, "") for each in dataset.variables.values() for key in attributes]
     return {word for text in texts for word in str(text).split()}
+
+
+def _may_place_levels(values: xr.DataArray) -> bool:
+    """The program holds levels that are labelled as lengths against it."""
+    return str(values.attrs.get("standard_name", values.name)).startswith(("altitude", "depth", "height"))
 
 
 def _forget_packing(variable: xr.Variable) -> None:

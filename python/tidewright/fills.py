@@ -11,8 +11,9 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from .command import BadInput
 from .headers import FILLS, LIMITS, PACKING, packing_of
-from .origins import Origin, ways_of
+from .origins import Origin, scale_and_offset, ways_of
 
 
 def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
@@ -32,6 +33,23 @@ def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
             own = marks.astype(variable.dtype)
         if len(own := own[np.isfinite(own) if variable.dtype.kind == "f" else own == marks]):
             variable.attrs = variable.attrs | {"missing_value": own}
+
+
+def check_lost_fill(name: str, variable: xr.Variable, origins: Sequence[Origin]) -> None:
+    """`ncpdq` stores a _FillValue that does not fit as an ordinary number. Only the packed values can show that."""
+    for way in [*ways_of(variable, origins), *(origin.stored for origin in origins)]:  # xarray drops a NaN
+        kind, fill = np.dtype(way["dtype"]), way.get("_FillValue")
+        scale, offset = scale_and_offset(way)
+        if kind.kind == "f" or "scale_factor" not in way or not isinstance(fill, float | np.floating):
+            continue
+        if scale == 0 or len(_marks(way | {"fill_value": None, "missing_value": None})):
+            continue
+        value = int(np.int64(round(fill) if abs(float(fill)) < 9e18 else 0).astype(kind)) * scale + offset
+        if abs(value) > abs(scale) and (abs(variable - value) < abs(scale) / 2).sum() >= max(4, variable.size / 1000):
+            raise BadInput(
+                f"field: `{name}` was packed with a _FillValue that cannot be stored, as by `ncpdq`, and its many values "
+                f"of {value:g} may be what was missing. Give the file's path, or use the file from before it was packed"
+            )
 
 
 def unmasked(stored: Mapping[Any, Any]) -> Any:

@@ -47,6 +47,9 @@ def settle_limits(name: str, variable: xr.Variable, origins: Sequence[Origin], i
     if len(outside) or "dtype" not in encoding:  # without that, it may have forgotten how it was packed
         file = _look_into([origin for origin in origins if has_limits_of(given, origin.stored)], variable, given)
     if file and len(file.invalid) == len(file.outside):  # then no change has made them
+        if len(file.invalid) and not is_packed(file.encoding) and _speak_of_packed_values(given, variable):
+            variable.attrs |= given  # the program judges them, as it would in the file
+            return
         return _blank(variable, file.invalid)
     if file and "dtype" not in encoding and is_packed(file.encoding):
         encoding, outside = file.encoding, file.outside
@@ -59,13 +62,17 @@ def settle_limits(name: str, variable: xr.Variable, origins: Sequence[Origin], i
         is_changed = not np.isin(outside, file.invalid).any() if file else not _can_be_stored(outside, encoding)
         if is_changed:
             return
-    elif variable.dtype.kind == "f" and all(np.ravel(each).itemsize <= 2 for each in given.values()):
+    elif _speak_of_packed_values(given, variable):
         return  # they speak of packed values, and nothing tells how those were packed
     elif is_wind and file and np.allclose(file.extremes, (low, high), rtol=3e-6, atol=0):
         # They only record that file's extremes, as HYCOM's do. Values far beyond are still in doubt.
         if 2 * low - high <= outside[0] and outside[-1] <= 2 * high - low:
             return
     raise _beyond_limits(name, outside[0], given, encoding)
+
+
+def _speak_of_packed_values(given: Mapping[str, Any], variable: xr.Variable) -> bool:
+    return variable.dtype.kind == "f" and all(np.ravel(each).itemsize <= 2 for each in given.values())
 
 
 def _beyond_limits(name: str, value: float, given: Mapping[str, Any], encoding: Mapping[Any, Any]) -> BadInput:

@@ -3,8 +3,10 @@
 import closed_forms
 import numpy as np
 import pytest
+import tidewright as tw
 import xarray as xr
 from closed_forms import SPEED, blown_east, box
+from tidewright.fields import field_section
 
 bench = closed_forms.bench
 AT_THE_COAST = pytest.approx([12, 20], abs=0.1)
@@ -81,3 +83,18 @@ def test_fast_winds_and_small_units_are_traced(bench):
     data.u.attrs["units"] = "cm/s"
     assert bench.end(data) == blown_east(9.99)
     assert bench.end(box(u=4000, v=0), radius=100 * closed_forms.RADIUS) == blown_east(40)
+
+
+def test_a_dataset_is_judged_as_its_file_is(bench):
+    def written(data):
+        return field_section(xr.open_dataset(bench.save(data)), {}, [], bench.folder)["files"]
+
+    unpacked = bench.tool("ncpdq -U", packed_as_by_noaa(bench, unpacked_valid_range=np.float32([-140, 100])))
+    assert bench.end(written(unpacked)) == blown_east(10)
+    bench.refusal("left from before it was unpacked", written(bench.tool("ncpdq -U", packed_as_by_noaa(bench))))
+    with pytest.raises(tw.BadInput, match="may be what was missing"):
+        written(bench.tool("ncpdq", sea()))
+    assert bench.end(written(bench.tool("ncpdq", sea().fillna(10)))) == blown_east(10)
+    plateau = box(levels=("zh", [100.0, 1000, 3000], {"units": "m"}), u=1, v=0, altitude=lambda d: d.zh + 2000)
+    plateau.altitude.attrs = {"units": "m"}
+    bench.refusal("follow the ground", written(plateau), (10, 20, 2800))
