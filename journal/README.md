@@ -99,8 +99,6 @@ Bugs have [an index of their own](bugs/README.md).
 - [What to pin of a Zarr store](pinning-zarr.md)
 - [Doubt spreads to file and disk](doubt-spreads.md)
 - [One count for chunks, seeds and deeds](one-count.md)
-- [Auditing the finished field](auditing-the-field.md)
-- [Python's types in compiled physics](python-types.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
@@ -150,3 +148,5 @@ Bugs have [an index of their own](bugs/README.md).
 - [Python and plots go through the program](python-and-plots.md)
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
+- [Auditing the finished field](auditing-the-field.md)
+- [Python's types in compiled physics](python-types.md)

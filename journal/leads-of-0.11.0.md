@@ -7,12 +7,12 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 
 | From | Lead | Verdict |
 |---|---|---|
-| cloud | A redirect from HTTP to HTTPS to HTTP is followed, with the password. | Seen once. **Not tried** again. |
-| cloud | `.netrc`'s `default` password goes to any redirect's target. | Seen once. **Not tried** again. |
-| cloud | `AWS_NO_SIGN_REQUEST` is ignored for a bucket with its own profile. | Seen once. **Not tried** again. |
-| cloud | Refusals repeat a password if the URL has `**` or the password a slash, and a token put in `AWS_WEB_IDENTITY_TOKEN_FILE`. | Seen once. **Not tried** again. |
+| cloud | A redirect from HTTP to HTTPS to HTTP is followed, with the password. | **Fixed:** [cloud-24](bugs/bug-cloud-24-a-later-redirect-leads-from-https-to.md). |
+| cloud | `.netrc`'s `default` password goes to any redirect's target. | **Fixed:** [cloud-25](bugs/bug-cloud-25-the-default-password-goes-to-any-redirects.md). |
+| cloud | `AWS_NO_SIGN_REQUEST` is ignored for a bucket with its own profile. | **Fixed:** [cloud-26](bugs/bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md). |
+| cloud | Refusals repeat a password if the URL has `**` or the password a slash, and a token put in `AWS_WEB_IDENTITY_TOKEN_FILE`. | **Fixed:** [cloud-27](bugs/bug-cloud-27-refusals-repeat-a-password-or-a-token.md). |
 | cloud | A nested Zarr 2 store without `dimension_separator` is traced as all fill. | Seen once. **Not tried** again. |
-| cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Not tried.** |
+| cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Fixed:** [cloud-29](bugs/bug-cloud-29-a-redirect-may-lead-to-a-metadata.md). |
 | cloud | Pins in groups compare only whole seconds. | **Not tried.** |
 | cloud | cloud-02 should also lose `mask_rho`. | **Not tried.** |
 | flow | A repair may meet flow-05's circle when a home's disk is full. | **Not tried.** |
@@ -42,14 +42,14 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | query | A lazy Dataset shows the values of the export that replaces its own. | **Fixed:** [reader-03](bugs/bug-reader-03-a-result-takes-the-next-runs-values.md). |
 | query | A recorded `id` or `member` hides the condition's own. | **Breaks no promise.** `p.NAME` is documented as a recorded variable. |
 | query | `--member 1 --members 2` gives both. | **Fixed:** the pair is refused. |
-| query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Open:** [reader-06](bugs/bug-reader-06.md). |
+| query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Fixed:** [reader-06](bugs/bug-reader-06-a-recorded-truth-selects-trajectories-0-and-1.md). |
 | query | Two histories of 600 are refused, as "too many keywords". | Seen once. **Not tried** again. |
 | query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
 | query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen once. **Not tried** again. |
 | query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | Seen once. **Not tried** again. |
-| query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Open:** [reader-16](bugs/bug-reader-16.md), [user-14](bugs/bug-user-14.md). Pickling was not tried. |
-| query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md). **Open:** [reader-02](bugs/bug-reader-02.md). |
+| query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
+| query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md), [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md). |
 | query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Open:** [record-01](bugs/bug-record-01.md). Lost copies were not tried. |
 | spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Not tried.** |
 | spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
@@ -65,28 +65,28 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | stall | With dear steps and few particles, the balancer cuts twice a second. | Seen once. **Not tried** again. |
 | step | A `seed` may put a particle beyond a side wall, where it is stepped. | **Not tried.** |
 | step | `np.where(n > 0, 5 / n, 0.0)` on numpy's integers, and `np.mod(n, 0)`, fail the job. | **Not tried.** |
-| step | `range` overflows near 2⁶³, and `/` and comparisons round integers beyond 2⁵³ first. | **Not tried.** |
-| step | `self.__name` in a helper's method is not mangled, and `np.maximum(-0.0, 0.0)` gives the other zero. | **Not tried.** |
+| step | `range` overflows near 2⁶³, and `/` and comparisons round integers beyond 2⁵³ first. | For the integers: **Fixed:** [step-leads](bugs/bug-step-leads-small-differences-from-python.md). `range` was not tried. |
+| step | `self.__name` in a helper's method is not mangled, and `np.maximum(-0.0, 0.0)` gives the other zero. | **Fixed:** [step-leads](bugs/bug-step-leads-small-differences-from-python.md). |
 | step | A constructor that takes a non-const `tw::Parameters&` is passed over, with only a warning. | **Not tried.** |
-| step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Open:** [reader-02](bugs/bug-reader-02.md), [reader-13](bugs/bug-reader-13.md). |
+| step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Fixed:** [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md), [reader-13](bugs/bug-reader-13-going-on-from-some-variables-resets-the-mass.md). |
 | store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Fixed:** [record-06](bugs/bug-record-06-a-slow-disk-is-never-copied.md). |
 | store | A deed whose sync failed may count after a restart. | **Fixed:** [spec-05](bugs/bug-spec-05-an-unsynced-deed-counts.md). |
 | store | One unwritable deed may keep a job from being done. | **Open:** [keeper-05](bugs/bug-keeper-05.md). |
 | store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
 | store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
-| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-02](bugs/bug-paths-02.md), [paths-03](bugs/bug-paths-03.md). |
+| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-03](bugs/bug-paths-03.md). |
 | sums | `tuning.halo`. | **Not tried.** |
 | sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Fixed:** [reader-15](bugs/bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md). |
 | user | `to_netcdf` raises `TypeError` on a padded result in a 360-day calendar. | **Breaks no promise.** xarray fails loudly, and `job.export` works. |
 | user | `out="~/x.nc"` is refused. | Seen once. **Not tried** again. |
-| user | A job file that is not UTF-8 raises `UnicodeDecodeError`. | **Open:** [reader-16](bugs/bug-reader-16.md). |
+| user | A job file that is not UTF-8 raises `UnicodeDecodeError`. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). |
 | user | A physics file ending in `.PY` goes to the C++ compiler. | Seen once. **Not tried** again. |
-| user, wind | Seeds' columns of hemispheres or time zones are ignored, and `2020-01-01_12-05` is 17:00. | **Open:** [reader-07](bugs/bug-reader-07.md). |
+| user, wind | Seeds' columns of hemispheres or time zones are ignored, and `2020-01-01_12-05` is 17:00. | **Fixed:** [reader-07](bugs/bug-reader-07-seeds-hemispheres-and-zones-are-ignored.md). |
 | user | The tutorial's backward run traces nothing for three of its five days. | Seen once. **Not tried** again. |
 | user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Fixed:** [reader-14](bugs/bug-reader-14-hours-in-32-bit-days-are-seconds-off.md). The refusal did not repeat in the one file tried. |
 | wind | CMIP's `wmo` is left out. | **Breaks no promise.** It is a transport in kg/s, and no speed. |
 | wind | GRIB's ensemble spread is traced as wind. | **Open:** [spec-03](bugs/bug-spec-03.md). |
-| wind | A seed's `level` of 55 on model levels is 55 Pa. | **Open:** [reader-11](bugs/bug-reader-11.md). |
+| wind | A seed's `level` of 55 on model levels is 55 Pa. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
 | wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | Seen once. **Not tried** again. |
 | wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
@@ -136,7 +136,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | clients-25 (rest) | A fill value that arithmetic has changed, an unusual one in a Zarr 3 scalar, and a lost chunk in xarray's copy of an export are taken as data. | **Not tried.** |
 | science-49 (rest) | A value recorded without units goes on in other units than the next job expects, and only one particle is probed. | **Breaks no promise.** It was seen, but P314 converts no units. |
 | python-81 (rest) | Times written as plain numbers in a seed file are ignored, so all leave at the start, and a row of totals becomes a particle. | For the times: **Fixed:** [wind-17](bugs/bug-wind-17-release-times-in-numbers-are-ignored.md). A row of totals breaks no promise, since P303 makes row n particle n. |
-| known-23 | Seeds named `lon` and `lat` on a flat field are taken as metres. | **Open:** [reader-11](bugs/bug-reader-11.md). |
+| known-23 | Seeds named `lon` and `lat` on a flat field are taken as metres. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Fixed:** [lead-17](bugs/bug-lead-17-one-members-wind-serves-all.md). A plain v without members is as documented. |
 | files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Not tried.** |
 | clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Fixed:** [lead-16](bugs/bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md). |
@@ -209,7 +209,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | operating-01, operating-02 (rest) | After a stop of all, a one-zone cluster gets a false warning and `forget --zone` misses absent nodes; two drains of etcd's members at once both exit 1 and leave their nodes draining. | The two drains **break no promise**: they do so in 3 of 3 runs, as P227 says. The first was not tried. |
 | known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Open:** [keeper-07](bugs/bug-keeper-07.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
 | known-64 | A C++ physics from g++ 13 or later, or from a newer glibc, may not load on the nodes, so its job pauses. | **Not tried.** |
-| known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Open:** [reader-16](bugs/bug-reader-16.md). The rest was not tried. |
+| known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). The rest was not tried. |
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |
 | science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | **Not tried.** |
 | known-66 | The brief's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried.** |

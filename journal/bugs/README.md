@@ -319,28 +319,28 @@ Worst class first. Each entry names its test in full.
 | [ops-11](bug-ops-11-move-finds-nothing.md) | `move --data` exited 0 though it found no data folder | wrong answer | `system/test_moving_safely.py` | fixed |
 | [ops-16](bug-ops-16-healthy-while-every-job-is-refused.md) | healthy while etcd's disks have no room for any job | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [paths-01](bug-paths-01-a-footprints-classes-go-by-their-columns-name.md) | a footprint's classes go by their column's name | wrong answer | `system/test_footprint_classes.py` | fixed |
-| [paths-02](bug-paths-02.md) | a seed that is drawn again falls into a mesh's hole | wrong answer | `bugs/paths-02-a-redrawn-seed-falls-into-a-hole.py` | open |
+| [paths-02](bug-paths-02-a-redrawn-seed-falls-into-a-hole.md) | a redrawn seed falls into a hole | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [query-01](bug-query-01-a-leading-zero-is-octal.md) | a leading zero is octal | wrong answer | `system/test_typed_selections.py` | fixed |
 | [query-02](bug-query-02-an-empty-argument-selects-everything.md) | an empty argument selects everything | wrong answer | `system/test_typed_selections.py` | fixed |
 | [query-03](bug-query-03-a-number-in-a-period-is-in-1970.md) | a number in a period is in 1970 | wrong answer | `system/test_typed_selections.py` | fixed |
 | [query-04](bug-query-04-a-repeated-member-doubles-trajectories.md) | a repeated member doubles trajectories | wrong answer | `system/test_typed_selections.py` | fixed |
 | [query-05](bug-query-05-a-labelled-mask-is-taken-by-position.md) | a labelled mask is taken by position | wrong answer | `system/test_typed_selections.py` | fixed |
 | [query-06](bug-query-06-a-float32-period-loses-its-ends.md) | a float32 period loses its ends | wrong answer | `system/test_typed_selections.py` | fixed |
-| [query-07](bug-query-07.md) | a condition compares a method, not the variable of its name | wrong answer | `bugs/query-07-condition-compares-a-method.py` | open |
-| [query-08](bug-query-08.md) | a variable's name gives another that is spelt alike | wrong answer | `bugs/query-08-name-gives-another-variable.py` | open |
-| [query-09](bug-query-09.md) | `scan FILE.py` runs an imported condition | wrong answer | `bugs/query-09-scan-picks-another-condition.py` | open |
-| [query-16](bug-query-16.md) | a grid of records ignores their units | wrong answer | `bugs/query-16-grid-of-records-ignores-units.py` | open |
+| [query-07](bug-query-07-a-condition-compares-a-method.md) | a condition compares a method | wrong answer | `system/test_recorded_names.py` | fixed |
+| [query-08](bug-query-08-a-name-gives-another-variable.md) | a name gives another variable | wrong answer | `system/test_recorded_names.py` | fixed |
+| [query-09](bug-query-09-a-scan-picks-an-imported-condition.md) | a scan picks an imported condition | wrong answer | `system/test_recorded_names.py` | fixed |
+| [query-16](bug-query-16-a-grid-of-records-ignores-units.md) | a grid of records ignores units | wrong answer | `system/test_recorded_names.py` | fixed |
 | [reader-01](bug-reader-01-dasks-processes-garble-a-datasets-wind.md) | dask's processes garble a Dataset's wind | wrong answer | `system/test_lazy_datasets.py` | fixed |
 | [reader-03](bug-reader-03-a-result-takes-the-next-runs-values.md) | a result takes the next run's values | wrong answer | `system/test_lazy_datasets.py` | fixed |
 | [reader-04](bug-reader-04-icons-heights-of-another-vertical-grid.md) | ICON's heights of another vertical grid | wrong answer | `system/test_field_audit.py` | fixed |
 | [reader-05](bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md) | ICON's w is half a level off after CDO | wrong answer | `system/test_field_audit.py` | fixed |
-| [reader-06](bug-reader-06.md) | a recorded truth selects trajectories 0 and 1 | wrong answer | `bugs/reader-06-a-recorded-truth-selects-trajectories-0-and-1.py` | open |
-| [reader-07](bug-reader-07.md) | seeds' hemispheres and time zones are ignored | wrong answer | `bugs/reader-07-seeds-hemispheres-and-zones-are-ignored.py` | open |
+| [reader-06](bug-reader-06-a-recorded-truth-selects-trajectories-0-and-1.md) | a recorded truth selects trajectories 0 and 1 | wrong answer | `system/test_typed_selections.py` | fixed |
+| [reader-07](bug-reader-07-seeds-hemispheres-and-zones-are-ignored.md) | seeds' hemispheres and zones are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [reader-09](bug-reader-09-cams-means-are-traced-half-a-period-late.md) | CAM's means are traced half a period late | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [reader-10](bug-reader-10-a-files-own-healpix-order-is-unheard.md) | a file's own HEALPix order is unheard | wrong answer | `system/test_signs_in_conflict.py` | fixed |
-| [reader-11](bug-reader-11.md) | seeds' degrees and level numbers become metres and pascals | wrong answer | `bugs/reader-11-seeds-degrees-and-level-numbers-become-metres-and-pascals.py` | open |
+| [reader-11](bug-reader-11-seeds-degrees-become-metres.md) | seeds' degrees become metres | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [reader-12](bug-reader-12-parquets-times-are-not-marked-as-utc.md) | Parquet's times are not marked as UTC | wrong answer | `system/test_parquet.py` | fixed |
-| [reader-13](bug-reader-13.md) | going on from some variables resets the mass | wrong answer | `bugs/reader-13-going-on-from-some-variables-resets-the-mass.py` | open |
+| [reader-13](bug-reader-13-going-on-from-some-variables-resets-the-mass.md) | going on from some variables resets the mass | wrong answer | `system/test_recorded_names.py` | fixed |
 | [reader-14](bug-reader-14-hours-in-32-bit-days-are-seconds-off.md) | hours in 32-bit days are seconds off | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
@@ -378,7 +378,7 @@ Worst class first. Each entry names its test in full.
 | [user-07](bug-user-07.md) | the sample on the page for Parcels' users reads the field off the path | wrong answer | `bugs/user-07-the-parcels-pages-sample-is-off-the-path.py` | open |
 | [user-08](bug-user-08-footprints-of-seeded-receptors-are-too-small.md) | footprints of seeded receptors are too small | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-09](bug-user-09-the-units-of-cape-are-not-read.md) | the units of CAPE are not read | wrong answer | `system/test_footprint_classes.py` | fixed |
-| [user-13](bug-user-13.md) | receptors' names that are not UTF-8 are garbled | wrong answer | `bugs/user-13-receptors-names-are-garbled.py` | open |
+| [user-13](bug-user-13-receptors-names-are-garbled.md) | receptors' names are garbled | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-01](bug-wind-01-a-seed-files-x-and-y-beat-its-lon.md) | a seed file's x and y beat its lon and lat | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-02](bug-wind-02-grib-that-lacks-a-message-loses-its.md) | GRIB that lacks a message loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [wind-03](bug-wind-03-grib-that-is-split-by-height-loses.md) | GRIB that is split by height loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
@@ -525,8 +525,8 @@ Worst class first. Each entry names its test in full.
 | [ops-17](bug-ops-17.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
 | [ops-20](bug-ops-20.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
 | [query-10](bug-query-10.md) | a parallel export of very long rows kills the nodes | hang or crash | `bugs/query-10-parallel-export-kills-the-nodes.py` | open |
-| [query-11](bug-query-11.md) | a key with 60,000 dots crashes the client | hang or crash | `bugs/query-11-long-dotted-key-crashes-the-client.py` | open |
-| [query-12](bug-query-12.md) | growing histories hang a scan | hang or crash | `bugs/query-12-growing-histories-hang-the-scan.py` | open |
+| [query-11](bug-query-11-a-long-dotted-key-crashes-the-client.md) | a long dotted key crashes the client | hang or crash | `system/test_odd_arguments.py` | fixed |
+| [query-12](bug-query-12-growing-histories-hang-a-scan.md) | growing histories hang a scan | hang or crash | `system/test_recorded_names.py` | fixed |
 | [query-15](bug-query-15.md) | a parallel export kills a node that is short of descriptors | hang or crash | `bugs/query-15-parallel-export-without-descriptors.py` | open |
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08.md) | one slow disk keeps a large seed file from being copied | hang or crash | `bugs/record-08-one-slow-disk-keeps-a-large-seed-file-from-being-copied.py` | open |
@@ -659,16 +659,16 @@ Worst class first. Each entry names its test in full.
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-14](bug-ops-14.md) | a cluster is healthy before a restarted node has checked its disk | other promise | `bugs/ops-14-healthy-before-a-restarted-node-has-checked-its-disk.py` | open |
-| [ops-15](bug-ops-15.md) | `down` misses a moved folder behind a link | other promise | `bugs/ops-15-down-misses-a-moved-folder-behind-a-link.py` | open |
+| [ops-15](bug-ops-15-down-misses-a-folder-behind-a-link.md) | `down` through a link to a moved folder left the cluster running | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-18](bug-ops-18-slurm-submits-twice.md) | the Slurm script submitted a job twice | other promise | `system/test_slurm.py` | fixed |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
 | [outside-06](bug-outside-06-s3s-temporary-redirect-is-not-followed.md) | S3's temporary redirect is not followed | other promise | `system/test_credentials_stay.py` | fixed |
 | [paths-03](bug-paths-03.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
 | [query-13](bug-query-13-scan-and-export-refuse-a-mask-of-members.md) | scan and export refuse a mask of members | other promise | `system/test_typed_selections.py` | fixed |
-| [query-14](bug-query-14.md) | many alike names cannot be exported | other promise | `bugs/query-14-alike-names-cannot-be-exported.py` | open |
-| [query-17](bug-query-17.md) | the attribute `tidewright_times` is rounded | other promise | `bugs/query-17-times-attribute-is-rounded.py` | open |
-| [reader-02](bug-reader-02.md) | a job's Dataset denies its NaN | other promise | `bugs/reader-02-a-jobs-dataset-denies-its-nan.py` | open |
-| [reader-16](bug-reader-16.md) | some failures raise no `TidewrightError` | other promise | `bugs/reader-16-python-failures-that-are-not-tidewright-errors.py` | open |
+| [query-14](bug-query-14-alike-names-cannot-be-exported.md) | alike names cannot be exported | other promise | `system/test_recorded_names.py` | fixed |
+| [query-17](bug-query-17-an-exports-times-are-rounded.md) | an export's times are rounded | other promise | `system/test_typed_selections.py` | fixed |
+| [reader-02](bug-reader-02-a-jobs-dataset-denies-its-nan.md) | a job's Dataset denies its NaN | other promise | `system/test_recorded_names.py` | fixed |
+| [reader-16](bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md) | failures in Python that are no TidewrightError | other promise | `system/test_odd_arguments.py` | fixed |
 | [record-05](bug-record-05.md) | drain takes the member that joins the other two | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
@@ -678,8 +678,8 @@ Worst class first. Each entry names its test in full.
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
 | [store-16](bug-store-16.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
-| [user-10](bug-user-10.md) | sound seed times are refused | other promise | `bugs/user-10-sound-seed-times-are-refused-in-python.py` | open |
-| [user-11](bug-user-11.md) | a `count` alone is refused on curvilinear grids for a false cause | other promise | `bugs/user-11-a-count-alone-is-refused-on-curvilinear-grids.py` | open |
-| [user-12](bug-user-12.md) | some files are taken by only one of two readers | other promise | `bugs/user-12-files-that-only-one-reader-takes.py` | open |
-| [user-14](bug-user-14.md) | the plot of a selection raises `KeyError` | other promise | `bugs/user-14-plot-of-a-selection-raises-keyerror.py` | open |
+| [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
+| [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |
+| [user-12](bug-user-12-files-that-only-one-reader-takes.md) | files that only one reader takes | other promise | `system/test_odd_arguments.py` | fixed |
+| [user-14](bug-user-14-a-plot-of-a-selection-raises-keyerror.md) | a plot of a selection raises KeyError | other promise | `system/test_odd_arguments.py` | fixed |
 | [wind-31](bug-wind-31-sound-files-are-refused-for-false-causes.md) | sound files are refused for false causes | other promise | `system/test_field_audit.py` | fixed |
