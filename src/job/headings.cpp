@@ -71,7 +71,13 @@ bool Heading::names_the_release() const {
 }
 
 double Heading::seconds_divided() const {
-  if (!names_a_time()) return 0;
+  // `time_in_air` and `sunshine_hours` are amounts of time.
+  const bool is_plural = has_any("hours hrs minutes seconds");
+  if (!names_a_time() || (has_any("in above below spent") && !has_any("utc gmt") && !is_plural) ||
+      (is_plural && !has_only(fmt::format("{} hours hrs minutes seconds time utc gmt local decimal in of day "
+                                          "since after midnight",
+                                          beginnings))))
+    return 0;
   if (has_any("time hour hours hr hrs hh hhmm hhmmss clock utc gmt zeit uhrzeit hora heure")) return 86400;
   return has_any("minute minutes min") ? 3600 : has_any("second seconds sec") ? 86400 : 0;
 }

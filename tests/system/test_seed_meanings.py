@@ -88,6 +88,7 @@ def test_a_column_that_would_move_a_seed_is_not_ignored(either, table):
         ("time,date,hour,tz", "2020-01-01 12:00,2020-01-01,12,UTC", NOON),
         ("time,tz,zone", "2020-01-01T13:00+01:00,CET,32", NOON),
         ("time,hour,duration,end_time", "2020-01-01,0,12:00,2020-01-02 06:00", START),
+        ("time,time_in_air,sunshine_hours", "2020-01-01,3600,7.5", START),
         ("time", "2020-01-01T02:00-10", NOON),
         ("time", "2020-01-01T14+02", NOON),
     ],
