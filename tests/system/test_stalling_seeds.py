@@ -6,9 +6,12 @@ from pathlib import Path
 import pytest
 from harness import BINARY
 
+STALLS = pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="stalling-seeds")
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="stalling-seeds")
-@pytest.mark.parametrize("seed", ["950080016", "950036285", "1000950006927"])
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param("950080016", marks=STALLS), "950036285", pytest.param("1000950006927", marks=STALLS)]
+)
 def test_the_cluster_recovers(seed):
     line = [Path(BINARY).with_name("tidewright-sim"), "--seed", seed]
     subprocess.run(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
