@@ -9,6 +9,6 @@
 
 **Cause.** CDO keeps the first rows of `ap` and `b`. Only labels in units of pressure were held against them.
 
-**Fix.** Labels between 0 and 1 are compared too. The old slack of a tenth would pass a cut of one level, so in CDO's files half the labels must lie within 0.6 of a layer.
+**Fix.** Labels between 0 and 1 are compared too. The old slack of a tenth would pass a cut of one level, so in CDO's files half the labels must lie within 0.6 of a layer, and all of them if the history shows a selection. After one, numbered levels must be the first.
 
 **Cost.** Labels between 0 and 1 that are far from both `b` and `ap / p0 + b` are refused.

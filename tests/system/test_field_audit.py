@@ -34,8 +34,11 @@ def reverse(data, *beginnings):
 
 
 @pytest.mark.parametrize("first", [2, 11])
-def test_hybrid_levels_that_cdo_cut_away_from_their_coefficients(bench, first):
+@pytest.mark.parametrize("are_numbered", [False, True])
+def test_hybrid_levels_that_cdo_cut_away_from_their_coefficients(bench, first, are_numbered):
     whole = closed_forms.cmip()
+    if are_numbered:
+        whole["lev"] = "lev", np.arange(1.0, 31), whole.lev.attrs
     bench.refusal("those of other levels.*`ncks -d`", bench.tool(f"cdo sellevidx,{first}/30", whole), ALOFT)
     for command in (f"ncks -d lev,{first - 1},29", "cdo copy", "cdo sellevidx,1/28"):
         assert bench.end(bench.tool(command, whole), ALOFT) == blown_east(15, ALOFT)

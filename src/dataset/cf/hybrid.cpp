@@ -433,6 +433,21 @@ class Finder {
                             count, halves.size())};
   }
 
+  // After CDO's selection, coefficients along numbered levels are sound only if those are the first ones.
+  void check_rows_follow_numbers() const {
+    const Terms terms = declared_terms();
+    const Array* b = terms.contains("b") ? container_.find(terms.at("b")) : nullptr;
+    if (!b || !spans(*b, variable_.dimension(z)) || !variable_.request().half_levels.b.empty() ||
+        (labels_.front() == 1 && labels_.back() == static_cast<double>(labels_.size())))
+      return;
+    throw variable_
+        .refuse(fmt::format(
+            R"(CDO has selected among "{}", and keeps the first rows of "{}", which are those of other )"
+            "levels; use the file with all levels, or cut it with `ncks -d` or xarray",
+            level_.name, b->name))
+        .value();
+  }
+
   // CMIP labels a level ap / p0 + b. CDO selects among the labels, and keeps the first rows of the
   // coefficients, so in its files they may be a single level apart.
   void check_rows_follow_labels(const Hybrid& hybrid) const {
@@ -441,6 +456,8 @@ class Finder {
     const bool is_of_cdo =
         std::ranges::any_of(producers_of(container_, variable_.array()),
                             [](const Recognised& one) { return one->misplaces_coefficients; });
+    const bool was_cut = is_of_cdo && has_selected_levels(container_);
+    if (was_cut && are_numbers_up_to(SIZE_MAX)) check_rows_follow_numbers();
     if (!are_shares && !(is_of_cdo && to_pascals_)) return;
     const Values pressures = hybrid.pressures();
     std::size_t misfits = 0, last = 0;
@@ -454,7 +471,7 @@ class Finder {
       if (off > 0.6 * layer) ++misfits, last = k;
       is_far |= off > std::max(0.6 * layer, 0.1 * share + 0.015);
     }
-    if (!is_far && !(is_of_cdo && 2 * misfits >= labels_.size())) return;
+    if (!is_far && !(was_cut && misfits > 0) && !(is_of_cdo && 2 * misfits >= labels_.size())) return;
     throw variable_
         .refuse(fmt::format(
             R"(the coefficients put the level labelled {:.6g} along "{}" at {:.6g} Pa, so they are those of )"

@@ -266,8 +266,7 @@ bool take_by_heights(const Variable& variable, Survey& found) {
     std::erase(name, '-');
     if (name.find_first_not_of('0') != name.npos) found.vertical_grid = boost::to_lower_copy(name);
   }
-  found.may_have_merged_levels =
-      has_any_of(file.text("history"), {"sellev", ",level=", ",levidx=", ",levrange="});
+  found.may_have_merged_levels = has_selected_levels(variable.container());
   return true;
 }
 

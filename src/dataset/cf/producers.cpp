@@ -196,4 +196,11 @@ std::vector<Recognised> producers_of(const Container& container, const Array& ar
   return found;
 }
 
+bool has_selected_levels(const Container& container) {
+  return std::ranges::any_of(std::array{"sellev", ",level=", ",levidx=", ",levrange="},
+                             [&](const char* command) {
+                               return !sight_of({Mark::command, command}, container, {}).empty();
+                             });
+}
+
 }  // namespace tidewright::dataset::cf

@@ -77,4 +77,7 @@ const std::vector<Producer>& known_producers();
 // The container must have been opened with its attributes and its other arrays.
 std::vector<Recognised> producers_of(const Container& container, const Array& array);
 
+// Whether its history shows that CDO has selected among its levels.
+bool has_selected_levels(const Container& container);
+
 }  // namespace tidewright::dataset::cf
