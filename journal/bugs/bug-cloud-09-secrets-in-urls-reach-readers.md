@@ -1,7 +1,7 @@
 # cloud-09: secrets in URLs reach readers
 
 - Class: security
-- State: fixed
+- State: fixed in part: readers still see whole URLs, so a secret that is not recognised as one reaches them
 - Test: `tests/system/test_credentials_stay.py::test_a_url_with_a_secret_is_refused_unsent_and_unrepeated`
 - Found by: an independent test (cloud)
 

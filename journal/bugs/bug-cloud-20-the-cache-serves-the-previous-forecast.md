@@ -1,7 +1,7 @@
 # cloud-20: the cache serves the previous forecast
 
 - Class: wrong answer
-- State: fixed
+- State: fixed in part: a redirect that moves on during a job, to the same size and ETag, is not seen
 - Test: `tests/system/test_odd_answers.py::test_the_cache_tells_apart_runs_whose_etags_are_equal`
 - Found by: an independent test (cloud)
 

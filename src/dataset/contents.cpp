@@ -7,14 +7,17 @@
 #include "base/wire.hpp"
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
+#include "dataset/grib/grib.hpp"
 #include "dataset/layout.hpp"
 #include "dataset/second_store.hpp"
 #include "dataset/zarr/range.hpp"
+#include "platform/sample.hpp"
 
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
+constexpr std::size_t pin_bytes_max = 2 * MiB;     // of the job's 6
+constexpr std::size_t sampled_files_max = 32'768;  // more would crowd the job
 
 // From the last snapshot before the run to the first after it.
 Needed records_needed(const cf::Survey& survey, const Request& request) {
@@ -53,6 +56,17 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
   return all;
 }
 
+Result<> add_samples(platform::Objects& objects, field::File& file) {
+  for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined)) {
+    const Result<std::uint32_t> sample = platform::sample_of(
+        object.bytes,
+        [&](std::uint64_t offset, std::span<std::byte> to) { return objects.read(object, offset, to); });
+    TW_TRY(sample);
+    object.sample = *sample;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
@@ -62,6 +76,9 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
+  if (request.format != field::Format::zarr && files * paths.size() <= sampled_files_max &&
+      std::ranges::none_of(paths, platform::is_url))
+    TW_TRY(add_samples(objects, *file));
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
   TW_TRY(container);
 
@@ -74,6 +91,16 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     std::optional<Contents::Variable>& variable = contents.variables.emplace_back();
     const Array* array = (*container)->find(name);
     if (array == nullptr || (passed_over && cf::spans(*array, passed_over))) continue;
+    // A physics may well sample a sum or a spread.
+    if (array->has(grib::statistic_key) &&
+        (std::ranges::count(request.scalars, name) == 0 || std::ranges::count(request.wind, name) > 0 ||
+         name == request.temperature))
+      return cf::refusal(
+          path, name,
+          "its messages have " + array->text(grib::statistic_key) +
+              ", so they hold a statistic such as a spread, an extreme or an error, or something unknown; "
+              "supply the values themselves or their mean, or if that key is wrong, correct it with "
+              "`grib_set`");
     Result<cf::Survey> found = cf::survey({{buffered, pages}, **container, *array, path, request});
     TW_TRY(found);
     if (found->rings && checked.emplace(array->dimensions[found->dimensions[cf::x]].name).second)

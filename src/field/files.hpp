@@ -30,6 +30,7 @@ struct File {
     visit(4, pins);
     visit(5, joined);
     visit(100, object.edition);
+    visit(101, object.sample);
   }
 };
 

@@ -29,6 +29,8 @@ struct Object {
   std::uint32_t edition = 0;
   // A web server's edition tells in its lowest bits how the object was found.
   static constexpr std::uint32_t by_etag = 1, under_another_name = 2;
+  std::optional<std::uint32_t>
+      sample;  // of a file's bytes, which any other edition must match: see sample.hpp
 
   void set_edition(std::uint32_t hash);  // but for those bits
 
@@ -38,6 +40,7 @@ struct Object {
     visit(2, bytes);
     visit(3, stamp);
     visit(100, edition);
+    visit(101, sample);
   }
 };
 

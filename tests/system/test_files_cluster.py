@@ -183,6 +183,16 @@ def test_a_filesystem_that_hangs_pauses_its_job_and_no_other(held_job, tmp_path_
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 
+def test_another_file_of_the_same_size_and_time_fails_the_job(held_job):
+    cluster, job_id, _, away, last = held_job
+    with edit(other := shutil.copy(away, away.with_name("other"))) as file:
+        file["u"][:] = -file["u"][:]
+    shutil.copystat(away, other)
+    assert other.stat().st_size == away.stat().st_size
+    other.rename(last)
+    assert "last.nc has changed" in cluster("wait", job_id, expect=1).stderr
+
+
 def test_a_file_that_changes_fails_its_job_and_no_other(held_job):
     cluster, job_id, _, away, last = held_job
     with edit(away) as file:

@@ -215,3 +215,15 @@ def test_a_vertical_wind_that_lacks_messages_is_not_left_out(tmp_path, is_lost):
     )
     assert "wz" in refusal(job_for(tmp_path, "w.grib", seed=(2, 5, 600), wind=None))
     assert end_of(job_for(tmp_path, "w.grib", seed=(2, 5, 600)))[2] == 600
+
+
+def test_a_nested_store_that_does_not_say_so_is_not_all_fill(tmp_path):
+    store = write_zarr(tmp_path / "w.zarr", box(), 2, False)
+    (store / "w/0/0/0").mkdir(parents=True)
+    (store / "w/0.0.0.0").rename(store / "w/0/0/0/0")
+    document = json.loads((store / "w/.zarray").read_text())
+    del document["dimension_separator"]
+    (store / "w/.zarray").write_text(json.dumps(document))
+    assert '"dimension_separator": "/"' in refusal(job := job_for(tmp_path, "w.zarr", seed=(1e5, 1e5, 500), wind="uvw"))
+    (store / "w/.zarray").write_text(json.dumps(document | {"dimension_separator": "/"}))
+    assert end_of(job) == RISEN

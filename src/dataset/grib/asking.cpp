@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 #include <condition_variable>
 #include <thread>
 
@@ -87,6 +88,10 @@ Result<> label_all(platform::Objects& objects, const platform::Object& file,
     for (Field& field : batch) {
       Label label = (*labels)[std::ranges::lower_bound(headers, field.header) - headers.begin()];
       label.step += field.step;
+      if (label.dated == Label::Dated::when_valid) label.step = 0;
+      if (label.dated == Label::Dated::by_local_time ||
+          (label.dated == Label::Dated::otherwise && label.step != 0))
+        label.step = NAN;
       if (field.member && label.member == Field::any_member) label.member = field.member;
       TW_TRY(take(std::move(field), label));
     }

@@ -34,6 +34,7 @@ void* find_in_eccodes(const char* name) {
 TW_DEFER(find_in_eccodes, codes_get_double);
 TW_DEFER(find_in_eccodes, codes_get_double_array);
 TW_DEFER(find_in_eccodes, codes_get_gaussian_latitudes);
+TW_DEFER(find_in_eccodes, codes_get_long_array);
 TW_DEFER(find_in_eccodes, codes_get_size);
 TW_DEFER(find_in_eccodes, codes_get_string);
 TW_DEFER(find_in_eccodes, codes_handle_delete);
@@ -69,6 +70,25 @@ class Message {
     const std::optional<double> value = find(key);
     demand(value && std::isfinite(*value), key);
     return *value;
+  }
+  // Some writers give a western one the sign bit, where ecCodes expects none.
+  double longitude(const char* key) const {
+    constexpr double sign_bit = 0x1p31;
+    const double given = number(key), millionths = std::round(given * 1e6);
+    const double degrees = millionths >= sign_bit ? (360e6 - (millionths - sign_bit)) / 1e6 : given;
+    demand(std::abs(degrees) <= 720 && (millionths < sign_bit || degrees >= 0), key);
+    return degrees;
+  }
+  double latitude(const char* key) const {
+    demand(std::abs(number(key)) <= 90.01, key);
+    return number(key);
+  }
+  std::vector<double> codes(const char* key) const {
+    std::size_t size = 0;
+    if (codes_get_size(handle_, key, &size) != 0 || size == 0) return {};
+    std::vector<long> values(size);
+    demand(codes_get_long_array(handle_, key, values.data(), &size) == 0, key);
+    return {values.begin(), values.begin() + static_cast<std::ptrdiff_t>(size)};
   }
   std::string text(const char* key) const {
     char text[1024] = "";
@@ -132,6 +152,19 @@ double step_of(const Message& message, bool is_edition_2) {
   }
 }
 
+// By the WMO's table 1.2.
+Label::Dated dating_of(const Message& message) {
+  switch (static_cast<int>(message.find("significanceOfReferenceTime").value_or(-1))) {
+    case 0:
+    case 1:
+    case 3:
+    case 5: return Label::Dated::by_start;
+    case 2: return Label::Dated::when_valid;
+    case 4: return Label::Dated::by_local_time;
+    default: return Label::Dated::otherwise;
+  }
+}
+
 std::string name_at_other_heights(ByteView header, bool is_edition_2) {
   constexpr long unusual_height = 12'347;
   Bytes copy(header.begin(), header.end());  // the library writes to it
@@ -172,6 +205,8 @@ Label label_of(ByteView header) {
     label.level_kind = "isobaricInhPa";
   }
   label.step = step_of(message, is_edition_2);
+  if (is_edition_2) label.dated = dating_of(message);
+  label.statistic = statistic_of([&](const char* key) { return message.codes(key); });
   label.member = message.find("perturbationNumber");
   if (!label.member) label.member = message.find("number");
   const std::vector<double> coefficients = message.numbers("pv");
@@ -191,8 +226,8 @@ std::vector<double> evenly(double first, double last, long count) {
 }
 
 std::vector<double> longitudes_of(const Message& message, long count) {
-  double first = message.number("longitudeOfFirstGridPointInDegrees");
-  double last = message.number("longitudeOfLastGridPointInDegrees");
+  double first = message.longitude("longitudeOfFirstGridPointInDegrees");
+  double last = message.longitude("longitudeOfLastGridPointInDegrees");
   const bool westward = message.number("iScansNegatively") != 0;
   double &west = westward ? last : first, &east = westward ? first : last;
   if (west >= east && count > 1) (west >= 180 ? west : east) += west >= 180 ? -360 : 360;
@@ -275,7 +310,7 @@ std::string read_map(const Message& message, bool is_polar, std::array<long, 2> 
   const auto centre = static_cast<int>(message.number("projectionCentreFlag"));
   const std::optional<double> measured_at =
       message.number("edition") == 2 ? message.find("LaDInDegrees") : std::nullopt;
-  ConformalMap map{.meridian = message.number(is_polar ? "orientationOfTheGridInDegrees" : "LoVInDegrees"),
+  ConformalMap map{.meridian = message.longitude(is_polar ? "orientationOfTheGridInDegrees" : "LoVInDegrees"),
                    .is_polar = is_polar};
   if (!read_earth(message, map)) return "does not give the size of the Earth";
   if ((centre & bipolar) != 0) return "is bipolar";
@@ -305,8 +340,8 @@ std::string read_map(const Message& message, bool is_polar, std::array<long, 2> 
       !(std::abs(map.scale_at(*measured_at) - 1) * static_cast<double>(std::ranges::max(counts)) <
         cell_slack))
     return "has a spacing that is in doubt, as its LaD is not a standard parallel";
-  const std::array first = map.place_of(message.number("longitudeOfFirstGridPointInDegrees"),
-                                        message.number("latitudeOfFirstGridPointInDegrees"));
+  const std::array first = map.place_of(message.longitude("longitudeOfFirstGridPointInDegrees"),
+                                        message.latitude("latitudeOfFirstGridPointInDegrees"));
   const std::array steps{message.number("DxInMetres") * (message.number("iScansNegatively") != 0 ? -1 : 1),
                          message.number("DyInMetres") * (message.number("jScansPositively") != 0 ? 1 : -1)};
   demand(std::isfinite(first[0] + first[1]) && steps[0] * steps[1] != 0, "map");
@@ -318,8 +353,8 @@ std::string read_map(const Message& message, bool is_polar, std::array<long, 2> 
 }
 
 std::string read_pole(const Message& message, Grid& grid) {
-  grid.pole = {std::remainder(message.number("longitudeOfSouthernPoleInDegrees") + 180, 360),
-               -message.number("latitudeOfSouthernPoleInDegrees")};
+  grid.pole = {std::remainder(message.longitude("longitudeOfSouthernPoleInDegrees") + 180, 360),
+               -message.latitude("latitudeOfSouthernPoleInDegrees")};
   return message.number("angleOfRotationInDegrees") == 0 ? "" : "is turned about its own pole";
 }
 
@@ -354,6 +389,15 @@ Bytes read_grid(ByteView question) {
   const Bytes header = wire::decode<Bytes>(question).value();
   const Message message = open_header(header);
   const std::string kind = kind_of_grid(message);
+  constexpr int offsets = 0x0e;
+  if (message.number("edition") == 2 &&
+      ((static_cast<int>(message.find("scanningMode").value_or(0)) & offsets) != 0 ||
+       message.find("sourceOfGridDefinition").value_or(0) != 0))
+    return wire::encode(Grid{
+        .refusal = fmt::format(
+            "its grid ({}) is {}, which is not supported; correct its keys, as `grib_set` can, or "
+            "regrid it after turning any winds along it to east and north",
+            kind, message.find("sourceOfGridDefinition") > 0 ? "defined outside the file" : "staggered")});
   if (std::optional<Grid> rings =
           kind == "reduced_gg" ? reduced_gaussian_of(message) : healpix_grid_of(header)) {
     rings->coefficients = message.numbers("pv");

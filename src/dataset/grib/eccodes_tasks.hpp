@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.hpp"
+#include "dataset/grib/statistic.hpp"
 
 namespace tidewright::dataset::grib {
 
@@ -20,10 +21,12 @@ struct Label {
   std::optional<double> member;
   std::uint64_t coefficients_hash = 0;
   std::string name_at_other_heights;  // if it differs, as "u" does from "100u"
+  Statistic statistic;
+  enum class Dated : std::uint8_t { by_start, when_valid, by_local_time, otherwise } dated = Dated::by_start;
 
   void serialize(auto& archive) {
     archive(name, long_name, standard_name, units, centre, level_kind, level, step, member, coefficients_hash,
-            name_at_other_heights);
+            name_at_other_heights, statistic, dated);
   }
 };
 

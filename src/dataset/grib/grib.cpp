@@ -23,7 +23,8 @@ struct Entry {
   double member, time, level;
   std::uint32_t file = 0;
   std::vector<Range> ranges;
-  double step = 0;  // of the forecast, which is part of `time`
+  double step = 0;                       // of the forecast, which is part of `time`
+  const Statistic* statistic = nullptr;  // if it is one
 };
 
 // The fields of one parameter on one kind of level.
@@ -56,6 +57,17 @@ std::map<std::string, Attribute> attributes_of(const Group& group) {
   attributes[std::string(levels_on) + label.level_kind] = {{}, {least.level, greatest.level}, Type::f64};
   if (group.height_apart) attributes["GRIB_height_apart"] = {{}, {*group.height_apart}, Type::f64};
   return attributes;
+}
+
+// HRRR has the hour's strongest wind beside the wind, and an ensemble its spread beside its mean.
+void drop_statistics_beside_values(std::vector<Entry>& entries) {
+  if (std::ranges::none_of(entries, &Entry::statistic)) return;
+  std::set<std::pair<double, double>> plain;
+  for (const Entry& entry : entries)
+    if (!entry.statistic) plain.emplace(entry.time, entry.level);
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.statistic && plain.contains({entry.time, entry.level});
+  });
 }
 
 // Nothing for a surface, such as the ground.
@@ -218,9 +230,13 @@ class Messages final : public Container {
     std::vector<Entry> fields;  // of a parameter, in the array's order
   };
 
-  Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) const {
+  Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) {
     group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
                              std::move(field.ranges), label.step});
+    if (!label.statistic.key.empty())
+      group.entries.back().statistic =
+          &statistics_.try_emplace(label.statistic.key, label.statistic).first->second;
+    if (std::isnan(label.step)) group.label.dated = label.dated;
     if (label.member) group.label.member = label.member;
     const auto [grid, is_new] = grids.try_emplace({field.grid_hash, label.coefficients_hash});
     group.grids.insert(grid->first);
@@ -310,7 +326,20 @@ class Messages final : public Container {
       return refuse("its messages are on different grids or levels; keep one, as `grib_copy -w` can");
     if (std::ranges::any_of(group.entries,
                             [](auto& e) { return !std::isfinite(e.member + e.time + e.level); }))
-      return refuse("its forecast steps are in months or years, or of an unusual kind; give them in hours");
+      return refuse(
+          label.dated == Label::Dated::by_start
+              ? "its forecast steps are in months or years, or of an unusual kind; give them in hours"
+              : "its significanceOfReferenceTime does not say when it is valid in UTC; set that to 1 "
+                "for a forecast's start, or 2 for its valid time, as `grib_set` can");
+    drop_statistics_beside_values(group.entries);
+    const Statistic* statistic = nullptr;
+    for (const Entry& entry : group.entries)
+      if (entry.statistic && (!statistic || statistic->is_over_time)) statistic = entry.statistic;
+    if (statistic && !statistic->is_over_time &&
+        std::ranges::count(group.entries, statistic, &Entry::statistic) < std::ssize(group.entries))
+      return refuse(fmt::format(
+          "only some of its messages hold a statistic of it ({}); keep one kind, as `grib_copy -w` can",
+          statistic->key));
 
     // Pressures descend, as in other tools.
     const double sense = label.level_kind == "isobaricInhPa" ? -1 : 1;
@@ -334,6 +363,7 @@ class Messages final : public Container {
 
     Array array{.name = name, .type = Type::f32, .access = Access::whole};
     array.attributes = attributes_of(group);
+    if (statistic) array.attributes[statistic_key] = Attribute::of(statistic->key);
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
     add_dimension(array, "time", times, time_attributes(group.entries, times), false);
@@ -377,6 +407,7 @@ class Messages final : public Container {
 
   const std::vector<platform::Object> files_;
   std::vector<Data> data_;
+  std::map<std::string, Statistic> statistics_;  // by key
 };
 
 }  // namespace

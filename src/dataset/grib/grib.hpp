@@ -11,6 +11,8 @@ namespace tidewright::dataset::grib {
 // gives the least and the greatest. The second is "u" for "100u".
 constexpr std::string_view levels_on = "GRIB levels on ";
 constexpr char level_of[] = "GRIB level of";
+// The key which shows that some of its fields are only a statistic of the parameter, such as its spread.
+constexpr char statistic_key[] = "GRIB statistic";
 
 // Several files are read as if they were one.
 OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose);

@@ -180,6 +180,18 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
                          : hash_of(0, 0, pin.hash_);
     }
   }
+  // Old nested stores do not say that they are, and would be all fill values.
+  if (!largest && count > 0 && grid.storage.key_separator == '.' && grid.places.size() > 1) {
+    Storage nested = grid.storage;
+    nested.key_separator = '/';
+    for (std::uint64_t number = 0; number < count; number += divide_up(count, std::uint64_t{16})) {
+      const Result<Found> chunk = objects.stat(pin.path_of({grid.folder, nested, grid.places}, number));
+      TW_TRY(chunk);
+      if (*chunk)
+        return bad_input(grid.folder +
+                         R"( keeps its chunks in folders; add "dimension_separator": "/" to its .zarray)");
+    }
+  }
   // A server that ignores ranges serves only small objects, and no node would ever read this one.
   if (std::byte first{}; largest && platform::is_url(grid.folder) && largest->bytes > 64 * MiB)
     TW_TRY(objects.read(*largest, 0, {&first, 1}));

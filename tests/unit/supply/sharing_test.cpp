@@ -81,11 +81,16 @@ TEST_F(Sharing, WhatAJobThatHasEndedReadIsNotServed) {
   const WindFiles files(2, {}), others(1, {});
   start(files, 1, 200);
   const auto unrelated = nodes_[0]->supply.open(99, others.job());
-  const float before = values_of(job_id).at(0);
   close(job_id);
-  overwrite(files.path(0), files.path(1));
+  change_job([](job::Job& job) {
+    for (field::File& file : job.field.files.files) file.object.sample.reset();  // which would fail the job
+  });
   open(job_id + 1);
-  EXPECT_GT(values_of(job_id + 1).at(0), before);
+  const float before = values_of(job_id + 1).at(0);
+  close(job_id + 1);
+  overwrite(files.path(0), files.path(1));
+  open(job_id + 2);
+  EXPECT_GT(values_of(job_id + 2).at(0), before);
 }
 
 // The real files, but a read of one whose path begins with `hangs` takes a day.

@@ -12,6 +12,7 @@
 #include "platform/pulse.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/objects/patterns.hpp"
+#include "platform/sample.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
-constexpr std::size_t beat_bytes = 1 * MiB;
+constexpr std::size_t beat_bytes = 1 * MiB, sampled_max = 1 << 16;
 
 // Tools that copy a file with its time, such as tar, may keep only the whole seconds.
 bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
@@ -150,12 +151,35 @@ Result<> FileStore::check(const Object& pinned, int descriptor) {
   if (::fstat(descriptor, &status) != 0) return unreadable(pinned.path);
   if (!S_ISREG(status.st_mode)) return unavailable(pinned.path + " cannot be read: it is not a file");
   const Object found = object_of(pinned.path, status);
-  if (found.bytes == pinned.bytes && same_time(found.stamp, pinned.stamp)) return {};
+  if (found.bytes == pinned.bytes && same_time(found.stamp, pinned.stamp))
+    return check_sample(pinned, found.edition, descriptor);
 
   TW_TRY(restorations_.wait_for(pinned, found));
   return failure(fmt::format(
       "{} has changed since the job was submitted (its {} differs); submit again once the files are final",
       pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
+}
+
+Result<> FileStore::check_sample(const Object& pinned, std::uint32_t edition, int descriptor) {
+  if (!pinned.sample || edition == pinned.edition) return {};
+  const std::uint64_t key = XXH3_64bits_withSeed(pinned.path.data(), pinned.path.size(),
+                                                 std::uint64_t{edition} << 32 | *pinned.sample);
+  if (const std::lock_guard lock(mutex_); sampled_.contains(key)) return {};
+  const auto sample = sample_of(pinned.bytes, [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
+    const ssize_t got = ::pread(descriptor, to.data(), to.size(), static_cast<off_t>(offset));
+    if (got != std::ssize(to)) return unreadable(pinned.path, got < 0 ? errno : EIO);
+    Pulse::beat();
+    return {};
+  });
+  TW_TRY(sample);
+  if (*sample != *pinned.sample)
+    return failure(pinned.path +
+                   " has changed since the job was submitted, or is damaged (its bytes differ); submit again "
+                   "once the files are final");
+  const std::lock_guard lock(mutex_);
+  if (sampled_.size() == sampled_max) sampled_.clear();
+  sampled_.insert(key);
+  return {};
 }
 
 }  // namespace tidewright::platform

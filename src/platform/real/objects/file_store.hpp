@@ -1,6 +1,8 @@
 // Objects that are files.
 #pragma once
 
+#include <unordered_set>
+
 #include "platform/real/objects/restorations.hpp"
 
 namespace tidewright::platform {
@@ -20,8 +22,11 @@ class FileStore final : public Objects {
 
  private:
   Result<> check(const Object& pinned, int descriptor);
+  Result<> check_sample(const Object& pinned, std::uint32_t edition, int descriptor);
 
   Restorations restorations_;
+  std::mutex mutex_;
+  std::unordered_set<std::uint64_t> sampled_;  // hashes of the editions that have matched their pins
 };
 
 }  // namespace tidewright::platform
