@@ -85,7 +85,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | user | The tutorial's backward run traces nothing for three of its five days. | Seen once. **Not tried** again. |
 | user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Fixed:** [reader-14](bugs/bug-reader-14-hours-in-32-bit-days-are-seconds-off.md). The refusal did not repeat in the one file tried. |
 | wind | CMIP's `wmo` is left out. | **Breaks no promise.** It is a transport in kg/s, and no speed. |
-| wind | GRIB's ensemble spread is traced as wind. | **Open:** [spec-03](bugs/bug-spec-03.md). |
+| wind | GRIB's ensemble spread is traced as wind. | **Fixed:** [spec-03](bugs/bug-spec-03-a-statistic-of-the-wind-is-traced.md). |
 | wind | A seed's `level` of 55 on model levels is 55 Pa. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
 | wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | Seen once. **Not tried** again. |
@@ -112,7 +112,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
 | durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Open:** [lead-08](bugs/bug-lead-08.md). With no such node left, it is still taken on trust. |
 | ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |
-| known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Open:** [lead-10](bugs/bug-lead-10.md). |
+| known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Fixed in part:** [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
 | known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12.md). |
 | guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11.md). |
@@ -156,7 +156,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | durable-73 (rest) | While a stranger holds the name of the file of deletions, the node cannot note any. | **Not tried.** |
 | known-35 | Results are not encrypted on disk, checksums catch only accidents, and OpenSSL is linked in, so a security update needs a rebuild. | **Not tried.** |
 | known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Fixed:** [cloud-16](bugs/bug-cloud-16-the-password-of-a-user-named-default.md). |
-| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md), [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
+| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed in part:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md). **Fixed:** [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
 | stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
 | stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |

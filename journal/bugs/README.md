@@ -300,12 +300,13 @@ Worst class first. Each entry names its test in full.
 | [cloud-07](bug-cloud-07-times-in-zarrs-own-types-are-passed.md) | times in Zarr's own types are passed over | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-08](bug-cloud-08-an-excuse-is-taken-for-the-attributes.md) | an excuse is taken for the attributes of a step | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-15](bug-cloud-15-an-excuse-in-russian-passes-for-an.md) | an excuse in Russian passes for an empty folder | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed |
+| [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed in part |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
+| [cloud-28](bug-cloud-28-a-nested-zarr-store-is-traced-as.md) | a nested Zarr store is traced as all fill | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [keeper-09](bug-keeper-09.md) | a new coordinator is healthy for seconds while etcd lacks a member | wrong answer | `bugs/keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.py` | open |
 | [lead-08](bug-lead-08.md) | after etcd goes back to old disks, a done job is read as prefixes | wrong answer | `bugs/lead-08-done-is-taken-back-beside-living-witnesses.py` | open |
 | [lead-09](bug-lead-09.md) | stale nodes vouch that a done job is not done | wrong answer | `bugs/lead-09-stale-nodes-vouch-that-a-job-is-not-done.py` | open |
-| [lead-10](bug-lead-10.md) | a replaced wind file that keeps its size and time is used | wrong answer | `bugs/lead-10-a-wind-that-keeps-its-time-is-traced.py` | open |
+| [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
 | [lead-11](bug-lead-11.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
 | [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
 | [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
@@ -345,10 +346,10 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
 | [record-02](bug-record-02.md) | a replaced coordinator confirms `drain --undo`, and the node goes on draining | wrong answer | `bugs/record-02-an-undo-is-confirmed-and-the-node-drains.py` | open |
-| [spec-01](bug-spec-01.md) | a message dated by its valid time gets its step added | wrong answer | `bugs/spec-01-grib-valid-time-gets-its-step-added.py` | open |
-| [spec-02](bug-spec-02.md) | a map with a signed western longitude is misplaced | wrong answer | `bugs/spec-02-grib-map-with-a-western-longitude-is-misplaced.py` | open |
-| [spec-03](bug-spec-03.md) | statistics of the wind are traced as wind | wrong answer | `bugs/spec-03-grib-statistics-of-the-wind-are-traced.py` | open |
-| [spec-04](bug-spec-04.md) | a staggered regular grid is half a cell off | wrong answer | `bugs/spec-04-staggered-regular-grib-is-half-a-cell-off.py` | open |
+| [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
+| [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
+| [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
+| [spec-04](bug-spec-04-a-staggered-regular-grid-is-half-a.md) | a staggered regular grid is half a cell off | wrong answer | `system/test_grib_codes.py` | fixed |
 | [step-01](bug-step-01.md) | rounding to float is dropped | wrong answer | `bugs/step-01-rounding-to-float-is-dropped.py` | open |
 | [step-02](bug-step-02.md) | a sum counts terms twice | wrong answer | `bugs/step-02-a-sum-counts-terms-twice.py` | open |
 | [step-03](bug-step-03.md) | an integer becomes minus zero | wrong answer | `bugs/step-03-an-integer-becomes-minus-zero.py` | open |
@@ -430,7 +431,7 @@ Worst class first. Each entry names its test in full.
 | [clouds-01](bug-clouds-01-a-proxy-sees-metadata-credentials.md) | a proxy sees a container's token and an instance's keys | security | `system/test_credentials.py` | fixed |
 | [clouds-02](bug-clouds-02-an-endpoint-under-s3-is-ignored.md) | signed requests go past the endpoint under a profile's `s3` | security | `system/test_credentials.py` | fixed |
 | [clouds-03](bug-clouds-03-googles-token-in-the-clear.md) | Google's token goes in the clear to an endpoint without a scheme | security | `system/test_credentials.py` | fixed |
-| [cloud-09](bug-cloud-09-secrets-in-urls-reach-readers.md) | secrets in URLs reach readers | security | `system/test_credentials_stay.py` | fixed |
+| [cloud-09](bug-cloud-09-secrets-in-urls-reach-readers.md) | secrets in URLs reach readers | security | `system/test_credentials_stay.py` | fixed in part |
 | [cloud-10](bug-cloud-10-an-unreadable-aws-config-changes-the-server.md) | an unreadable AWS config changes the server | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-11](bug-cloud-11-aws-tokens-travel-in-the-clear.md) | AWS tokens travel in the clear | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-16](bug-cloud-16-the-password-of-a-user-named-default.md) | the password of a user named default goes everywhere | security | `system/test_credentials_stay.py` | fixed |
