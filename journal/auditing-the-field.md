@@ -23,6 +23,7 @@ It paid at once. The first check for `ncpdq`'s lost fill values refused seven en
 - Refusing a `_FillValue` that cannot be stored, by the header alone. xarray gives every float one, so every file that `ncpdq` had packed would go.
 - Masking that code. True values have it too, and particles would end at random in open water.
 - Taking an undeclared 1e20 for missing. It may as well be a wrong unit or a wrong scale.
+- Refusing 999 m/s, or over 3 km/s on the Earth, wherever it occurs. The simulator's made-up winds count up through both, and a tenth of its seeds aborted. Such a value is a marker only if it stands out from its slab, so a field that is all too fast by a wrong unit still passes.
 - Refusing every jump in a mesh. Cells that are grossly stretched were already left out, rightly.
 
 **Not done.** Signs are still weighed by separate code for times, directions, levels and roles, and not by one type to which each source submits a claim.

@@ -83,6 +83,7 @@ def test_fast_winds_and_small_units_are_traced(bench):
     data.u.attrs["units"] = "cm/s"
     assert bench.end(data) == blown_east(9.99)
     assert bench.end(box(u=4000, v=0), radius=100 * closed_forms.RADIUS) == blown_east(40)
+    assert bench.end(box(u=lambda d: 979 + d.lat, v=0), radius=100 * closed_forms.RADIUS) == blown_east(9.99)
 
 
 def test_a_dataset_is_judged_as_its_file_is(bench):

@@ -22,33 +22,43 @@ constexpr double on_earth_max = 3000, anywhere_max = 3e8, weather_max = 90;
   return large == 0;
 }
 
-Result<> check_speeds(const field::Description& field, std::uint32_t variable,
-                      std::span<const float> values) {
-  if (variable >= field.wind_components) return {};
-  const std::string& units = field.variables[variable].units;
-  const bool is_on_earth = std::abs(field.radius / Request().radius - 1) < 0.01;
-  std::optional<double> factor;
+// The value that is furthest from 0, or 0 if none is as far as a mark.
+float extreme_of(std::span<const float> values) {
+  float extreme = 0;
   for (std::size_t first = 0; first < values.size(); first += block) {
     const std::span some = values.subspan(first, std::min(block, values.size() - first));
     if (some.size() == block && are_all_small(some.data())) continue;
-    for (const float value : some) {
-      if (!(std::abs(value) >= least_mark)) continue;
-      constexpr double of_unknown_units = 1e-6;  // so that only the likes of 1e20 are refused
-      if (!factor)
-        factor = conversion_to_rate(units, "m")
-                     .value_or(conversion_to_rate(units, "Pa").value_or(of_unknown_units));
-      const double speed = std::abs(value) * *factor;
-      if (speed <= weather_max ||
-          (speed <= (is_on_earth ? on_earth_max : anywhere_max) && !looks_like_a_mark(value)))
-        continue;
-      return bad_input(
-          fmt::format("it has the value {0} {1}, at which no wind blows; if that marks what is missing, "
-                      "declare it, as `ncatted "
-                      "-a missing_value,,o,f,{0}` does, or else correct its units under [field.units]",
-                      value, units));
-    }
+    for (const float value : some)
+      if (std::abs(value) >= least_mark && std::abs(value) > std::abs(extreme)) extreme = value;
   }
-  return {};
+  return extreme;
+}
+
+// Where winds are that fast, one may well be 999.
+bool stands_out(float extreme, std::span<const float> values) {
+  return std::ranges::none_of(values, [&](float other) {
+    return 2 * std::abs(other) > std::abs(extreme) && std::abs(other) < std::abs(extreme) &&
+           !looks_like_a_mark(other);
+  });
+}
+
+Result<> check_speeds(const field::Description& field, std::uint32_t variable,
+                      std::span<const float> values) {
+  const float extreme = variable < field.wind_components ? extreme_of(values) : 0;
+  if (extreme == 0) return {};
+  constexpr double of_unknown_units = 1e-6;  // so that only the likes of 1e20 are refused
+  const std::string& units = field.variables[variable].units;
+  const double speed =
+      std::abs(extreme) *
+      conversion_to_rate(units, "m").value_or(conversion_to_rate(units, "Pa").value_or(of_unknown_units));
+  const bool is_on_earth = std::abs(field.radius / Request().radius - 1) < 0.01;
+  const bool may_be_mark =
+      (speed > weather_max && looks_like_a_mark(extreme)) || (is_on_earth && speed > on_earth_max);
+  if (speed <= anywhere_max && !(may_be_mark && stands_out(extreme, values))) return {};
+  return bad_input(fmt::format(
+      "it has the value {0} {1}, at which no wind blows; if that marks what is missing, declare it, as "
+      "`ncatted -a missing_value,,o,f,{0}` does, or else correct its units under [field.units]",
+      extreme, units));
 }
 
 }  // namespace
