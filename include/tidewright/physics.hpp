@@ -19,6 +19,7 @@
 #include <cstdint>
 #include <new>
 #include <span>
+#include <stdexcept>
 #include <string_view>
 #include <type_traits>
 
@@ -241,9 +242,9 @@ class Recorder {
     if constexpr (std::is_floating_point_v<T>) {
       put(name, static_cast<std::conditional_t<sizeof(T) == 4, float, double>>(value), units);
     } else if constexpr (sizeof(T) < 4 || (sizeof(T) == 4 && !std::is_unsigned_v<T>)) {
-      put(name, static_cast<std::int32_t>(value), units);
+      put(name, whole<std::int32_t>(value), units);
     } else {
-      put(name, static_cast<std::int64_t>(value), units);
+      put(name, whole<std::int64_t>(value), units);
     }
   }
   // As x, y and z, or on a sphere lon, lat and z. position<float>(p) takes half the room.
@@ -259,6 +260,22 @@ class Recorder {
   virtual void put(std::string_view name, std::int64_t value, std::string_view units) = 0;
   virtual void put(std::string_view name, std::int32_t value, std::string_view units) = 0;
   virtual void put_position(const Vec& position, bool as_floats) = 0;
+
+ private:
+  template <class Stored, class T>
+  [[gnu::always_inline]] static Stored whole(T value) {
+    if constexpr (std::is_enum_v<T>) {
+      return whole<Stored>(static_cast<std::underlying_type_t<T>>(value));
+    } else {
+      if (std::is_unsigned_v<T> && static_cast<Stored>(value) < 0) refuse_as_too_large();
+      return static_cast<Stored>(value);
+    }
+  }
+  [[noreturn, gnu::noinline]] static void refuse_as_too_large() {
+    throw std::out_of_range(
+        "an unsigned value is too large to record, since whole numbers are stored with a sign; cast it to "
+        "std::int64_t or double");
+  }
 };
 
 }  // namespace tidewright

@@ -19,6 +19,7 @@ from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import LargeInteger, load_dataset, open_dataset, write_last_records
 from .fields import field_section, holds_datasets
 from .headers import field_keys
+from .inputs import refuse_to_overwrite
 from .job_file import changed, in_own_words, starting_values, take_physics, write_job
 from .language.edits import refuse_edited_modules
 from .language.loading import load, python_file
@@ -99,6 +100,8 @@ def trace(
         cluster = Cluster(cluster)
     if cluster and holds_datasets(field) and scratch is None and not cluster.is_local():
         raise BadInput("scratch: the nodes read a Dataset from a file; name a folder that they share, or give files")
+
+    refuse_to_overwrite(out, field, continue_from)
 
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()

@@ -126,6 +126,7 @@ Result<> run(Options options) {
   auto submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.earlier_cluster_file));
   TW_TRY(submission);
+  TW_TRY(exports::check_destination(options.out, submission->job));
   options.grid.out = options.out;
   if (!options.grid.grid.empty()) TW_TRY(exports::check(submission->job, options.grid));
   if (!options.cluster.nodes) {

@@ -14,6 +14,7 @@
 #include <random>
 
 #include "export/zarr_store.hpp"
+#include "job/inputs.hpp"
 
 #include "export/parquet_file.hpp"
 
@@ -133,6 +134,14 @@ Result<Format> format_of_destination(const fs::path& out) {
     return refuse(
         "it exists and is not an earlier export, or was changed since; remove it, or choose another name");
   return format;
+}
+
+Result<Format> format_of_destination(const fs::path& out, const job::Job& job) {
+  if (const std::optional<std::string> input = job::input_at(job, plain(out))) {
+    return bad_input(fmt::format("-o {}: that would overwrite the job's own input {}; choose another name",
+                                 out.string(), *input));
+  }
+  return format_of_destination(out);
 }
 
 Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {

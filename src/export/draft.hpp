@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "job/job.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::exports {
@@ -13,6 +14,8 @@ enum class Format { netcdf, zarr, parquet };
 
 // Fails unless an export may be put there.
 Result<Format> format_of_destination(const std::filesystem::path& out);
+// Nor may it replace one of its job's inputs.
+Result<Format> format_of_destination(const std::filesystem::path& out, const job::Job& job);
 
 class Draft {
  public:

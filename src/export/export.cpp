@@ -15,14 +15,14 @@ namespace fs = std::filesystem;
 
 Result<Format> check(const job::Job& job, const Request& request) {
   const job::TrajectoryRange range = request.range;
-  if (request.condition) return format_of_destination(request.out);
+  if (request.condition) return format_of_destination(request.out, job);
   if (request.selection != nullptr && range.size() == 0)
     return bad_input("--ids: the selection must name at least one trajectory, and has none");
   if (range.first >= range.end || range.end > job.trajectories()) {
     return bad_input(fmt::format("--ids {}:{} must name at least one trajectory, within 0:{}", range.first,
                                  range.end, job.trajectories()));
   }
-  return format_of_destination(request.out);
+  return format_of_destination(request.out, job);
 }
 
 // By this a job that goes on knows when a copy has lost values.
@@ -70,6 +70,11 @@ Result<> check_destination(const fs::path& out) {
   return {};
 }
 
+Result<> check_destination(const fs::path& out, const job::Job& job) {
+  TW_TRY(format_of_destination(out, job));
+  return {};
+}
+
 Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, const Request& request) {
   const Result<Format> format = check(job, request);
   TW_TRY(format);
@@ -89,6 +94,7 @@ Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribe
   // Two nodes that wrote one band at different moments could mix prefixes of different lengths.
   if (request.partial)
     return bad_input("--parallel needs a job that is done; wait for it, or export without");
+  TW_TRY(check_fits_a_node(Layout(job, request.range, request.selection)));
   return write_as<ZarrStore>(job, request, [&](ZarrStore&, const Layout& layout, const fs::path& store) {
     return deal_bands(scribes, layout, request.selection, store);
   });

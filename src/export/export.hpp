@@ -35,6 +35,7 @@ struct Request {
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.
 Result<> check_destination(const std::filesystem::path& out);
+Result<> check_destination(const std::filesystem::path& out, const job::Job& job);
 
 // Calls the source once. Returns the digest of the records written: for the whole of a finished
 // job, that is the job's digest.

@@ -157,7 +157,7 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input(fmt::format("--class must be from 0 to {}", grid.classes - 1));
   if (request.only_member && request.summary)
     return bad_input("--summary is of all members; leave out --member");
-  const Result<Format> format = format_of_destination(request.out);
+  const Result<Format> format = format_of_destination(request.out, job);
   TW_TRY(format);
   constexpr std::uint64_t dense_cells_max = 1 << 26;  // of one time bin, which are held in memory
   if (format != Format::parquet && !request.only_class && grid.cells() > dense_cells_max)
@@ -188,7 +188,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   TW_TRY(weights);
   const Scaling scaling =
       *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass, *weights);
-  const Result<Format> format = format_of_destination(request.out);
+  const Result<Format> format = format_of_destination(request.out, job);
   TW_TRY(format);
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);

@@ -59,4 +59,7 @@ class Scribe final : private platform::Network::Receiver {
   std::jthread thread_;
 };
 
+// A scribe holds two bands of whole rows, in its node's memory.
+Result<> check_fits_a_node(const Layout& layout);
+
 }  // namespace tidewright::exports

@@ -31,9 +31,13 @@ Bytes shuffled(ByteView array, std::size_t used, std::size_t value_bytes) {
 
 Bytes compressed(ByteView plain) {
   Bytes packed(ZSTD_compressBound(plain.size()));
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!context) throw std::bad_alloc();
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, zstd_level);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);  // see is_our_chunk()
   const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), zstd_level);
-  TW_CHECK(!ZSTD_isError(size));
+      ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size());
+  if (ZSTD_isError(size)) throw std::bad_alloc();  // with room for the worst case, nothing else can fail
   packed.resize(size);
   return packed;
 }
@@ -84,6 +88,28 @@ std::string text_in(const fs::path& path) {
   return text.str();
 }
 
+// We write .zmetadata last, so a newer chunk was edited, unless the store was copied since. Then our checksum
+// still tells: other programs go by the compressor's settings, which ask for none.
+bool is_our_chunk(const fs::path& path, fs::file_time_type finished) {
+  if (path.filename().string().find_first_not_of("0123456789.") != std::string::npos) return false;
+  if (std::error_code ignored; fs::last_write_time(path, ignored) <= finished) return true;
+  constexpr int descriptor_offset = 4, checksum_flag = 4;  // of a frame, by RFC 8878
+  std::ifstream file(path, std::ios::binary);
+  const int descriptor = file.seekg(descriptor_offset).get();
+  return file && (descriptor & checksum_flag) != 0;
+}
+
+// An edit that leaves only fill values in a chunk removes its file.
+bool has_all_bands(const fs::path& folder, const Json& array) try {
+  const auto shape = array.at("shape").get<Shape>(), chunk = array.at("chunks").get<Shape>();
+  std::error_code ignored;
+  for (Shape place(chunk.size()); place.at(0) * chunk.at(0) < shape.at(0); ++place[0])
+    if (!fs::exists(folder / fmt::format("{}", fmt::join(place, ".")), ignored)) return false;
+  return true;
+} catch (const std::exception&) {
+  return false;
+}
+
 }  // namespace
 
 // Other programs copy our attributes, so those prove nothing. But none lays out its metadata as we do, and
@@ -95,14 +121,16 @@ bool is_as_exported(const fs::path& store) {
   if (!all.contains(Json::json_pointer("/metadata/.zattrs/tidewright_complete"))) return false;
   const Json& files = all["metadata"];
   std::error_code error;
+  const fs::file_time_type finished = fs::last_write_time(store / ".zmetadata", error);
   for (fs::recursive_directory_iterator entry(store, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().lexically_relative(store);
-    const bool is_chunk =
-        entry.depth() == 1 && entry->path().filename().string().find_first_not_of("0123456789.") == name.npos;
-    const bool is_ours = entry->is_directory(error) ? files.contains(name + "/.zarray")
-                         : files.contains(name)     ? text_in(entry->path()) == text_of(files[name])
-                                                    : is_chunk || name == ".zmetadata";
+    const bool is_chunk = entry.depth() == 1 && is_our_chunk(entry->path(), finished);
+    const bool is_ours =
+        entry->is_directory(error)
+            ? files.contains(name + "/.zarray") && has_all_bands(entry->path(), files[name + "/.zarray"])
+        : files.contains(name) ? text_in(entry->path()) == text_of(files[name])
+                               : is_chunk || name == ".zmetadata";
     if (!is_ours) return false;
   }
   return !error;

@@ -206,6 +206,7 @@ struct Job {
   bool overcommit = false;    // it is taken though its results cannot fit on the disks
   // The room that later jobs should leave for one copy of its results; 0 if that is too little to matter.
   std::uint64_t result_bytes = 0;
+  std::vector<std::string> inputs;  // the local files that it names, beside its wind and physics
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -267,6 +268,7 @@ struct Job {
     visit(121, priority);
     visit(122, overcommit);
     visit(123, result_bytes);
+    visit(124, inputs);
   }
 };
 

@@ -11,6 +11,7 @@
 #include "dataset/wind_choice.hpp"
 #include "job/atmosphere.hpp"
 #include "job/grids.hpp"
+#include "job/inputs.hpp"
 #include "job/levels.hpp"
 #include "job/ocean.hpp"
 #include "job/seeds.hpp"
@@ -328,6 +329,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   read_particles(root, folder, read_job, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
+  job.inputs = inputs_in(root, file);
   return submission;
 }
 

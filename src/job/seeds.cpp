@@ -138,12 +138,27 @@ bool drops_outsiders(const Section& particles) {
   return rule == "drop";
 }
 
+// Any file but an earlier list of rows may be an input: the seeds, a wind, or a module of the physics.
+bool holds_more_than_rows(const std::filesystem::path& path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return false;
+  std::ifstream file(path, std::ios::binary);
+  return std::any_of(std::istreambuf_iterator<char>(file), {},
+                     [](char each) { return (each < '0' || each > '9') && each != '\n' && each != '\r'; });
+}
+
 void report_dropped(const Section& particles, const std::filesystem::path& folder,
                     const std::vector<std::size_t>& rows) {
   if (!rows.empty())
     fmt::print(stderr, "tidewright: warning: seeds outside the grid were dropped: {}\n", rows.size());
   if (!particles.has("dropped")) return;
-  std::ofstream list(folder / particles.text("dropped", "\"dropped.txt\""));
+  const std::filesystem::path path = folder / particles.text("dropped", "\"dropped.txt\"");
+  if (holds_more_than_rows(path)) {
+    particles.refuse(
+        "dropped",
+        fmt::format("{} would be overwritten, and is no earlier list of dropped rows; choose another name",
+                    path.string()));
+  }
+  std::ofstream list(path);
   for (const std::size_t row : rows) list << row << '\n';
   if (!list.flush()) particles.refuse("dropped", "cannot be written; give a file in a folder of your own");
 }

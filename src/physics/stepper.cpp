@@ -58,8 +58,9 @@ class LocalStepper final : public Stepper {
 
 class LocalProgram final : public Program {
  public:
-  LocalProgram(job::SharedJob job, Manner manner, std::shared_ptr<const detail::Entry> entry)
-      : stage_{std::move(job), manner}, entry_(std::move(entry)) {}
+  LocalProgram(job::SharedJob job, Manner manner, std::shared_ptr<const detail::Entry> entry,
+               std::stop_source stop)
+      : stage_{std::move(job), manner}, entry_(std::move(entry)), stop_(std::move(stop)) {}
 
   std::unique_ptr<Stepper> stepper() const override {
     return std::make_unique<LocalStepper>(stage_, *entry_, stop_.get_token());
@@ -82,11 +83,12 @@ Result<std::shared_ptr<const Program>> Program::load(job::SharedJob job, Manner 
   const auto unprepared = failure("the job's physics was not prepared");
   if (job->physics.columns.empty()) return unprepared;
   if (is_native(job->physics)) return worker::make_program(std::move(job), manner);
-  Result<std::shared_ptr<const detail::Entry>> entry =
-      own_entry(*job, manner.pace == Pace::plain ? field::InstructionSet::plain : manner.set);
+  std::stop_source stop;
+  Result<std::shared_ptr<const detail::Entry>> entry = own_entry(
+      *job, manner.pace == Pace::plain ? field::InstructionSet::plain : manner.set, stop.get_token());
   TW_TRY(entry);
   if (8 * divide_up((*entry)->state_size, 8) != job->physics.state_bytes) return unprepared;
-  return std::make_shared<LocalProgram>(std::move(job), manner, std::move(*entry));
+  return std::make_shared<LocalProgram>(std::move(job), manner, std::move(*entry), std::move(stop));
 }
 
 }  // namespace tidewright::physics

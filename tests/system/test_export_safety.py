@@ -10,6 +10,7 @@ import model_levels as model
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from harness import BINARY, PATIENCE_S, tidewright, write_job
 
 
@@ -35,6 +36,18 @@ def test_a_store_with_a_users_work_is_not_replaced(tmp_path, change):
         (out / ("notes.txt" if change == "notes" else "x/notes.txt")).write_text("mine")
     before = files_in(out)
     assert "not an earlier export" in tidewright("reference", job, "-o", out, expect=2).stderr
+    assert files_in(out) == before
+
+
+@pytest.mark.parametrize("value", [42.0, float("nan")])
+def test_a_store_with_edited_values_stays_but_a_copy_is_replaced(tmp_path, value):
+    job, out = write_job(tmp_path, particles={"count": 5}), tmp_path / "out.zarr"
+    for _ in range(2):
+        tidewright("reference", job, "-o", out)
+        os.utime(out / ".zmetadata", (0, 0))  # older than its chunks, as in a copy
+    zarr.open_group(out, mode="r+", use_consolidated=False)["x"][:] = value
+    before = files_in(out)
+    assert "was changed since" in tidewright("reference", job, "-o", out, expect=2).stderr
     assert files_in(out) == before
 
 

@@ -37,9 +37,10 @@ const detail::Entry* builtin_named(const job::Physics& physics, field::Instructi
 
 }  // namespace
 
-Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set) {
+Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set,
+                                                       const std::stop_token& stop) {
   const job::Physics& physics = job.physics;
-  if (!physics.program.empty()) return program::entry_for(job, set);
+  if (!physics.program.empty()) return program::entry_for(job, set, stop);
   const detail::Entry* const found = builtin_named(physics, set);
   if (!found) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
   return std::make_shared<const detail::Entry>(*found);

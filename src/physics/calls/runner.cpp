@@ -23,6 +23,21 @@ bool same_bits(double a, double b) {
          (std::isnan(a) && std::isnan(b));
 }
 
+// Whether this byte of two States lies in a NaN of each. Which of two NaNs a sum keeps depends on the order
+// of its operands, which the compiler chooses. A State's types are not known, and -1 and -2 look like NaNs
+// too, so one of the two must be the NaN that arithmetic makes.
+template <class Real>
+bool is_in_nans(ByteView first, ByteView second, std::size_t byte) {
+  const std::size_t start = byte - byte % sizeof(Real);
+  if (start + sizeof(Real) > first.size()) return false;
+  const auto is_usual = [](Real nan) {
+    using Bits = std::array<std::byte, sizeof(Real)>;
+    return std::bit_cast<Bits>(std::abs(nan)) == std::bit_cast<Bits>(std::numeric_limits<Real>::quiet_NaN());
+  };
+  const auto a = load<Real>(&first[start]), b = load<Real>(&second[start]);
+  return std::isnan(a) && std::isnan(b) && (is_usual(a) || is_usual(b));
+}
+
 void begin_randoms(Bunch& bunch, field::InstructionSet set) {
   if (set == field::InstructionSet::plain || bunch.size < 4) {
     for (int i = 0; i < bunch.size; ++i)
@@ -154,9 +169,11 @@ Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
 }
 
 bool Runner::same_outcome(const Bunch& bunch, int lane) const {
-  const std::byte *first = bunch.state(lane), *second = alone_.state(0);
-  for (std::size_t i = 0; i < entry_.state_size; ++i)
-    if (first[i] != second[i] && (!entry_.compared || entry_.compared[i])) return false;
+  const ByteView first(bunch.state(lane), entry_.state_size), second(alone_.state(0), entry_.state_size);
+  for (std::size_t i = 0; i < entry_.state_size; ++i) {
+    if (first[i] == second[i] || (entry_.compared && !entry_.compared[i])) continue;
+    if (!is_in_nans<double>(first, second, i) && !is_in_nans<float>(first, second, i)) return false;
+  }
   return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
          same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0];
 }

@@ -223,16 +223,19 @@ class Instance {
 
 }  // namespace
 
-Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set) {
+Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set,
+                                                       const std::stop_token& stop) {
   Result<Program> program = check(job.physics.program);
   TW_TRY(program);
   TW_TRY(check_variables(*program, job.field, job.physics.converses));
+  program->stop = stop;
   const auto loaded = std::make_shared<Loaded>(Loaded{job, set, std::move(*program)});
   if (!job.grids.empty() && !job.physics.converses) {
     std::vector<std::string> named;
     for (const job::Grid& grid : job.grids)
       named.insert(named.end(), {grid.weight, grid.vertical, grid.class_column});
     TW_TRY(check(job.physics.program, &named).map([&](Program pruned) {
+      pruned.stop = stop;
       loaded->for_grids = std::move(pruned);
     }));
   }

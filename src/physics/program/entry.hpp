@@ -7,6 +7,7 @@
 namespace tidewright::physics::program {
 
 // Checks the job's program, and that the field has what it reads. The job must outlive the entry.
-Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set);
+Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set,
+                                                       const std::stop_token& stop);
 
 }  // namespace tidewright::physics::program

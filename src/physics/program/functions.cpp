@@ -9,6 +9,7 @@
 #include "field/maths.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/program/program.hpp"
+#include "physics/view/field_view.hpp"
 
 namespace tidewright::physics::program {
 namespace {
@@ -348,6 +349,14 @@ void diffuse(Context& context, const Call& call, Register* registers, LaneMask l
   scatter(positions, call, registers);
 }
 
+Word work_of_hops(const Context& context, const Call& call, const Register* registers, int lane) {
+  constexpr Word work_of_one = 50;  // it draws twice, samples once and takes two exponentials
+  const double dt = registers[call.from[4]].real[lane], vertical = registers[call.from[6]].real[lane];
+  const double metres = std::sqrt(2 * vertical * std::abs(dt));
+  if (!(metres > detail::short_jump_max) || context.field->pascals_per_unit() == 0) return 0;
+  return work_of_one * static_cast<Word>(hops_in(metres));
+}
+
 void mix(Context& context, const Call& call, Register* registers, LaneMask lanes) {
   const Lanes<double>&times = registers[call.from[3]].real, &heights = registers[call.from[4]].real;
   if (!context.is_batch) {
@@ -481,7 +490,7 @@ constexpr Function functions[] = {
     {"air_temperature", {4, 1, for_particles}, air<detail::OfAir::temperature, &Field::air_temperature>, true},
     {"air_density", {4, 1, for_particles}, air<detail::OfAir::density, &Field::air_density>, true},
     {"z_at_height", {5, 1, for_particles}, z_at_height, true},
-    {"diffuse", {7, 3, for_changing}, diffuse, true},
+    {"diffuse", {7, 3, for_changing}, diffuse, true, false, work_of_hops},
     {"mix_below", {5, 1, for_changing}, mix, true},
     naming_a_variable({"check_metres", {0, 0, for_particles}, [](Context& context, const Call& call, Register*, LaneMask) {
       context.field->check_metres(context.program->texts[call.text]);

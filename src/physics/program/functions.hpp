@@ -74,6 +74,8 @@ struct Function {
   void (*run)(Context&, const Call&, Register* registers, LaneMask lanes);
   bool samples = false;  // it may meet a fill value
   bool names_a_variable = false;
+  // If its cost depends on its arguments: the operations that it takes for a lane, beyond any call's.
+  Word (*more_work)(const Context&, const Call&, const Register* registers, int lane) = nullptr;
 };
 
 // Null, if there is none.

@@ -29,6 +29,10 @@ template <int width>
                           " million operations; see that it ends"};
 }
 
+[[noreturn, gnu::noinline]] void give_up() {
+  throw Complaint::NoBrick{{Error::Kind::unavailable, "the job has stopped"}};
+}
+
 Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
 
 constexpr int operator+(Operation operation) { return static_cast<int>(operation); }
@@ -221,6 +225,14 @@ template <int width>
           EACH_LANE registers[call.to[k]].word[i] = 0;
         }
         context.where = now.where;
+        if (const auto more_work = call.function->more_work) {
+          spend(0, 0);
+          for (LaneMask left = active; left != 0; left &= left - 1) {
+            const Word more = more_work(context, call, registers, std::countr_zero(left));
+            work_.word[std::countr_zero(left)] += more;
+            work += more;
+          }
+        }
         if (active != 0) call.function->run(context, call, registers, active);
         if (call.function->samples && context.routine == Routine::step) active &= ~context.field->missing();
         break;
@@ -231,6 +243,7 @@ template <int width>
         break;
       case +Operation::again: {
         if (active == 0) break;
+        if (program_.stop.stop_requested()) give_up();
         spend(active, now.literal);
         const Word allowed = program_.work_allowed;
         if (work > allowed && (lanes_where<width>(LANE(work_.word[i] > allowed)) & active) != 0) {

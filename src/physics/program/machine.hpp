@@ -11,7 +11,8 @@ class Machine {
  public:
   Machine(const Program& program, double dt, field::InstructionSet set);
 
-  // Runs the context's routine for this many lanes. Throws Complaint::Misuse.
+  // Runs the context's routine for this many lanes. Throws Complaint::Misuse, or NoBrick once the job has
+  // stopped.
   void run(Context& context, int lanes);
 
  private:

@@ -19,6 +19,7 @@
 // that does not depend on the rest of its batch (but for which bits a NaN has).
 #pragma once
 
+#include <stop_token>
 #include <string_view>
 
 #include "job/job.hpp"
@@ -68,6 +69,7 @@ struct Program {
   std::vector<std::string> texts;
   std::string source;            // its functions as they were written, for provenance
   Word work_allowed = work_max;  // in whole millions
+  std::stop_token stop;          // ends its loops, once its job has stopped
 
   const std::vector<Instruction>& code(Routine routine) const {
     return routines[static_cast<std::size_t>(routine)];

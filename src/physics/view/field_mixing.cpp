@@ -239,6 +239,8 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
   });
 }
 
+double hops_in(double metres) { return std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max); }
+
 // It hops along the logarithm of the pressure, in which the air's scale height varies least. Each hop is
 // taken with the chance of Metropolis and Hastings, which keeps well-mixed air exactly so.
 double FieldView::wandered(const Vec& position, double time, double metres, Random& random) const {
@@ -248,7 +250,7 @@ double FieldView::wandered(const Vec& position, double time, double metres, Rand
   if (!(start > 0 && start >= walls.low && start <= walls.high && walls.low < walls.high)) return position[2];
   const double low = maths::log(std::max(walls.low, 1e-12 * start)), high = maths::log(walls.high);
   metres = std::min(metres, wander_max);
-  const double hops = std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max);
+  const double hops = hops_in(metres);
   const double kelvins = metres / std::sqrt(hops) * field::gravity / field::dry_air_constant;
   const auto spread_at = [&](double level) {
     return kelvins / air_temperature({position[0], position[1], maths::exp(level)}, time);

@@ -122,4 +122,7 @@ class FieldView final : public Field {
   alignas(64) mutable Vecs results_{};
 };
 
+// How many hops FieldView::wandered() makes of a walk.
+double hops_in(double metres);
+
 }  // namespace tidewright::physics

@@ -88,6 +88,15 @@ TEST_F(Parallel, OutlastsANodeThatAnswersButHangs) {
   release.set_value();
 }
 
+TEST_F(Parallel, WhatAScribeThrowsEndsNoNode) {
+  const Scribe first(wires.ends[1], [](JobId) -> Result<Scribe::Readable> { throw std::bad_alloc(); });
+  const Scribe second(wires.ends[2], [](JobId) -> Result<Scribe::Readable> {
+    throw std::system_error(std::make_error_code(std::errc::too_many_files_open));
+  });
+  const Scribe third(wires.ends[3], healthy());
+  expect_same_as_serial(in_parallel());
+}
+
 TEST_F(Parallel, SaysWhyNoNodeCanWrite) {
   const Scribe second(wires.ends[2], broken);
   const Result<job::Digest> digest = in_parallel();

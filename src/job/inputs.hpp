@@ -1,0 +1,18 @@
+// The files from which a job is read. No command may write over one.
+#pragma once
+
+#include <filesystem>
+
+#include "job/job.hpp"
+
+namespace tidewright::job {
+
+class Section;
+
+// For Job::inputs.
+std::vector<std::string> inputs_in(const Section& root, const std::filesystem::path& job_file);
+
+// The job's own name for the file or store at this path, if it is one of its inputs. Links are seen through.
+std::optional<std::string> input_at(const Job& job, const std::filesystem::path& path);
+
+}  // namespace tidewright::job
