@@ -166,10 +166,6 @@ class JobText {
     set("field.files",
         fmt::format("['{}', '{}']", wind_files().path(0).string(), wind_files().path(1).string()));
     set("field.wind", "['u', 'v', 'w']");
-    // The files' values count up to 87,551. On a world a thousand times smaller they are credible winds,
-    // and still cross cells.
-    set("field.radius", 6371.229);
-    set("field.units", "{u = 'mm/s', v = 'mm/s', w = 'mPa/s', level = 'dPa'}");
     set("time.start", "1970-01-01T00:00:00Z");
     set("time.end", fmt::format("1970-01-01T00:00:0{}Z", seconds));
     set("time.step", 0.25);

@@ -84,7 +84,7 @@ class WindFiles {
       nc_put_var_float(file, id, values.data());
     }
     for (std::size_t v = 0; const char* name : {"u", "v", "w", "q"}) {
-      define(name, v == 2 ? "uPa/s" : "um/s", 4, dimensions);
+      define(name, v == 2 ? "Pa/s" : "m/s", 4, dimensions);
       if (!chunk.empty()) {
         nc_def_var_chunking(file, id, NC_CHUNKED, chunk.data());
         nc_def_var_deflate(file, id, 1, 1, 1);
