@@ -99,6 +99,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What to pin of a Zarr store](pinning-zarr.md)
 - [Doubt spreads to file and disk](doubt-spreads.md)
 - [One count for chunks, seeds and deeds](one-count.md)
+- [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)

@@ -11,7 +11,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | cloud | `.netrc`'s `default` password goes to any redirect's target. | **Fixed:** [cloud-25](bugs/bug-cloud-25-the-default-password-goes-to-any-redirects.md). |
 | cloud | `AWS_NO_SIGN_REQUEST` is ignored for a bucket with its own profile. | **Fixed:** [cloud-26](bugs/bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md). |
 | cloud | Refusals repeat a password if the URL has `**` or the password a slash, and a token put in `AWS_WEB_IDENTITY_TOKEN_FILE`. | **Fixed:** [cloud-27](bugs/bug-cloud-27-refusals-repeat-a-password-or-a-token.md). |
-| cloud | A nested Zarr 2 store without `dimension_separator` is traced as all fill. | Seen once. **Not tried** again. |
+| cloud | A nested Zarr 2 store without `dimension_separator` is traced as all fill. | **Fixed:** [cloud-28](bugs/bug-cloud-28-a-nested-zarr-store-is-traced-as.md). |
 | cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Fixed:** [cloud-29](bugs/bug-cloud-29-a-redirect-may-lead-to-a-metadata.md). |
 | cloud | Pins in groups compare only whole seconds. | **Not tried.** |
 | cloud | cloud-02 should also lose `mask_rho`. | **Not tried.** |
@@ -47,7 +47,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
 | query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen once. **Not tried** again. |
 | query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
-| query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | Seen once. **Not tried** again. |
+| query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | **Fixed** for `describe`. `wait` was seen once, and not tried again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
 | query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md), [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md). |
 | query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Open:** [record-01](bugs/bug-record-01.md). Lost copies were not tried. |
@@ -88,7 +88,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | wind | GRIB's ensemble spread is traced as wind. | **Fixed:** [spec-03](bugs/bug-spec-03-a-statistic-of-the-wind-is-traced.md). |
 | wind | A seed's `level` of 55 on model levels is 55 Pa. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
-| wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | Seen once. **Not tried** again. |
+| wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | **Fixed:** it is refused. `tests/system/test_field_audit.py` shows it. |
 | wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
 | wind | CAM's and POP's means are dated at their end. | **Fixed:** [reader-09](bugs/bug-reader-09-cams-means-are-traced-half-a-period-late.md). |
 | wind | Geometric w on heights above the ground ignores slopes. Scalars were not run. | **Not tried.** |
@@ -108,7 +108,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
 | durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07.md). |
 | durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
-| science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Open:** [reader-08](bugs/bug-reader-08.md). |
+| science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Fixed:** [reader-08](bugs/bug-reader-08-an-edited-store-is-replaced.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
 | durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Open:** [lead-08](bugs/bug-lead-08.md). With no such node left, it is still taken on trust. |
 | ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |

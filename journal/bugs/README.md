@@ -50,14 +50,14 @@ Worst class first. Each entry names its test in full.
 | [lead-19](bug-lead-19-another-runs-sums-count.md) | a job is done and verified with only another run's sums | lost data | `unit/control/safety_test.cpp` | fixed |
 | [ops-01](bug-ops-01-a-linked-backup-erases-the-live-job.md) | deleting a job in a back-up of hard links erased it from the running cluster | lost data | `system/test_moving_safely.py` | fixed |
 | [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
-| [reader-08](bug-reader-08.md) | an export replaces a Zarr export whose values were edited | lost data | `bugs/reader-08-an-export-replaces-a-store-that-was-edited.py` | open |
+| [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03.md) | a passing read error on leaving nodes ends a drain with chunks uncopied | lost data | `bugs/record-03-drain-gives-up-copies-that-it-could-not-read.py` | open |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
-| [user-02](bug-user-02.md) | an output overwrites the job's own wind or seeds | lost data | `bugs/user-02-an-output-destroys-the-jobs-own-input.py` | open |
+| [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -346,23 +346,24 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
 | [record-02](bug-record-02.md) | a replaced coordinator confirms `drain --undo`, and the node goes on draining | wrong answer | `bugs/record-02-an-undo-is-confirmed-and-the-node-drains.py` | open |
+| [second-01](bug-second-01.md) | a back up revives a job deleted before it began | wrong answer | `bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py` | open |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-04](bug-spec-04-a-staggered-regular-grid-is-half-a.md) | a staggered regular grid is half a cell off | wrong answer | `system/test_grib_codes.py` | fixed |
-| [step-01](bug-step-01.md) | rounding to float is dropped | wrong answer | `bugs/step-01-rounding-to-float-is-dropped.py` | open |
-| [step-02](bug-step-02.md) | a sum counts terms twice | wrong answer | `bugs/step-02-a-sum-counts-terms-twice.py` | open |
-| [step-03](bug-step-03.md) | an integer becomes minus zero | wrong answer | `bugs/step-03-an-integer-becomes-minus-zero.py` | open |
-| [step-05](bug-step-05.md) | large unsigned values are recorded negative | wrong answer | `bugs/step-05-unsigned-values-are-recorded-negative.py` | open |
+| [step-01](bug-step-01-rounding-to-float-is-dropped.md) | rounding to a float is dropped | wrong answer | `system/test_compiled_rightly.py` | fixed |
+| [step-02](bug-step-02-a-sum-counts-terms-twice.md) | a sum counts terms twice | wrong answer | `system/test_compiled_rightly.py` | fixed |
+| [step-03](bug-step-03-an-integer-becomes-minus-zero.md) | an integer becomes minus zero | wrong answer | `system/test_compiled_rightly.py` | fixed |
+| [step-05](bug-step-05-unsigned-values-recorded-negative.md) | unsigned values are recorded negative | wrong answer | `system/test_compiled_rightly.py` | fixed |
 | [step-06](bug-step-06-numpys-truths-are-added-as-integers.md) | numpy's truths are added as integers | wrong answer | `system/test_python_types.py` | fixed |
 | [step-07](bug-step-07-large-integers-lose-digits-where-paths-meet.md) | large integers lose digits where paths meet | wrong answer | `system/test_python_types.py` | fixed |
 | [step-08](bug-step-08-an-integer-zero-is-negated-to-minus-zero.md) | an integer zero is negated to minus zero | wrong answer | `system/test_python_types.py` | fixed |
 | [step-09](bug-step-09-a-root-of-a-negative-number-is-nan.md) | a root of a negative number is NaN | wrong answer | `system/test_python_types.py` | fixed |
 | [step-10](bug-step-10-a-helper-gets-other-arguments.md) | a helper gets another function's defaults | wrong answer | `system/test_python_types.py` | fixed |
-| [step-12](bug-step-12.md) | AVX-512 code takes the wrong element | wrong answer | `bugs/step-12-avx512-takes-the-wrong-element.py` | open |
+| [step-12](bug-step-12-avx512-takes-the-wrong-element.md) | with AVX-512, a physics takes the wrong element | wrong answer | `system/test_compiled_rightly.py` | fixed |
 | [step-14](bug-step-14-a-parameter-does-not-reach-a-step.md) | a parameter does not reach a step | wrong answer | `system/test_python_types.py` | fixed |
-| [step-15](bug-step-15.md) | a position is zeroed before it is read | wrong answer | `bugs/step-15-a-position-is-zeroed-before-it-is-read.py` | open |
-| [step-16](bug-step-16.md) | a loop keeps the wrong last value | wrong answer | `bugs/step-16-a-loop-keeps-the-wrong-last-value.py` | open |
+| [step-15](bug-step-15-a-position-is-zeroed-early.md) | a position is zeroed before it is read | wrong answer | `system/test_compiled_rightly.py` | fixed |
+| [step-16](bug-step-16-a-loop-keeps-the-wrong-choice.md) | a loop keeps the wrong last value | wrong answer | `system/test_compiled_rightly.py` | fixed |
 | [step-leads](bug-step-leads-small-differences-from-python.md) | four smaller differences from plain Python | wrong answer | `system/test_python_types.py` | fixed |
 | [store-03](bug-store-03-verify-skips-seeds.md) | `verify` passes with every copy of the seeds ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
 | [store-06](bug-store-06-verify-skips-deeds.md) | `verify` passes with every deed ruined | wrong answer | `sim/stories/rereading_test.cpp` | fixed |
@@ -376,7 +377,7 @@ Worst class first. Each entry names its test in full.
 | [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-05](bug-user-05-python-takes-a-depth-for-a-height.md) | Python takes a depth for a height | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-06](bug-user-06-the-units-of-labelled-seeds-are-ignored.md) | the units of labelled seeds are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [user-07](bug-user-07.md) | the sample on the page for Parcels' users reads the field off the path | wrong answer | `bugs/user-07-the-parcels-pages-sample-is-off-the-path.py` | open |
+| [user-07](bug-user-07-a-sample-off-the-path.md) | the page on Parcels samples off the path | wrong answer | `system/test_parcels_page.py` | fixed |
 | [user-08](bug-user-08-footprints-of-seeded-receptors-are-too-small.md) | footprints of seeded receptors are too small | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-09](bug-user-09-the-units-of-cape-are-not-read.md) | the units of CAPE are not read | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-13](bug-user-13-receptors-names-are-garbled.md) | receptors' names are garbled | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -525,10 +526,10 @@ Worst class first. Each entry names its test in full.
 | [ops-13](bug-ops-13-slurm-waits-for-a-lost-task.md) | the Slurm script waited for a lost task until its time ran out | hang or crash | `system/test_slurm.py` | fixed |
 | [ops-17](bug-ops-17.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
 | [ops-20](bug-ops-20.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
-| [query-10](bug-query-10.md) | a parallel export of very long rows kills the nodes | hang or crash | `bugs/query-10-parallel-export-kills-the-nodes.py` | open |
+| [query-10](bug-query-10-a-parallel-export-ends-nodes.md) | one parallel export ends every node | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [query-11](bug-query-11-a-long-dotted-key-crashes-the-client.md) | a long dotted key crashes the client | hang or crash | `system/test_odd_arguments.py` | fixed |
 | [query-12](bug-query-12-growing-histories-hang-a-scan.md) | growing histories hang a scan | hang or crash | `system/test_recorded_names.py` | fixed |
-| [query-15](bug-query-15.md) | a parallel export kills a node that is short of descriptors | hang or crash | `bugs/query-15-parallel-export-without-descriptors.py` | open |
+| [query-15](bug-query-15-a-parallel-export-without-descriptors.md) | a parallel export ends a node that lacks descriptors | hang or crash | `unit/export/parallel_test.cpp` | fixed |
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08.md) | one slow disk keeps a large seed file from being copied | hang or crash | `bugs/record-08-one-slow-disk-keeps-a-large-seed-file-from-being-copied.py` | open |
 | [stall-01](bug-stall-01.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
@@ -541,7 +542,7 @@ Worst class first. Each entry names its test in full.
 | [stall-08](bug-stall-08.md) | `drain` waits for a job's second leg | hang or crash | `bugs/stall-08-drain-waits-for-a-jobs-second-leg.py` | open |
 | [stall-09](bug-stall-09.md) | one restarting node blocks `drain` | hang or crash | `bugs/stall-09-one-restarting-node-blocks-drain-and-answers.py` | open |
 | [stall-10](bug-stall-10.md) | a repair never ends beside a restarting node | hang or crash | `bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py` | open |
-| [step-11](bug-step-11.md) | an endless Python loop holds the cluster | hang or crash | `bugs/step-11-an-endless-python-loop-holds-the-cluster.py` | open |
+| [step-11](bug-step-11-an-endless-python-loop.md) | an endless Python loop holds the cluster | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [store-05](bug-store-05-a-descriptor-for-each-job.md) | a node kept a file open for each stored job | hang or crash | `unit/platform/disk_test.cpp` | fixed |
 | [store-17](bug-store-17.md) | scattered damage in a long job stalls the cluster | hang or crash | `bugs/store-17-scattered-damage-stalls-the-cluster.py` | open |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
@@ -673,7 +674,7 @@ Worst class first. Each entry names its test in full.
 | [record-05](bug-record-05.md) | drain takes the member that joins the other two | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
-| [step-04](bug-step-04.md) | a NaN in the State fails a sound job | other promise | `bugs/step-04-a-nan-in-the-state-fails-the-job.py` | open |
+| [step-04](bug-step-04-a-nan-in-the-state.md) | a NaN in the State fails a sound job | other promise | `system/test_compiled_rightly.py` | fixed |
 | [step-13](bug-step-13.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
 | [store-12](bug-store-12-verify-does-not-wait-for-a-check.md) | `verify` does not wait for a node that is checking its disk | other promise | `sim/stories/rereading_test.cpp` | fixed |
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |

@@ -15,7 +15,7 @@ ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDEWRIGHT_BIN", ROOT / "build/bin/tidewright")).absolute()
 SECONDS_MAX = 300
 # These start first. Each waits for minutes.
-LONGEST = ("record-06", "store-17", "record-08", "ops-17", "lead-13", "record-07", "keeper-03", "stall-", "flow-")
+LONGEST = ("lead-07", "store-17", "stall-10", "ops-17", "lead-15", "stall-05", "flow-01")
 # A script on these libraries has no faults and no deadlines, so its verdict is the same in every run.
 STEADY = re.compile(r"^from (paths|spec|user|wind)_lib import", re.M)
 
