@@ -43,10 +43,10 @@ Result<> read(const Options& options, const client::Results& results) {
              : exports::print_selection(job, results.selected(*selection, {.with_endings = false}),
                                         *selection, stdout));
   if (!results.may_be_done()) return {};
-  return unavailable(fmt::format(
-      "these are prefixes, but job {} may be done: neither etcd nor enough nodes can be reached to tell; "
-      "read again when they can",
-      options.id));
+  return unavailable(
+      fmt::format("these are prefixes, but job {} may be done: only etcd can tell, and it cannot be reached; "
+                  "read again when it can",
+                  options.id));
 }
 
 Result<> lack_beside_chunks(const client::Verification& found) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "base/stored.hpp"
 #include "base/wire.hpp"
@@ -48,6 +47,25 @@ Result<T> answer_in(Result<Enquirer::Outcome> outcome) {
 
 Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
   return answer_in<control::Accepted>(std::move(outcome)).map([](control::Accepted) {});
+}
+
+// A coordinator that has lost etcd may have been replaced, and know nothing of what happened since.
+Result<Enquirer::Outcome> only_confirmed(Result<Enquirer::Outcome> outcome) {
+  if (outcome && !outcome->confirmed) return unavailable(control::no_quorum);
+  return outcome;
+}
+
+// Adds what the nodes that `known` does not name say of themselves.
+void add_hearsay(control::Locations& known, control::Locations heard) {
+  std::erase_if(heard.copies, [&](const auto& copy) { return known.nodes.contains(copy.node); });
+  known.copies.insert(known.copies.end(), heard.copies.begin(), heard.copies.end());
+  std::ranges::stable_sort(known.copies, {}, &control::Locations::Copy::shard);
+  known.nodes.merge(heard.nodes);
+  known.deeds.merge(heard.deeds);
+  known.checking.merge(heard.checking);
+  known.spread = {std::max(known.spread.hosts, heard.spread.hosts),
+                  std::max(known.spread.zones, heard.spread.zones)};
+  known.is_hearsay = true;
 }
 
 Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submission) {
@@ -207,8 +225,9 @@ Result<Bytes> Client::outcomes(const JobStatus& done) {
 
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard,
                                           bool seeds) {
-  auto known =
-      answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard, false, seeds}));
+  auto outcome = enquirer_->ask(ask::Locate{id, first_shard, end_shard, false, seeds});
+  const bool is_confirmed = outcome && outcome->confirmed;
+  auto known = answer_in<control::Locations>(std::move(outcome));
   while (known && known->more_from) {
     auto page = answer_in<control::Locations>(
         enquirer_->ask(ask::Locate{id, *known->more_from, end_shard, false, seeds}));
@@ -218,13 +237,14 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
     }
     known = std::move(page);
   }
-  if (known || known.error().kind != Error::Kind::unavailable) return known;
+  if (known ? is_confirmed : known.error().kind != Error::Kind::unavailable) return known;
 
-  // With no coordinator's catalog to go by, each node is asked what it holds.
+  // With no catalog to go by, or only that of a coordinator that may be cut off, each node is asked what it
+  // holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
-  control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds);
-  std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
+  control::Locations all = std::move(known).value_or(control::Locations());
+  add_hearsay(all, RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds));
   return all;
 }
 
@@ -265,9 +285,8 @@ std::optional<JobStatus> Client::recorded_status(JobId id) {
   return record ? std::optional(record->status) : std::nullopt;
 }
 
-// Without etcd. A majority proves nothing, since any two nodes that reach etcd can finish a job. But a done
-// job is on two nodes, so it is not done if all nodes but one lack some shard's last leg. They may
-// have lost it, though, so none may have its end in a deed either, as two do before it is done.
+// Without etcd. Any node may know that the job is done, but no number of them can rule that out: two that
+// they have never heard of may have joined, and finished it.
 void Client::canvass(Snapshot& snapshot) {
   const JobId id = snapshot.status.id;
   const auto addresses = node_addresses();
@@ -279,20 +298,6 @@ void Client::canvass(Snapshot& snapshot) {
     snapshot.may_be_done = false;
     return;
   }
-
-  const job::Job& job = snapshot.job;
-  std::size_t witnesses = addresses->size();
-  std::set<std::uint32_t> finished_shards;
-  for (std::uint32_t first = 0; first < job.shards(); first += ask::Locate::shards_max) {
-    const control::Locations held =
-        RollCall(*enquirer_, *addresses).locate(id, first, first + ask::Locate::shards_max);
-    if (held.may_be_done) return;
-    witnesses = std::min(witnesses, held.nodes.size());
-    for (const control::Locations::Copy& copy : held.copies) {
-      if (copy.end_leg == job.legs()) finished_shards.insert(copy.shard);
-    }
-  }
-  snapshot.may_be_done = witnesses + 1 < addresses->size() || finished_shards.size() == job.shards();
 }
 
 Result<control::LoadHistory> Client::load_history() {
@@ -321,7 +326,7 @@ Result<> Client::report(const job::Crash& crash) {
 
 Result<> Client::set_service(std::vector<std::string> addresses, membership::Service service) {
   reread_.clear();
-  return acceptance_in(enquirer_->ask(ask::SetService{std::move(addresses), service}));
+  return acceptance_in(only_confirmed(enquirer_->ask(ask::SetService{std::move(addresses), service})));
 }
 
 Result<control::Departure> Client::departure(const std::vector<std::string>& addresses,
@@ -329,7 +334,7 @@ Result<control::Departure> Client::departure(const std::vector<std::string>& add
   if (std::exchange(leaving_, addresses) != addresses) reread_.clear();
   // The last word is the coordinator's, once it has heard of whatever the rereading found.
   for (;;) {
-    auto departure = answer_in<control::Departure>(enquirer_->ask(ask::Drained{addresses}));
+    auto departure = answer_in<control::Departure>(only_confirmed(enquirer_->ask(ask::Drained{addresses})));
     if (!departure || !departure->hindrance.empty()) return departure;
     std::erase_if(departure->estates,
                   [this](const control::Estate& each) { return reread_.contains(each.job); });

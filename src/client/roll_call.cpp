@@ -52,7 +52,6 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
       all.nodes.merge(own->nodes);
       all.deeds.merge(own->deeds);
       all.checking.merge(own->checking);
-      all.may_be_done |= own->may_be_done;
       end = std::min(end, own->more_from.value_or(end));
     }
     std::erase_if(all.copies,

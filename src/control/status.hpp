@@ -159,7 +159,6 @@ struct Locations {
   std::map<NodeId, membership::Member> nodes;  // every node named above
   store::Spread spread;                        // by which copies are counted
   std::optional<std::uint32_t> more_from;      // this shard and later ones must be asked for again
-  bool may_be_done = false;                    // a node's own: its deed says that all was once stored twice
   // The nodes that have the job's deed, and those that have yet to tell all that they hold. A coordinator
   // names them only with the seeds.
   std::map<NodeId, membership::Member> deeds, checking;
@@ -167,7 +166,7 @@ struct Locations {
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, may_be_done, deeds, checking); }
+  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, deeds, checking); }
 };
 
 }  // namespace tidewright::control

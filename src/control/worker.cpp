@@ -233,11 +233,8 @@ Answer Worker::locate(const ask::Locate& question, NodeId self) const {
     }
   }
   locations.cut_to_page();
-  if (const auto filed = store_.deeds().find(question.job); filed != store_.deeds().end()) {
-    const store::Rank rank = filed->second.stamp.rank;
-    locations.may_be_done = rank == store::Rank::finished || rank == store::Rank::done;
-    if (filed->second.defined && !filed->second.doubted) locations.deeds = locations.nodes;
-  }
+  const auto filed = store_.deeds().find(question.job);
+  if (filed != store_.deeds().end() && counts_as(filed->second, {})) locations.deeds = locations.nodes;
   if (!store_.is_checked()) locations.checking = locations.nodes;
   return locations;
 }

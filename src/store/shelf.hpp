@@ -33,6 +33,8 @@ class Shelf {
   bool is_synced(ChunkKey key) const { return inventory_.find(key) != nullptr || doubted_.contains(key); }
   // Whether a file of the job has come or been changed, and is yet to be scanned.
   bool has_unseen_file(JobId job) const;
+  // Whether some file may hold chunks that could not be read, and are sound.
+  bool has_unread_files() const;
   // How many of the job's chunks have been dropped since the last call.
   std::uint32_t take_losses(JobId job);
   bool checked() const { return checked_; }
@@ -80,6 +82,7 @@ class Shelf {
     platform::Instant due;
     std::uint32_t scans = 0;
     bool is_unseen = false;
+    bool was_read = false;  // all of it, so that what it did not give is damaged
   };
 
   void offer(Findings::Chunks listed);

@@ -89,6 +89,7 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
   doubted_.erase(key);
   const platform::Instant due = platform_.clock.now() + rest_min;
   Doubt& doubt = doubts_.try_emplace(place.file, Doubt{due}).first->second;
+  doubt.was_read = false;
   doubt.due = std::min(doubt.due, due);
   suspect_();
   changed_();
@@ -104,6 +105,10 @@ void Shelf::note_editions(const Log::Listing& listing) {
     if (before.contains(name) && before.at(name) != edition)
       doubt->second = {.due = platform_.clock.now(), .is_unseen = true};
   }
+}
+
+bool Shelf::has_unread_files() const {
+  return std::ranges::any_of(doubts_, [](const auto& doubt) { return !doubt.second.was_read; });
 }
 
 bool Shelf::has_unseen_file(JobId job) const {

@@ -299,7 +299,8 @@ DiskHealth Store::health() const {
           .reserve_bytes = parts_->shelf.log().reserve_bytes(),
           .volume = parts_->platform.disk.volume(),
           .unheeded = parts_->drains.unheeded(),
-          .noting = parts_->drains.is_writing() && parts_->disk.stalled_for() == platform::Duration()};
+          .noting = parts_->drains.is_writing() && parts_->disk.stalled_for() == platform::Duration(),
+          .has_unread_files = shelf.has_unread_files()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

@@ -24,13 +24,14 @@ struct DiskHealth {
   std::string fault;                // why it takes no chunks just now; empty if it does. It clears by itself.
   std::uint64_t reserve_bytes = 0;  // of those that are free; chunks never take them
   platform::Disk::Volume volume;
-  Drains unheeded;      // its notes that are later than the view
-  bool noting = false;  // a drain that the view has is on its way to the disk
+  Drains unheeded;                // its notes that are later than the view
+  bool noting = false;            // a drain that the view has is on its way to the disk
+  bool has_unread_files = false;  // so it may hold more than its inventory says
 
   bool operator==(const DiskHealth&) const = default;
   void serialize(auto& archive) {
     archive(free_bytes, held_bytes, checked, fault, reserve_bytes, volume.id, volume.cache_bytes, unheeded,
-            noting);
+            noting, has_unread_files);
   }
 };
 

@@ -371,7 +371,11 @@ OrdersByNode Coordinator::reconcile() {
   std::set<JobId> traced = choose_traced(true, census);
   traced.merge(choose_traced(false, census));
   if (!outlook_.gathering) {
-    seeds_.sweep([this](JobId id) { return book_.has(id) || deeds_->is_returning(id); }, census, orders);
+    seeds_.sweep(
+        [this](JobId id) {
+          return book_.has(id) || deeds_->is_returning(id) || deeds_->is_on_a_living_node(id);
+        },
+        census, orders);
   }
   busy_ = false;
   for (const auto& [place, id] : by_place) {
@@ -381,6 +385,7 @@ OrdersByNode Coordinator::reconcile() {
     if (unfiled_.contains(id) && (deeds_->is_safe(id) || census.now - unfiled_.at(id) > filing_awaited_for))
       unfiled_.erase(id);
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
+    leave.ending_is_overdue = supervisor.is_open() && deeds_->overdue_ending(id);
     leave.deed_is_safe =
         supervisor.catalog().is_done() && deeds_->safety(id).copies >= supervisor.outline().copies;
     if (informed_ && supervisor.state() != JobState::deleted)

@@ -12,8 +12,10 @@ using store::Stamp;
 constexpr std::size_t jobs_per_pulse_max = 32, bytes_per_pulse_max = 2 * MiB;
 constexpr std::size_t fetches_max = 8, burials_per_pulse_max = 64;
 constexpr std::size_t spare_keepers_max = 8;
-constexpr std::size_t turns_max = 3;  // of a fetch, before it makes way
+constexpr std::size_t witnesses_max = 64;  // since the coordinator keeps count of each, for every job
+constexpr std::size_t turns_max = 3;       // of a fetch, before it makes way
 constexpr Duration another_keeper_after = 1s;
+constexpr Duration overdue_after = 5s;
 constexpr Duration fetch_again_after = 2s;
 constexpr Duration gathering_max = 10s;
 constexpr std::size_t slow_link_bytes_each_second = MiB;
@@ -105,6 +107,15 @@ bool Deeds::may_confirm(JobId id, Safety safety) const {
   return safety.is_distant || (since && census.now - *since > distant_copy_awaited_for + census.pace.slack);
 }
 
+std::optional<Safety> Deeds::overdue_ending(JobId id) const {
+  if (!jobs_.contains(id)) return std::nullopt;
+  const Kept& kept = jobs_.at(id);
+  if (kept.short_of.rank != Rank::finished || !kept.short_since ||
+      nodes_.census().now - *kept.short_since < overdue_after)
+    return std::nullopt;
+  return safety(id, kept.short_of, &membership::View::stays);
+}
+
 bool Deeds::is_on_a_living_node(JobId id) const {
   return jobs_.contains(id) && std::ranges::any_of(jobs_.at(id).filed, [this](const auto& each) {
            return nodes_.view().alive(each.first) && each.second.stamp.rank != Rank::deleted;
@@ -125,7 +136,8 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   std::set<NodeId> involved;
   for (const NodeId node : job.catalog().holders()) involved.insert(node);
   for (const NodeId node : seeds_.living_holders(job.id(), census.view)) involved.insert(node);
-  for (const auto& [node, filed] : kept.filed) involved.insert(node);
+  for (const auto& [node, filed] : kept.filed)
+    if (filed.defined || filed.stamp.rank <= Rank::finished) involved.insert(node);
   std::erase_if(involved, [&](NodeId node) { return !census.view.stays(node); });
   std::vector<NodeId> nodes(involved.begin(), involved.end());
   if (std::exchange(kept.short_of, stamp) != stamp) kept.short_since.reset();
@@ -166,6 +178,24 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   return nodes;
 }
 
+// The other nodes note a job's end, without its definition. Any of them can then put right an etcd that has
+// gone back in time.
+std::vector<NodeId> Deeds::witnesses(const Kept& kept, JobId id, std::span<const NodeId> keepers) const {
+  const Census census = nodes_.census();
+  std::vector<NodeId> nodes;
+  const auto add = [&](NodeId node) {
+    if (nodes.size() + keepers.size() < witnesses_max && census.view.stays(node) &&
+        !census.view.members[node].has_useless_disk &&
+        std::ranges::count(keepers, node) + std::ranges::count(nodes, node) == 0)
+      nodes.push_back(node);
+  };
+  for (const auto& [node, filed] : kept.filed) add(node);
+  const std::size_t places = std::min(census.ring.size(), witnesses_max);
+  for (std::size_t place = 0; place < places; ++place)
+    add(census.ring.node_at(id % census.ring.size() + place * census.ring.size() / places));
+  return nodes;
+}
+
 // A done deed is never replaced, so one without outcomes is written only once the keepers have been asked.
 bool Deeds::may_yet_fetch_outcomes(JobId id) const {
   return best(id).rank >= Rank::finished && (!fetches_.contains(id) || fetches_.at(id).turn < turns_max);
@@ -178,13 +208,20 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   Kept& kept = jobs_[id];
   Filing whole{id, {.stamp = stamp}}, part = whole;
   bool settled = true;
-  for (const NodeId node : keepers(kept, job, stamp)) {
-    const store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
-    if (has(filed, stamp)) continue;
+  const auto offer = [&](NodeId node, bool is_keeper) {
+    store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
+    filed.defined = !is_keeper || (filed.defined && !filed.doubted);
+    if (has(filed, stamp)) return;
     settled = false;
-    const bool on_its_way = kept.sent.contains(node) && census.now < kept.sent.at(node).until;
-    if (on_its_way && !stamp.replaces(kept.sent.at(node).stamp)) continue;
-    ((filed.defined && !filed.doubted) || on_its_way ? part : whole).nodes.push_back(node);
+    const bool on_its_way = kept.sent.contains(node) && census.now < kept.sent.at(node).until &&
+                            (filed.defined || kept.sent.at(node).is_whole);
+    if (on_its_way && !stamp.replaces(kept.sent.at(node).stamp)) return;
+    (filed.defined || on_its_way ? part : whole).nodes.push_back(node);
+  };
+  const std::vector<NodeId> nodes = keepers(kept, job, stamp);
+  for (const NodeId node : nodes) offer(node, true);
+  if (stamp.rank > Rank::finished) {
+    for (const NodeId node : witnesses(kept, id, nodes)) offer(node, false);
   }
   if (whole.nodes.empty() && part.nodes.empty()) return settled && !kept.short_since;
 
@@ -213,7 +250,8 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
     for (const NodeId node : filing->nodes) {
       Sent& sent = kept.sent[node];
       const std::uint32_t tries = sent.stamp == stamp ? sent.tries : 0;
-      sent = {stamp, std::max(sent.until, census.now + travel * (1 << std::min(tries / 2, 5U))), tries + 1};
+      sent = {stamp, std::max(sent.until, census.now + travel * (1 << std::min(tries / 2, 5U))), tries + 1,
+              filing == &whole || (sent.is_whole && census.now < sent.until)};
     }
     nodes_.send(std::move(*filing));
   }

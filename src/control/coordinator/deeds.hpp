@@ -34,6 +34,8 @@ class Deeds {
   Safety lasting_safety(JobId id) const { return safety(id, needed(id), &membership::View::stays); }
   // Whether a client may be told that the job is taken, or has ended.
   bool is_safe(JobId id) const { return may_confirm(id, safety(id)); }
+  // Of the ending of a job that is about to be done, if that has been awaited for some seconds.
+  std::optional<Safety> overdue_ending(JobId id) const;
   bool is_on_a_living_node(JobId id) const;
   std::vector<NodeId> living_holders(JobId id) const;  // of its definition
   // Whether nodes know better than the registry, which is about to be put right.
@@ -45,6 +47,7 @@ class Deeds {
     store::Stamp stamp;
     Duration until{};  // when it counts as lost
     std::uint32_t tries = 0;
+    bool is_whole = false;  // or the definition went just before it
   };
   struct Kept {
     std::map<NodeId, store::Filed> filed;
@@ -67,6 +70,7 @@ class Deeds {
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
   bool may_confirm(JobId id, Safety safety) const;
   std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
+  std::vector<NodeId> witnesses(const Kept& kept, JobId id, std::span<const NodeId> keepers) const;
   bool may_yet_fetch_outcomes(JobId id) const;
   bool send(const Supervisor& job, const JobRecord& record, store::Stamp stamp);
   void fetch(JobId id);

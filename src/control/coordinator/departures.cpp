@@ -80,10 +80,20 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (census.view.alive(node) && census.nodes[node].status.disk.noting)
       return of(node, "is noting the drain");
 
+  const auto unread = std::ranges::find_if(
+      *ids, [&](NodeId node) { return census.nodes[node].status.disk.has_unread_files; });
   std::size_t shards = 0;
   std::string other;
   for (const auto& [id, job] : supervisors_) {
     if (job.state() == JobState::deleted) continue;
+    if (unread != ids->end() &&
+        (job.legs_missing() > 0 ||
+         (job.may_need_seeds() && seeds_.shortfall(id, job.outline(), census.now) == 0U))) {
+      return of(*unread,
+                fmt::format("cannot read some files, and no other node has all of job {}: mend its disk, or "
+                            "delete the job, or stop the node and `forget` it",
+                            job_id_text(id)));
+    }
     shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
     if (job.state() != JobState::running && job.catalog().has_single_copies())
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));

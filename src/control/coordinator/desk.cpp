@@ -56,8 +56,9 @@ void Desk::on_request(platform::Peer from, Request request) {
   } else if (cancellation != nullptr && supervisors_.contains(cancellation->job) &&
              !deeds_.is_returning(cancellation->job)) {
     cancel(ticket, cancellation->job);
-  } else if (deletion != nullptr && (book_.find(deletion->job) != nullptr ||
-                                     book_.is_damaged(deletion->job) || deeds_.is_returning(deletion->job))) {
+  } else if (deletion != nullptr &&
+             (book_.find(deletion->job) != nullptr || book_.is_damaged(deletion->job) ||
+              deeds_.is_returning(deletion->job) || deeds_.is_on_a_living_node(deletion->job))) {
     erase(ticket, *deletion);
   } else if (const auto* service = std::get_if<ask::SetService>(&question)) {
     const Result<> begun =
@@ -141,6 +142,14 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
         false);
     return true;
   }
+  if (id && record == nullptr && deeds_.is_on_a_living_node(*id)) {
+    reply(ticket,
+          Error{Error::Kind::failure,
+                fmt::format("job {} has ended, but etcd has lost it, and no living node has its definition: "
+                            "start the nodes that hold its results, or delete it",
+                            job_id_text(*id))});
+    return true;
+  }
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
     if (tenure_.held_at() > ticket.came_at) {
@@ -157,7 +166,9 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const auto* status = std::get_if<ask::Status>(&question);
   const bool open = status != nullptr && record->is_open();
   // "Seldom" will not do for a reader, who would take prefixes for all that there is.
-  const bool unchecked = open && status->exact && tenure_.checked_at() < ticket.came_at;
+  // Nor for a change of service that this coordinator takes to be made already, and so does not write.
+  const bool is_exact = (open && status->exact) || std::holds_alternative<ask::SetService>(question);
+  const bool unchecked = is_exact && tenure_.checked_at() < ticket.came_at;
   if (unchecked) tenure_.check([this] { poll(); });
   const bool in_doubt = unchecked || (open && book_.is_busy(*id));
   const bool confirmed = !in_doubt && tenure_.held_at() > ticket.came_at - fresh_for;
@@ -243,7 +254,8 @@ JobStatus Desk::status_of(const Supervisor& job, const Census& census) const {
   if (!status.shortage) return status;
   if (job.may_need_seeds())
     status.shortage->seed_copies = seeds_.shortfall(job.id(), job.outline(), census.now);
-  if (const Safety deed = deeds_.safety(job.id()); !deed.suffices(job.outline().copies))
+  if (const Safety deed = deeds_.overdue_ending(job.id()).value_or(deeds_.safety(job.id()));
+      !deed.suffices(job.outline().copies))
     status.shortage->deed_copies = deed.copies;
   return status;
 }
@@ -334,6 +346,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   if (status.trouble.empty() && deeds_.is_any_returning())
     status.trouble = "etcd has lost jobs, or their ends, and is getting them back: some are not listed yet";
   const Census census = nodes_.census();
+  if (!tenure_.has_called_roll()) status.warnings.emplace_back("etcd's members have not all answered yet");
   if (!outlook_.awaited.empty()) status.warnings.push_back(outlook_.awaited);
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);

@@ -188,13 +188,12 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
         !census.nodes[copy.node].status.disk.checked)
       planned.push_back(copy.node);
   const auto held = std::ssize(planned);
-  const auto can_take = [&](NodeId node) {
-    return census.nodes[node].status.ready && census.nodes[node].status.disk.fault.empty();
-  };
+  const auto can_take = [&](NodeId node) { return census.nodes[node].status.disk.fault.empty(); };
   // Copies that are not needed never take a disk past half full, unless it has room for so many of the file.
   const auto has_room_for = [&](NodeId node, std::uint64_t times) {
     const store::DiskHealth& disk = census.nodes[node].status.disk;
-    return can_take(node) &&
+    // One that is checking its disk may have an older file already.
+    return can_take(node) && (census.nodes[node].status.ready || file.awaited_since) &&
            (disk.free_bytes > disk.reserve_bytes +
                                   std::min(disk.held_bytes, times * file.pieces.size() * seed_piece_bytes) ||
             sites_.safety_of(planned, census).copies < copies);
@@ -271,19 +270,23 @@ void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const C
 
   std::size_t looked = 0, tried = 0;
   std::map<NodeId, std::size_t> given;
+  std::optional<std::uint32_t> first_put_off;  // or the orders for one slow disk would use up every round
   auto each = file.pieces.lower_bound(file.next);
   for (; each != file.pieces.end() && looked++ < pieces_each_round && tried < orders_each_round; ++each) {
     const std::vector<NodeId> sources = living(each->second, census.view);
     if (sources.empty()) continue;
     const NodeId source = sources[(each->first + file.rounds) % sources.size()];
-    if (given[source] >= orders_each_node) continue;
+    if (given[source] >= orders_each_node) {
+      first_put_off = first_put_off.value_or(each->first);
+      continue;
+    }
     for (const NodeId target : targets(file, each->second, needed(outline), members, census)) {
       orders[source].copy.push_back({store::seeds_id(id), each->first, 0, 1, target});
       ++given[source];
       ++tried;
     }
   }
-  file.next = each == file.pieces.end() ? 0 : each->first;
+  file.next = first_put_off.value_or(each == file.pieces.end() ? 0 : each->first);
   file.rounds += tried > 0 ? 1 : 0;
 }
 

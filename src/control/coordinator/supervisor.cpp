@@ -15,6 +15,9 @@ constexpr const char* hard_to_top_up =
     "its results need more copies on nodes that are not draining, and none is being made: add nodes, free "
     "disk "
     "space, or look for cut links";
+constexpr const char* hard_to_record =
+    "its results are stored, but too few disks have taken its record: look for failed writes in the nodes' "
+    "logs, or add a node";
 constexpr Duration spares_after = 3s;           // of its end, when it is most likely to be read or deleted
 constexpr Duration beyond_repair_after = 1min;  // what hinders a repair, or hides the copies, may pass
 constexpr const char* not_deterministic =
@@ -301,6 +304,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
+  if (reason_.empty() && covered_at_ && leave.ending_is_overdue) reason_ = hard_to_record;
   if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
   if (reason_.empty() && copies_.is_top_up_stalled(census)) reason_ = hard_to_top_up;
   if (reason_.empty()) reason_ = unfit_.reason(census.view);
@@ -433,22 +437,23 @@ JobStatus Supervisor::status() const {
 
 // What an open job lacks is traced. One that was stopped had what its record says, and each leg before any
 // other.
-std::uint64_t Supervisor::legs_expected() const {
+std::uint64_t Supervisor::legs_missing() const {
+  const std::uint64_t held = catalog_.totals().legs_traced;
   const std::uint64_t all = std::uint64_t{outline_.shards()} * outline_.legs();
   if (is_open()) return 0;
-  if (recorded_.state == JobState::done) return all;
+  if (recorded_.state == JobState::done) return all - held;
   std::uint64_t reached = 0;
   for (const auto& [legs, reach] : catalog_.totals().by_reached) reached += legs * reach.shards;
   const auto recorded =
       static_cast<std::uint64_t>(std::llround(recorded_.share_done * static_cast<double>(all)));
-  return std::max({recorded, reached, legs_kept_});
+  return std::max({recorded, reached, legs_kept_, held}) - held;
 }
 
 JobStatus Supervisor::status(const Census& census) const {
   JobStatus told = status();
   const Catalog::Totals& totals = catalog_.totals();
   Shortage shortage{.is_beyond_repair = is_beyond_repair_};
-  shortage.missing = std::max(legs_expected(), totals.legs_traced) - totals.legs_traced;
+  shortage.missing = legs_missing();
   // A running job's latest chunks always have copies on their way.
   if (state_ != JobState::running || copies_.is_overdue(census) || copies_.is_top_up_stalled(census))
     shortage.under_replicated = totals.legs_short;

@@ -23,6 +23,7 @@ class Supervisor {
     bool spare_time = false;  // no done job waits for a second copy
     bool may_move_homes = true;
     bool deed_is_safe = false;       // the deed has the job's end, and its copies
+    bool ending_is_overdue = false;  // in the deeds
     bool lacks_seed_copies = false;  // which can be made
     std::string trouble;             // of the cluster, which pauses any job
     Duration repaired_at{};          // when a shard of some done job last got its second copy back
@@ -53,6 +54,7 @@ class Supervisor {
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
+  std::uint64_t legs_missing() const;  // of a job that has ended
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
@@ -120,7 +122,6 @@ class Supervisor {
   double stored_until() const;
   job::Digest digest() const;
   std::optional<std::uint64_t> sums() const;
-  std::uint64_t legs_expected() const;
 
   JobStatus recorded_;
   const job::Job outline_;

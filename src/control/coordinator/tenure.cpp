@@ -85,6 +85,7 @@ void Tenure::call_roll() {
   roll_due_.reset();
   platform_.registry.call_roll([this, self = std::weak_ptr(self_)](std::vector<std::string> lacking) {
     if (self.expired()) return;
+    has_called_roll_ = true;
     members_lacking_ = std::move(lacking);
     roll_due_ = watch_.now() + between_roll_calls;
   });

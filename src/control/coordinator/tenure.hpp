@@ -23,6 +23,7 @@ class Tenure {
 
   // Asks each member of the registry for a sign of life, if that is due.
   void call_roll();
+  bool has_called_roll() const { return has_called_roll_; }
   const std::vector<std::string>& members_lacking() const { return members_lacking_; }
 
   // Reads who leads, unless it is doing so already, and then calls `done` if that was answered.
@@ -51,7 +52,8 @@ class Tenure {
   Revision latest_;
   std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
 
-  bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false;
+  bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false,
+       has_called_roll_ = false;
   unsigned overtaken_ = 0;           // large writes that failed so, in a row
   std::size_t overtaken_bytes_ = 0;  // of the least of them. A smaller one's success proves nothing
   Duration answered_at_;

@@ -89,6 +89,13 @@ TEST_F(Planted, DoneAtOneCopy) {
   EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false, let_nobody_watch), Promise::durable_when_done);
 }
 
+TEST_F(Planted, AcknowledgedAtOneDeed) {
+  const auto mend_soon = [](const Stage& stage) {
+    stage.world.after(1100ms, [] { planted = Defect::none; });
+  };
+  EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false, mend_soon), Promise::never_forgotten);
+}
+
 TEST_F(Planted, BothCopiesOnOneHost) {
   planted = Defect::one_host_is_enough;
   const Findings findings = tell(plain_scenario({"a", "a", "b"}), [](const Stage& stage) {

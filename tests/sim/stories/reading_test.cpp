@@ -57,6 +57,24 @@ TEST(Reading, AMajorityWithoutEtcdCannotRuleOutThatAJobIsDone) {
   });
 }
 
+TEST(Reading, NorCanAllTheNodesThatThereWereBeforeOthersJoined) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d", "e"});
+  for (const std::size_t late : {3, 4}) scenario.nodes[late] = {scenario.nodes[late].settings, 4s};
+  visit(std::move(scenario), [](client::Client& client, JobId id, const Stage& stage) {
+    const auto leave_room = [&](std::uint64_t bytes) {
+      for (const std::size_t near : {0, 1, 2}) stage.cluster.machine(near).drive.capacity_bytes = bytes;
+    };
+    leave_room(0);  // or they would finish the job too
+    stage.world.registry.cut_off.insert(stage.world.fabric.machine_at("visitor"));
+    strand_visitor(client, id, stage);
+    const auto results = client::Results::open(client, id);
+    leave_room(GiB);
+    ASSERT_TRUE(results);
+    EXPECT_FALSE(results->complete());
+    EXPECT_TRUE(results->may_be_done());
+  });
+}
+
 TEST(Reading, LocationsThatComeInPagesAreTheSameWithACoordinatorAndWithout) {
   visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
     while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
@@ -95,7 +113,7 @@ TEST(Reading, EtcdTellsAReaderWhatItsSideOfAPartitionHasNotHeard) {
   });
 }
 
-TEST(Reading, AllNodesButOneCanShowThatAJobIsUnfinished) {
+TEST(Reading, AllNodesButOneCannotShowThatAJobIsUnfinished) {
   visit(plain_scenario({"a", "b", "c", "d"}), [](client::Client& client, JobId id, const Stage& stage) {
     stage.world.registry.down = true;
     stage.cluster.machine(0).kill();
@@ -103,7 +121,7 @@ TEST(Reading, AllNodesButOneCanShowThatAJobIsUnfinished) {
     stage.cluster.start(0);
     ASSERT_TRUE(results);
     EXPECT_FALSE(results->complete());
-    EXPECT_FALSE(results->may_be_done());
+    EXPECT_TRUE(results->may_be_done());
     EXPECT_NE(results->status().reason.find("etcd"), std::string::npos);
   });
 }

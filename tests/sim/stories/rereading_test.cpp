@@ -60,6 +60,23 @@ TEST(Rereading, VerifyWaitsForANodeThatHasYetToFindItsCopies) {
   });
 }
 
+TEST(Rereading, NodesThatCannotReadTheOnlyCopiesAreNotSafeToStop) {
+  operate(with_seeds(3), [](Operator& it) {
+    ASSERT_TRUE(settle(it));
+    rot(it, {0, 1}, ".seeds");
+    Drive& drive = it.stage.cluster.machine(2).drive;
+    for (const auto& [name, file] : drive.files())
+      if (name.ends_with(".seeds")) drive.bad_sectors[name] = 0;
+    ASSERT_FALSE(verifies(it));
+    ASSERT_TRUE(it.set({2}, membership::Service::draining));
+    EXPECT_FALSE(it.await_drained({2}, 15s));
+    drive.bad_sectors.clear();
+    ASSERT_TRUE(it.await_drained({2}));
+    for (const std::size_t node : {0, 1})
+      EXPECT_TRUE(it.stage.durability.chunks_on(node).contains({store::seeds_id(it.id)}));
+  });
+}
+
 TEST(Rereading, TheOnlySoundCopyIsNotSafeToStopUntilItHasBeenCopied) {
   for (const char* suffix : {".chunks", ".seeds"}) {
     operate(with_seeds(3), [suffix](Operator& it) {

@@ -1,13 +1,16 @@
 #include "sim/trial/durability.hpp"
 
+#include "control/inventory_feed.hpp"
 #include "control/seed_pieces.hpp"
 #include "store/log.hpp"
+#include "store/paper_files.hpp"
 #include "store/seeds.hpp"
 
 namespace tidewright::sim {
 
 void Durability::track(JobId id, const job::Job& outline) {
-  jobs_.try_emplace(id, Job{outline.shards(), outline.legs(), outline.copies});
+  jobs_.try_emplace(id,
+                    Job{outline.shards(), outline.legs(), outline.copies, control::seed_pieces_of(outline)});
 }
 
 void Durability::on_new_coordinator() {
@@ -17,12 +20,16 @@ void Durability::on_new_coordinator() {
 void Durability::damage(std::size_t index, const std::function<void(Drive&)>& harm) {
   take_stock();
   any_damage_ = true;
-  const auto before = chunks_on(index, Kept::once_synced);
+  const auto held = [&] {
+    std::set<store::ChunkKey> keys = chunks_on(index, Kept::once_synced);
+    keys.merge(deeds_on(index, Kept::once_synced));
+    return keys;
+  };
+  const auto before = held();
   harm(cluster_.machine(index).drive);
   seeds_held_[index].clear();
   if (!cluster_.machine(index).running()) return;
-  std::ranges::set_difference(before, chunks_on(index, Kept::once_synced),
-                              std::inserter(unnoticed_[index], unnoticed_[index].end()));
+  std::ranges::set_difference(before, held(), std::inserter(unnoticed_[index], unnoticed_[index].end()));
 }
 
 void Durability::on_death(std::size_t index) {
@@ -46,6 +53,13 @@ void Durability::take_stock() {
     std::ranges::set_difference(seeds_before, seeds_held_[index],
                                 std::inserter(seeds_removed_, seeds_removed_.end()));
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
+    shelves.back().merge(deeds_on(index, Kept::durably));
+  }
+  std::map<store::ChunkKey, std::size_t> copies;
+  for (const auto& shelf : shelves) {
+    for (const store::ChunkKey& key : shelf)
+      if (key.shard == control::deed_shard || seeds_.contains(key))
+        most_copies_[key] = std::max(most_copies_[key], ++copies[key]);
   }
   for (auto& [id, job] : jobs_) {
     const Cover now = cover_of(id, shelves, job.legs);
@@ -88,14 +102,44 @@ Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves, std::ui
   return least;
 }
 
-std::size_t Durability::seed_copies(JobId id, const job::Job& outline) const {
-  std::vector<std::size_t> copies(
-      divide_up(outline.seed_rows(), control::seeds_per_piece(outline.seeding.columns.size())));
-  for (std::size_t index = 0; index < cluster_.size(); ++index) {
-    for (const store::ChunkKey& key : chunks_on(index))
-      if (key.job == store::seeds_id(id)) ++copies.at(key.shard);
+std::set<store::ChunkKey> Durability::inputs_of(JobId id) const {
+  std::set<store::ChunkKey> keys{{id, control::deed_shard, 0}};
+  for (std::uint32_t piece = 0; piece < jobs_.at(id).seed_pieces; ++piece)
+    keys.insert({store::seeds_id(id), piece, 0});
+  return keys;
+}
+
+std::size_t Durability::input_copies(JobId id) const {
+  std::multiset<store::ChunkKey> held;
+  for (std::size_t index = 0; index < cluster_.size(); ++index) held.merge(all_on(index));
+  std::size_t fewest = cluster_.size();
+  for (const store::ChunkKey& key : inputs_of(id)) fewest = std::min(fewest, held.count(key));
+  return fewest;
+}
+
+std::size_t Durability::best_input_copies(JobId id) {
+  take_stock();
+  std::size_t fewest = cluster_.size();
+  for (const store::ChunkKey& key : inputs_of(id)) fewest = std::min(fewest, most_copies_[key]);
+  return fewest;
+}
+
+std::set<store::ChunkKey> Durability::all_on(std::size_t index) const {
+  std::set<store::ChunkKey> keys = chunks_on(index);
+  keys.merge(deeds_on(index, Kept::durably));
+  return keys;
+}
+
+std::set<store::ChunkKey> Durability::deeds_on(std::size_t index, Kept kept) const {
+  std::set<store::ChunkKey> keys;
+  for (const auto& [name, file] : cluster_.machine(index).drive.files()) {
+    const std::optional<JobId> id = store::deed_named_by(name);
+    if (!id) continue;
+    const Bytes bytes = kept == Kept::durably ? file.durable() : file.once_synced();
+    const store::Deed deed = store::deed_file_in(bytes, *id, cluster_.settings(index).cluster_id).deed;
+    if (!deed.definition.empty() && !deed.record.empty()) keys.insert({*id, control::deed_shard, 0});
   }
-  return std::ranges::min(copies);
+  return keys;
 }
 
 bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted) {

@@ -36,8 +36,12 @@ class Durability {
   // Of the first `legs`, at this instant and with no excuses.
   Cover cover(JobId id, std::uint32_t legs = ~0U) const;
   std::size_t copies_wanted(JobId id) const { return jobs_.at(id).copies; }
-  // The fewest drives on which a piece of the job's seeds is durable.
-  std::size_t seed_copies(JobId id, const job::Job& outline) const;
+  // Of its deed and the pieces of its seeds: the fewest drives on which any is durable, now and at its best.
+  // By the rule above, though in any coordinator's tenure.
+  std::size_t input_copies(JobId id) const;
+  std::size_t best_input_copies(JobId id);
+  std::set<store::ChunkKey> inputs_of(JobId id) const;
+  std::set<store::ChunkKey> all_on(std::size_t index) const;  // chunks, and a key for each deed
   // Seeds are input, which nothing can compute again. So a piece that none of these nodes has any more is put
   // back on the first, as from a back-up. Not one that a node removed by itself.
   // Returns whether there was any.
@@ -48,19 +52,21 @@ class Durability {
 
  private:
   struct Job {
-    std::uint32_t shards = 0, legs = 0, copies = 0;
+    std::uint32_t shards = 0, legs = 0, copies = 0, seed_pieces = 0;
     Cover best;
   };
   using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node
 
   void take_stock();
+  std::set<store::ChunkKey> deeds_on(std::size_t index, Kept kept) const;
   void each_chunk(std::size_t index, Kept kept,
                   const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const;
   Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
 
   const Cluster& cluster_;
   std::map<JobId, Job> jobs_;
-  std::map<store::ChunkKey, Bytes> seeds_;  // all that were ever seen
+  std::map<store::ChunkKey, Bytes> seeds_;              // all that were ever seen
+  std::map<store::ChunkKey, std::size_t> most_copies_;  // that each deed and piece of seeds has had at once
   bool any_damage_ = false;
   Shelves unnoticed_;                        // destroyed under the running process
   Shelves seeds_held_;                       // durably, when stock was last taken, and not harmed since

@@ -103,6 +103,9 @@ void Judge::on_progress(const control::JobStatus& status, Duration now) {
 
 // A view is published a moment after it is acted on, so this can be judged only afterwards.
 void Judge::close() {
+  if (acknowledged_too_soon_)
+    breach(Promise::never_forgotten, *acknowledged_too_soon_,
+           "acknowledged before its deed and its seeds had their copies");
   for (const auto& [id, job] : jobs_) {
     if (!job.when_done) continue;
     const auto due = [&](std::size_t in_view) { return std::min(in_view, durability_.copies_wanted(id)); };
@@ -131,9 +134,9 @@ void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
 void Judge::on_acknowledged(JobId id) {
   if (!jobs_.contains(id))
     return breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
-  const job::Job& outline = jobs_.at(id).outline;
-  if (outline.seeding.listed && !durability_.any_damage() && durability_.seed_copies(id, outline) < 2)
-    breach(Promise::never_forgotten, id, "acknowledged before two drives had its seeds");
+  if (durability_.best_input_copies(id) < durability_.copies_wanted(id) ||
+      (!durability_.any_damage() && durability_.input_copies(id) < durability_.copies_wanted(id)))
+    acknowledged_too_soon_ = id;
 }
 
 void Judge::on_regret_accepted(JobId id) {

@@ -60,6 +60,7 @@ class Judge {
   Findings& findings_;
   std::map<JobId, Job> jobs_;
   std::map<JobId, control::JobState> regrets_;
+  std::optional<JobId> acknowledged_too_soon_;  // told at the end, since what comes of it may be worse
 };
 
 }  // namespace tidewright::sim

@@ -209,7 +209,8 @@ class Trial {
 
   bool all_have_copies(std::size_t copies) const {
     return std::ranges::all_of(jobs_in(JobState::done), [&](JobId id) {
-      return durability_.cover(id).drives >= std::max(copies, durability_.copies_wanted(id));
+      return durability_.cover(id).drives >= std::max(copies, durability_.copies_wanted(id)) &&
+             durability_.input_copies(id) >= durability_.copies_wanted(id);
     });
   }
 

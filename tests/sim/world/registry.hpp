@@ -36,7 +36,7 @@ class RegistryService {
   bool serves(std::size_t machine) const { return !down && !cut_off.contains(machine); }
   const Load& load() const { return load_; }
 
-  bool down = false;
+  bool down = false, roll_calls_hang = false;
   std::multiset<std::size_t> cut_off;  // machines
   // A commit for which this gives a delay fails at once, and takes effect after that delay.
   std::function<std::optional<Duration>(const Transaction&)> hold_back;
@@ -58,6 +58,9 @@ class Registry : public platform::Registry {
 
   void get(const std::string& prefix, std::function<void(Result<std::vector<Entry>>)> done) override;
   void commit(Transaction transaction, std::function<void(Result<Revision>)> done) override;
+  void call_roll(const std::function<void(std::vector<std::string>)>& done) override {
+    if (!service_.roll_calls_hang) done({});
+  }
 
  private:
   template <class T>

@@ -66,5 +66,35 @@ TEST(ManySeeds, TwoBillionGetTheirCopiesEvenlyInBoundedRounds) {
     ASSERT_NEAR(held[node], 4.0 * pieces / (ids - gone), 5) << node;
 }
 
+TEST(ManySeeds, AreCopiedPastAMemberOfEtcdThatTakesNone) {
+  constexpr std::uint32_t pieces = 1000;
+  constexpr NodeId slow = 4;
+  membership::View view;
+  std::vector<NodeFacts> facts(
+      5, {.status = {.ready = true, .disk = {.free_bytes = 100 * GiB, .checked = true}}});
+  for (std::size_t node = 0; node < 5; ++node)
+    view.members.push_back({.disk = node + 1, .standing = membership::Standing::present});
+  for (const NodeId member : {2, 3, 4}) facts[member].etcd_room = {GiB, 3};
+  const store::Ring ring(view);
+  Census census{view, facts, ring};
+  const job::Job job{.seeding = {.count = pieces * seeds_per_piece(0), .listed = true}, .copies = 3};
+  Sites sites;
+  sites.survey(census);
+  SeedFiles seeds(sites);
+  const auto store_on = [&](NodeId node, std::uint32_t piece) {
+    const store::Holding holding{store::seeds_id(1), piece, 0, 1, store::seeds_tally(1)};
+    if (node != slow) seeds.report(node, {holding.job, piece}, {&holding, 1}, census.now);
+  };
+  for (std::uint32_t piece = 0; piece < pieces; ++piece)
+    for (const NodeId node : {0, 1}) store_on(node, piece);
+  for (; census.now < 1min; census.now += 1s + census.pace.slack) {
+    OrdersByNode orders;
+    seeds.spread(1, job, false, census, orders);
+    for (const auto& [source, its] : orders)
+      for (const store::CopyOrder& order : its.copy) store_on(order.to, order.shard);
+  }
+  EXPECT_TRUE(seeds.confirm_copies(1, job, census));
+}
+
 }  // namespace
 }  // namespace tidewright::control

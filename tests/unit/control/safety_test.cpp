@@ -1,5 +1,6 @@
 // Deeds and seeds cannot be computed again, so they must be at least as safe as chunks; and health must know.
 #include "control/health.hpp"
+#include "control/messages.hpp"
 #include "store/seeds.hpp"
 #include "unit/control/losses.hpp"
 
@@ -129,6 +130,33 @@ TEST(Safety, SeedsThatOnlyTwoOfFiveMembersCanTakeAreNotAcknowledged) {
   EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
 }
 
+TEST(Safety, SeedsGoToNodesThatAreStillCheckingTheirDisks) {
+  Cluster cluster(5);
+  run_etcd_on_the_first(cluster, 5);
+  cut_power(cluster);
+  cluster.world.conditions.disk.bytes_per_second = 1e6;
+  for (const Cluster::Node& node : cluster.nodes)
+    ASSERT_TRUE(node.machine->drive.append("0000000000000009-00000001.chunks", Bytes(48 * MiB)));
+  start_the_stopped(cluster);
+  cluster.world.run_for(15s);
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, with_seeds(cluster, 1, 1000)})));
+  ASSERT_FALSE(cluster.nodes[0].store->is_checked());
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), 1, 1), 5);
+}
+
+TEST(Safety, AJobWhoseEndingNoSecondDiskTakesSaysSo) {
+  Cluster cluster(2);
+  cluster.submit(1, 1, legs);
+  cluster.world.fabric.tap = [](std::size_t, std::size_t, platform::Channel channel, Bytes& frame) {
+    const auto message = channel == platform::Channel::control ? decode(frame) : std::nullopt;
+    return !message || !std::holds_alternative<Filing>(*message);
+  };
+  cluster.world.run_for(7s);
+  ASSERT_EQ(cluster.status(1).state, JobState::running);
+  EXPECT_NE(cluster.status(1).reason.find("too few disks have taken its record"), std::string::npos);
+  EXPECT_TRUE(warns(cluster, "record has too few copies"));
+}
+
 TEST(Safety, ACancellationIsAcknowledgedOnlyOnceADiskHasIt) {
   Cluster cluster(2);
   cluster.submit(1, 1, 1000);
@@ -141,6 +169,38 @@ TEST(Safety, ACancellationIsAcknowledgedOnlyOnceADiskHasIt) {
   cluster.nodes[0].machine->drive.capacity_bytes = capacity;
   ASSERT_TRUE(accepted(cluster.ask(ask::Cancel{1})));
   EXPECT_EQ(cluster.nodes[0].store->deeds().at(1).stamp.rank, store::Rank::stopped);
+}
+
+// Returns the registry as it was while the job ran.
+Backup finish_and_lose_the_holders(Cluster& cluster, job::Digest& digest) {
+  cluster.submit(1, 1, legs);
+  Backup backup = cluster.world.registry.backup();
+  EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
+  digest = cluster.status(1).digest.value();
+  cluster.world.run_for(1s);
+  for (const Cluster::Node& node : cluster.nodes)
+    if (node.store->deeds().contains(1) && node.store->deeds().at(1).defined) node.machine->kill();
+  return backup;
+}
+
+TEST(Safety, DoneIsNotTakenBackWhileAnyNodeThatSawItLives) {
+  Cluster cluster(9);
+  job::Digest digest;
+  cluster.world.registry.go_back_to(finish_and_lose_the_holders(cluster, digest));
+  cluster.world.run_for(100ms);
+  for (int look = 0; look < 100; ++look, cluster.world.run_for(200ms))
+    ASSERT_EQ(std::get<JobStatus>(ask_all(cluster, ask::Status{1})).digest, digest) << look;
+}
+
+TEST(Safety, AJobOfWhichOnlyTheEndIsKnownIsNotDeniedUntilItIsDeleted) {
+  Cluster cluster(9);
+  job::Digest digest;
+  finish_and_lose_the_holders(cluster, digest);
+  cluster.world.registry.go_back_to({});
+  cluster.world.run_for(20s);
+  EXPECT_EQ(std::get<Error>(ask_all(cluster, ask::Status{1})).kind, Error::Kind::failure);
+  EXPECT_TRUE(accepted(ask_all(cluster, ask::Delete{1})));
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
 }
 
 void finish_with_sums(Cluster& cluster, std::uint64_t skew) {
@@ -233,6 +293,14 @@ TEST(Health, TellsWhenEtcdHasNoRoomForAnyJob) {
   cluster.nodes[1].etcd_room.bytes = 0;
   cluster.world.run_for(2s);
   EXPECT_TRUE(warns(cluster, "no room for a job"));
+}
+
+TEST(Health, WaitsForTheFirstRollCallOfEtcd) {
+  Cluster cluster(3);
+  cluster.world.registry.roll_calls_hang = true;
+  cluster.nodes[cluster.view().coordinator].machine->kill();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(warns(cluster, "have not all answered"));
 }
 
 TEST(Health, LeavesOutSeedsOnADiskThatHangs) {

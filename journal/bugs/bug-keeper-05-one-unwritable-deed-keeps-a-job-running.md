@@ -1,0 +1,14 @@
+# keeper-05: a job whose deed cannot be written stays `running` with no reason
+
+- Class: hang
+- State: fixed in part: with no other node to take the deed, the job still waits, though it says why
+- Test: `tests/unit/control/safety_test.cpp`, `Safety.AJobWhoseEndingNoSecondDiskTakesSaysSo`
+- Found by: an independent test (keeper)
+
+**How it showed.** On two nodes, writes to one deed failed. The job stayed at 100% with no reason, in a healthy cluster.
+
+**Cause.** Nothing told of a job that waits for its ending to be filed. A deed is only ever appended to the one file.
+
+**Fix.** After 5 s the job gives that as its reason, and health warns. With a third node, that one stands in, as before.
+
+**Cost.** None.

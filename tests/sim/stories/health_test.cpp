@@ -1,0 +1,74 @@
+// Whenever a cluster says that it is healthy, etcd may be lost with any `copies - 1` drives, and nothing else
+// is. Nor do all of etcd's own drives take a deed or any seeds.
+#include "sim/stories/operator.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+constexpr std::size_t nodes = 6, members = 3, jobs = 12;
+
+Scenario with_small_jobs(std::uint64_t seed) {
+  Scenario scenario = in_zones(nodes, 0);
+  for (std::size_t node = 0; node < members; ++node)
+    scenario.nodes[node].settings.etcd_room = [] { return control::EtcdRoom{GiB, members}; };
+  scenario.errands.clear();
+  for (std::size_t number = 0; number < jobs; ++number) {
+    const std::string text = fmt::format("name = 'j{}'", number) + R"(
+        field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+        time = {start = 0, end = 1, step = 0.5, record_every = 0.5}
+        particles.count = 2
+        physics.name = "rk4"
+        tuning.shard_size = 2)";
+    SampleJob job = number % 3 == 0 ? listed_sample_job(Dice(seed), text) : sample_job(text);
+    job.submission.job.copies = 2 + number % 2;
+    scenario.errands.push_back({.job = std::move(job), .submitted_at = 1s});
+  }
+  return scenario;
+}
+
+void expect_safety(Operator& it) {
+  const Durability& durability = it.stage.durability;
+  std::set<store::ChunkKey> outside;
+  for (std::size_t node = members; node < nodes; ++node) outside.merge(durability.all_on(node));
+  for (const auto& [id, status] : it.stage.onlooker.jobs()) {
+    EXPECT_GE(durability.cover(id).drives, durability.copies_wanted(id)) << status.name;
+    EXPECT_GE(durability.input_copies(id), durability.copies_wanted(id)) << status.name;
+    EXPECT_TRUE(std::ranges::includes(outside, durability.inputs_of(id))) << status.name;
+  }
+}
+
+void restart_without(Operator& it, std::size_t node, std::string_view suffix) {
+  it.stage.cluster.machine(node).lose_power();
+  it.stage.durability.damage(node, [&](Drive& drive) {
+    Drive::Files files = drive.files();
+    std::erase_if(files, [&](const auto& file) { return file.first.ends_with(suffix); });
+    drive.replace_with(files);
+  });
+  it.stage.cluster.start(node);
+}
+
+TEST(Healthy, MeansThatEtcdAndAllButOneCopyMayBeLost) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    operate(with_small_jobs(seed), [seed](Operator& it) {
+      const auto is_done = [](const auto& job) { return job.second.state == control::JobState::done; };
+      ASSERT_TRUE(it.await([&] { return std::ranges::count_if(it.stage.onlooker.jobs(), is_done) == jobs; }));
+      Dice dice(seed);
+      for (int round = 0; round < 8; ++round) {
+        ASSERT_TRUE(it.await_health());
+        expect_safety(it);
+        const std::size_t node = dice.below(nodes);
+        const auto incarnation = [&] {
+          const auto all = it.client.cluster_status().value().view.members;
+          return std::ranges::find(all, it.addresses({node})[0], &membership::Member::address)->incarnation;
+        };
+        const std::uint64_t before = incarnation();
+        restart_without(it, node, std::array{".job", ".seeds", ".chunks", ""}.at(dice.below(4)));
+        ASSERT_TRUE(it.await([&] { return incarnation() != before; }));
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::sim
