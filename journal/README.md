@@ -99,7 +99,6 @@ Bugs have [an index of their own](bugs/README.md).
 - [What to pin of a Zarr store](pinning-zarr.md)
 - [Doubt spreads to file and disk](doubt-spreads.md)
 - [One count for chunks, seeds and deeds](one-count.md)
-- [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
@@ -151,3 +150,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [Auditing the finished field](auditing-the-field.md)
 - [Python's types in compiled physics](python-types.md)
+- [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)

@@ -33,7 +33,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | ops | `up` exits 0 with a paused node. | Seen once. **Not tried** again. |
 | ops | `init` takes `0.0.0.0`. | Seen again. Nothing is lost or wrong, and it is at most a breach of P52. It has no test. |
 | ops | The systemd unit was never tried. | **Did not repeat**, but no systemd was run. Nodes that were run as the unit runs them left no process after ten ends, and sixteen faults at the start never gave exit 2. |
-| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Open:** [record-02](bugs/bug-record-02.md), [record-05](bugs/bug-record-05.md). |
+| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Fixed:** [record-02](bugs/bug-record-02-an-undo-is-confirmed-and-the-node-drains.md). **Open:** [record-05](bugs/bug-record-05.md). |
 | ops | 0.4.0's folders, and real shared file systems. | **Not tried.** |
 | paths | Seeds by `height` differ from 0.8.0's by up to 200 Pa with noisy temperatures. | Seen once. **Not tried** again. |
 | paths | With gaps in the temperature, 7 particles end otherwise than in 0.8.0. | Seen once. **Not tried** again. |
@@ -50,7 +50,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | **Fixed** for `describe`. `wait` was seen once, and not tried again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
 | query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md), [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md). |
-| query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Open:** [record-01](bugs/bug-record-01.md). Lost copies were not tried. |
+| query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Fixed:** [record-01](bugs/bug-record-01-a-cut-off-coordinator-hides-reachable-results.md). Lost copies were not tried. |
 | spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Not tried.** |
 | spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
 | spec | `regroup` and `load_burials` rely on files that they have not synced, and `sync_folder` fails on `EINVAL`. | **Not tried.** |
@@ -60,7 +60,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | spec | `ECCODES_DEFINITION_PATH` may give `submit` and the nodes different names. | **Not tried.** |
 | stall | `CheckpointFinder` gives up after 25 ticks, whatever the size. | **Did not repeat.** With each read of seeds taking 6 s on both holders, the job was done in 23 s. Slow links were not tried. |
 | stall | All spares of a deed may go to the zone that has it. | **Did not repeat.** With zones of 14 and 2 nodes, one of the two frozen, all 16 submissions returned within 3 s. |
-| stall | Seeds do not wait for etcd's nodes while those are absent or checking. | **Open:** [keeper-04](bugs/bug-keeper-04.md). |
+| stall | Seeds do not wait for etcd's nodes while those are absent or checking. | **Fixed:** [keeper-04](bugs/bug-keeper-04-seeds-skip-nodes-that-are-checking.md). |
 | stall | A file that is mended in place may be ignored for hours. | **Fixed:** [store-14](bugs/bug-store-14-a-restored-file-goes-unseen.md). |
 | stall | With dear steps and few particles, the balancer cuts twice a second. | Seen once. **Not tried** again. |
 | step | A `seed` may put a particle beyond a side wall, where it is stepped. | **Not tried.** |
@@ -71,7 +71,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Fixed:** [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md), [reader-13](bugs/bug-reader-13-going-on-from-some-variables-resets-the-mass.md). |
 | store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Fixed:** [record-06](bugs/bug-record-06-a-slow-disk-is-never-copied.md). |
 | store | A deed whose sync failed may count after a restart. | **Fixed:** [spec-05](bugs/bug-spec-05-an-unsynced-deed-counts.md). |
-| store | One unwritable deed may keep a job from being done. | **Open:** [keeper-05](bugs/bug-keeper-05.md). |
+| store | One unwritable deed may keep a job from being done. | **Fixed in part:** [keeper-05](bugs/bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md). |
 | store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
 | store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
 | sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-03](bugs/bug-paths-03.md). |
@@ -87,7 +87,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | wind | CMIP's `wmo` is left out. | **Breaks no promise.** It is a transport in kg/s, and no speed. |
 | wind | GRIB's ensemble spread is traced as wind. | **Fixed:** [spec-03](bugs/bug-spec-03-a-statistic-of-the-wind-is-traced.md). |
 | wind | A seed's `level` of 55 on model levels is 55 Pa. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
-| wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Breaks no promise.** Particles end as `missing_data`, as P321 demands. It was not tried with `land = "still"`. |
+| wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Fixed:** [wind-10](bugs/bug-wind-10-a-packed-valid-range-hides-unpacked-values.md). |
 | wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | **Fixed:** it is refused. `tests/system/test_field_audit.py` shows it. |
 | wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
 | wind | CAM's and POP's means are dated at their end. | **Fixed:** [reader-09](bugs/bug-reader-09-cams-means-are-traced-half-a-period-late.md). |
@@ -103,14 +103,14 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-05 | `move` leaves the seeds of a job of 0.9.0 or before behind in the old etcd. | **Breaks no promise.** No later version may trace such a job (P246), so nothing reads its seeds. A done job of 0.8.0 was read, verified and exported after a move. |
 | known-06 | `move --data` empties every other data folder under that folder into the nodes' folders, a back-up kept there included. | **Fixed:** [lead-04](bugs/bug-lead-04-move-destroys-a-backup.md). |
 | known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | **Not tried.** |
-| known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md). **Open:** [keeper-02](bugs/bug-keeper-02.md), [record-03](bugs/bug-record-03.md). |
+| known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md), [keeper-02](bugs/bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md), [record-03](bugs/bug-record-03-drain-gives-up-copies-that-it-could-not-read.md). |
 | known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
 | durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07.md). |
 | durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
 | science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Fixed:** [reader-08](bugs/bug-reader-08-an-edited-store-is-replaced.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
-| durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Open:** [lead-08](bugs/bug-lead-08.md). With no such node left, it is still taken on trust. |
+| durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Fixed:** [lead-08](bugs/bug-lead-08-done-is-taken-back-beside-living-witnesses.md). With no such node left, it is still taken on trust. |
 | ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |
 | known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Fixed in part:** [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
@@ -196,7 +196,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
 | known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
-| known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Open:** [lead-09](bugs/bug-lead-09.md). |
+| known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
 | known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Not tried.** |
 | guest-49 (rest, 2) | Under strict overcommit, or on a null from `malloc`, a busy machine's lack of memory is blamed on the physics and fails a sound job. | **Not tried.** |
 | guest-26 (rest) | A node whose clock is set while it is down misjudges the age of its note of a crash. | **Not tried.** |

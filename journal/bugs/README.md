@@ -38,9 +38,10 @@ Worst class first. Each entry names its test in full.
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
+| [fourth-02](bug-fourth-02.md) | `out=` in Python may replace the file behind the seeds, or a later file of a joined wind | lost data | `bugs/fourth-02-out-still-destroys-seeds-and-joined-winds.py` | open |
 | [keeper-01](bug-keeper-01-opening-a-backup-erases-a-job.md) | opening a back-up erased a job that was deleted while it was copied | lost data | `system/test_moving_safely.py` | fixed |
-| [keeper-02](bug-keeper-02.md) | nodes are called safe to stop while their files, the only copies, cannot be read | lost data | `bugs/keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.py` | open |
-| [keeper-04](bug-keeper-04.md) | a job submitted while nodes check their disks gets only two copies of its seeds | lost data | `bugs/keeper-04-seeds-skip-nodes-that-are-checking.py` | open |
+| [keeper-02](bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md) | nodes that cannot read the only copies are called safe to stop | lost data | `sim/stories/rereading_test.cpp` | fixed |
+| [keeper-04](bug-keeper-04-seeds-skip-nodes-that-are-checking.md) | seeds skip the nodes that are checking their disks | lost data | `unit/control/safety_test.cpp` | fixed |
 | [lead-01](bug-lead-01-half-full-disks-keep-seeds-twice.md) | on half-full disks seeds get only two copies | lost data | `unit/control/safety_test.cpp` | fixed |
 | [lead-02](bug-lead-02-a-job-dies-with-etcds-disks.md) | confirmed jobs are lost with etcd's three disks | lost data | `unit/control/safety_test.cpp` | fixed |
 | [lead-03](bug-lead-03-two-of-etcds-disks-take-a-job.md) | two of etcd's disks take the jobs that the third missed | lost data | `unit/control/safety_test.cpp` | fixed |
@@ -51,8 +52,9 @@ Worst class first. Each entry names its test in full.
 | [ops-01](bug-ops-01-a-linked-backup-erases-the-live-job.md) | deleting a job in a back-up of hard links erased it from the running cluster | lost data | `system/test_moving_safely.py` | fixed |
 | [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
-| [record-03](bug-record-03.md) | a passing read error on leaving nodes ends a drain with chunks uncopied | lost data | `bugs/record-03-drain-gives-up-copies-that-it-could-not-read.py` | open |
+| [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
+| [second-03](bug-second-03.md) | `move --backup` without `--data` erases a job that was deleted during the copying | lost data | `bugs/second-03-a-back-up-opened-without-data-erases-a-job.py` | open |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
@@ -303,9 +305,12 @@ Worst class first. Each entry names its test in full.
 | [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed in part |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-28](bug-cloud-28-a-nested-zarr-store-is-traced-as.md) | a nested Zarr store is traced as all fill | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [keeper-09](bug-keeper-09.md) | a new coordinator is healthy for seconds while etcd lacks a member | wrong answer | `bugs/keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.py` | open |
-| [lead-08](bug-lead-08.md) | after etcd goes back to old disks, a done job is read as prefixes | wrong answer | `bugs/lead-08-done-is-taken-back-beside-living-witnesses.py` | open |
-| [lead-09](bug-lead-09.md) | stale nodes vouch that a done job is not done | wrong answer | `bugs/lead-09-stale-nodes-vouch-that-a-job-is-not-done.py` | open |
+| [fourth-01](bug-fourth-01.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `bugs/fourth-01-a-footprint-depends-on-record-every.py` | open |
+| [fourth-04](bug-fourth-04.md) | going on forgets that a keyword is one of numpy's truths | wrong answer | `bugs/fourth-04-going-on-forgets-a-keywords-type.py` | open |
+| [fourth-05](bug-fourth-05.md) | a mask made from a wind whose members count from 1 selects the next member | wrong answer | `bugs/fourth-05-a-mask-of-the-winds-members-selects-the-next.py` | open |
+| [keeper-09](bug-keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.md) | a new coordinator calls the cluster healthy while etcd lacks a member | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [lead-08](bug-lead-08-done-is-taken-back-beside-living-witnesses.md) | a done job runs again, though nodes that saw it end never stopped | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [lead-09](bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md) | two stale nodes of four vouch that a done job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
 | [lead-11](bug-lead-11.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
 | [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
@@ -315,9 +320,10 @@ Worst class first. Each entry names its test in full.
 | [ops-02](bug-ops-02-old-nodes-found-an-empty-cluster.md) | old nodes founded an empty cluster beside a moved one | wrong answer | `system/test_moving_safely.py` | fixed |
 | [ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md) | a done job was denied while its holders were late after a move | wrong answer | `unit/control/arrivals_test.cpp` | fixed |
 | [ops-05](bug-ops-05-healthy-while-a-move-gathers.md) | a moved cluster was healthy, with no jobs, while all their holders were away | wrong answer | `unit/control/arrivals_test.cpp` | fixed |
-| [ops-06](bug-ops-06.md) | a cluster is healthy with all copies on its last host | wrong answer | `bugs/ops-06-healthy-with-all-copies-on-the-last-host.py` | open |
-| [ops-07](bug-ops-07.md) | a cancelled job's lost chunks are not counted as missing | wrong answer | `bugs/ops-07-healthy-while-a-cancelled-jobs-results-are-gone.py` | open |
+| [ops-06](bug-ops-06-healthy-with-all-copies-on-the-last-host.md) | healthy with all copies on the last host | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [ops-07](bug-ops-07-healthy-while-a-cancelled-jobs-results-are-gone.md) | healthy while a cancelled job's results are gone | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [ops-11](bug-ops-11-move-finds-nothing.md) | `move --data` exited 0 though it found no data folder | wrong answer | `system/test_moving_safely.py` | fixed |
+| [ops-14](bug-ops-14-healthy-before-a-disk-is-checked.md) | healthy before a restarted node has checked its disk | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [ops-16](bug-ops-16-healthy-while-every-job-is-refused.md) | healthy while etcd's disks have no room for any job | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [paths-01](bug-paths-01-a-footprints-classes-go-by-their-columns-name.md) | a footprint's classes go by their column's name | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [paths-02](bug-paths-02-a-redrawn-seed-falls-into-a-hole.md) | a redrawn seed falls into a hole | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -344,8 +350,8 @@ Worst class first. Each entry names its test in full.
 | [reader-13](bug-reader-13-going-on-from-some-variables-resets-the-mass.md) | going on from some variables resets the mass | wrong answer | `system/test_recorded_names.py` | fixed |
 | [reader-14](bug-reader-14-hours-in-32-bit-days-are-seconds-off.md) | hours in 32-bit days are seconds off | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
-| [record-01](bug-record-01.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `bugs/record-01-a-cut-off-coordinator-hides-reachable-results.py` | open |
-| [record-02](bug-record-02.md) | a replaced coordinator confirms `drain --undo`, and the node goes on draining | wrong answer | `bugs/record-02-an-undo-is-confirmed-and-the-node-drains.py` | open |
+| [record-01](bug-record-01-a-cut-off-coordinator-hides-reachable-results.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
+| [record-02](bug-record-02-an-undo-is-confirmed-and-the-node-drains.md) | `drain --undo` is confirmed by a coordinator that was replaced | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [second-01](bug-second-01.md) | a back up revives a job deleted before it began | wrong answer | `bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py` | open |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -372,6 +378,9 @@ Worst class first. Each entry names its test in full.
 | [store-09](bug-store-09-seeds-on-a-hung-disk-count.md) | seeds on a disk that hangs go on counting | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [store-10](bug-store-10-an-unreadable-disk-takes-copies.md) | a disk that failed every read took copies without end | wrong answer | `unit/store/doubt_test.cpp` | fixed |
 | [store-11](bug-store-11-healthy-while-a-cancelled-job-is-lost.md) | healthy while a cancelled job's results have no living copy (also ops-07) | wrong answer | `unit/control/safety_test.cpp` | fixed |
+| [third-01](bug-third-01.md) | a stale `nodata` makes packed winds missing | wrong answer | `bugs/third-01-a-stale-nodata-makes-packed-winds-missing.py` | open |
+| [third-03](bug-third-03.md) | bounds of time in their own units are misread | wrong answer | `bugs/third-03-bounds-in-their-own-units-are-misread.py` | open |
+| [third-04](bug-third-04.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `bugs/third-04-an-interpolated-marker-is-traced-as-wind.py` | open |
 | [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -442,6 +451,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
+| [third-05](bug-third-05.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `bugs/third-05-netrc-gives-a-host-the-next-ones-password.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -519,7 +529,7 @@ Worst class first. Each entry names its test in full.
 | [flow-02](bug-flow-02.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
 | [flow-05](bug-flow-05.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
 | [keeper-03](bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md) | under Slurm, a lost task and then a crash stalled the allocation | hang or crash | `system/test_slurm.py` | fixed |
-| [keeper-05](bug-keeper-05.md) | one unwritable deed keeps a job running, with no reason | hang or crash | `bugs/keeper-05-one-unwritable-deed-keeps-a-job-running.py` | open |
+| [keeper-05](bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md) | a job whose deed cannot be written stays `running` with no reason | hang or crash | `unit/control/safety_test.cpp` | fixed in part |
 | [lead-07](bug-lead-07.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
 | [lead-14](bug-lead-14-a-passing-error-ends-a-node.md) | a passing error in reading the cluster file ended a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [ops-08](bug-ops-08-a-restarting-node-keeps-a-cluster-empty.md) | one restarting node kept a moved cluster from restoring its jobs | hang or crash | `unit/control/arrivals_test.cpp` | fixed |
@@ -531,7 +541,8 @@ Worst class first. Each entry names its test in full.
 | [query-12](bug-query-12-growing-histories-hang-a-scan.md) | growing histories hang a scan | hang or crash | `system/test_recorded_names.py` | fixed |
 | [query-15](bug-query-15-a-parallel-export-without-descriptors.md) | a parallel export ends a node that lacks descriptors | hang or crash | `unit/export/parallel_test.cpp` | fixed |
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
-| [record-08](bug-record-08.md) | one slow disk keeps a large seed file from being copied | hang or crash | `bugs/record-08-one-slow-disk-keeps-a-large-seed-file-from-being-copied.py` | open |
+| [record-08](bug-record-08-one-slow-disk-keeps-seeds-from-being-copied.md) | one slow disk keeps a large seed file from being copied | hang or crash | `unit/control/many_seeds_test.cpp` | fixed |
+| [second-02](bug-second-02.md) | a hung disk on another node holds it up for minutes | hang or crash | `bugs/second-02-a-bystanders-hung-disk-holds-up-drain.py` | open |
 | [stall-01](bug-stall-01.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
 | [stall-02](bug-stall-02.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
 | [stall-03](bug-stall-03.md) | an only copy on a restarting node is never copied | hang or crash | `bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py` | open |
@@ -651,6 +662,7 @@ Worst class first. Each entry names its test in full.
 | [field-15](bug-field-15-the-year-0-names-the-wrong-key.md) | the year 0 names the wrong key | other promise | `system/test_signs_in_conflict.py` | fixed |
 | [flow-03](bug-flow-03.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
 | [flow-04](bug-flow-04.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
+| [fourth-03](bug-fourth-03.md) | some sound seed tables are refused for their headings | other promise | `bugs/fourth-03-sound-seed-tables-are-refused.py` | open |
 | [keeper-06](bug-keeper-06-an-unreadable-deed-stops-a-move.md) | one unreadable deed made every `move --data` fail | other promise | `system/test_moving_safely.py` | fixed |
 | [keeper-07](bug-keeper-07.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
 | [keeper-08](bug-keeper-08-a-damaged-member-is-a-stranger.md) | `up` took a damaged member of etcd for another cluster's | other promise | `system/test_moving_safely.py` | fixed |
@@ -660,7 +672,6 @@ Worst class first. Each entry names its test in full.
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
-| [ops-14](bug-ops-14.md) | a cluster is healthy before a restarted node has checked its disk | other promise | `bugs/ops-14-healthy-before-a-restarted-node-has-checked-its-disk.py` | open |
 | [ops-15](bug-ops-15-down-misses-a-folder-behind-a-link.md) | `down` through a link to a moved folder left the cluster running | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-18](bug-ops-18-slurm-submits-twice.md) | the Slurm script submitted a job twice | other promise | `system/test_slurm.py` | fixed |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
@@ -680,6 +691,8 @@ Worst class first. Each entry names its test in full.
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
 | [store-16](bug-store-16.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
+| [third-02](bug-third-02.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `bugs/third-02-cams-own-history-files-are-refused.py` | open |
+| [third-06](bug-third-06.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `bugs/third-06-bystanders-make-sound-winds-refused.py` | open |
 | [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-12](bug-user-12-files-that-only-one-reader-takes.md) | files that only one reader takes | other promise | `system/test_odd_arguments.py` | fixed |

@@ -54,21 +54,27 @@ def run(script, seconds=SECONDS_MAX):
         # With *_INSIDE the libraries make no further namespaces.
         settings = {"TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1", "STRESS_INSIDE": "1", "CLOUD_INSIDE": "1"}
         limited = ["timeout", "--foreground", "--signal=KILL", str(seconds), sys.executable, "-u", script, PROGRAM]
-        done = subprocess.run(
-            [*PRIVATE, "bash", "-c", WITHIN, "-", *limited],
-            env=os.environ | settings,
-            cwd=folder,
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            errors="replace",
-        )
-    last_words = done.stdout.strip().rpartition("\n")[2][:300]
-    if done.returncode == 137:
+        log = Path(folder, "output")
+        with log.open("w") as out:
+            try:
+                code = subprocess.call(
+                    [*PRIVATE, "bash", "-c", WITHIN, "-", *limited],
+                    env=os.environ | settings,
+                    cwd=folder,
+                    stdin=subprocess.DEVNULL,
+                    stdout=out,
+                    stderr=out,
+                    timeout=seconds + 30,
+                )
+            except subprocess.TimeoutExpired:
+                return None, "its processes could not be ended"
+        output = log.read_text(errors="replace")
+    last_words = output.strip().rpartition("\n")[2][:300]
+    if code == 137:
         return None, f"no end within {seconds} s"
-    if done.returncode == 1 and f'Traceback (most recent call last):\n  File "{script}"' in done.stdout:
+    if code == 1 and f'Traceback (most recent call last):\n  File "{script}"' in output:
         return None, f"the script itself failed: {last_words}"
-    return {0: False, 1: True}.get(done.returncode), last_words
+    return {0: False, 1: True}.get(code), last_words
 
 
 SCRIPTS = sorted(Path(__file__).resolve().parent.glob("*-[0-9][0-9]-*.py"))

@@ -1,0 +1,15 @@
+# third-03: bounds of time in their own units are misread
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/third-03-bounds-in-their-own-units-are-misread.py`, expected to fail
+- Found by: an independent test (third)
+
+**How it showed.** xarray gives `time` and `time_bnds` units of their own if `time` has no encoding. The bounds are read in the units of `time`. So monthly means
+are refused, as their "step is 31h" (0.11.0 read them), and CAM's means are still traced half a period late.
+
+Promises: P93, P318.
+
+**Cause.** src/dataset/cf/times.cpp, add_means(), ignores the bounds' units, and Series::check() and centre_means() now trust the result.
+
+**Fix.** None yet. The plan is to read bounds in their own units.

@@ -1,0 +1,15 @@
+# third-06: unused variables, comments and vertical datums can cause a refusal
+
+- Class: other promise
+- State: open
+- Test: `tests/bugs/third-06-bystanders-make-sound-winds-refused.py`, expected to fail
+- Found by: an independent test (third)
+
+**How it showed.** Sound winds that 0.11.0 traced are refused for what has no bearing on them. For the latitude, the line that is advised would swap the axes.
+
+Promises: P52, P207.
+
+**Cause.** src/dataset/zarr/zarr.cpp, check_unknown(), goes by the name alone. src/dataset/cf/roles.cpp, sign_against(), lets a comment outweigh the
+name, units and standard_name. src/dataset/cf/mapping.cpp, refuse_unnamed_map(), takes any EPSG code but 4326 for a map.
+
+**Fix.** None yet. The plan is to judge only what the job uses.
