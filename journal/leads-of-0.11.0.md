@@ -33,7 +33,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | ops | `up` exits 0 with a paused node. | Seen once. **Not tried** again. |
 | ops | `init` takes `0.0.0.0`. | Seen again. Nothing is lost or wrong, and it is at most a breach of P52. It has no test. |
 | ops | The systemd unit was never tried. | **Did not repeat**, but no systemd was run. Nodes that were run as the unit runs them left no process after ten ends, and sixteen faults at the start never gave exit 2. |
-| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Fixed:** [record-02](bugs/bug-record-02-an-undo-is-confirmed-and-the-node-drains.md). **Open:** [record-05](bugs/bug-record-05.md). |
+| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Fixed:** [record-02](bugs/bug-record-02-an-undo-is-confirmed-and-the-node-drains.md). **Open:** [record-05](bugs/bug-record-05-drain-takes-the-member-that-joins-the-other-two.md). |
 | ops | 0.4.0's folders, and real shared file systems. | **Not tried.** |
 | paths | Seeds by `height` differ from 0.8.0's by up to 200 Pa with noisy temperatures. | Seen once. **Not tried** again. |
 | paths | With gaps in the temperature, 7 particles end otherwise than in 0.8.0. | Seen once. **Not tried** again. |
@@ -74,7 +74,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | store | One unwritable deed may keep a job from being done. | **Fixed in part:** [keeper-05](bugs/bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md). |
 | store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
 | store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
-| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-03](bugs/bug-paths-03.md). |
+| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-03](bugs/bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md). |
 | sums | `tuning.halo`. | **Not tried.** |
 | sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Fixed:** [reader-15](bugs/bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md). |
 | user | `to_netcdf` raises `TypeError` on a padded result in a 360-day calendar. | **Breaks no promise.** xarray fails loudly, and `job.export` works. |
@@ -106,7 +106,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md), [keeper-02](bugs/bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md), [record-03](bugs/bug-record-03-drain-gives-up-copies-that-it-could-not-read.md). |
 | known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
-| durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07.md). |
+| durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07-two-nodes-of-one-name-stall-a-job.md). |
 | durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
 | science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Fixed:** [reader-08](bugs/bug-reader-08-an-edited-store-is-replaced.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
@@ -114,8 +114,8 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |
 | known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Fixed in part:** [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
-| known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12.md). |
-| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11.md). |
+| known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12-an-index-too-far-changes-another-particle.md). |
+| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11-an-optional-turns-off-the-repeated-step.md). |
 | known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Not tried.** |
 | known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Fixed:** [lead-18](bugs/bug-lead-18-an-unconfirmed-runs-grid-is-served.md), [lead-19](bugs/bug-lead-19-another-runs-sums-count.md). |
 | known-16 | A particle was stranded at eORCA1's fold; 40,000 more did not repeat it, and the case is lost. | **Did not repeat** as recorded, but eORCA1 itself was not run. With steps of a day or more, 12 particles in 74 jobs came to rest in corners of a coast. All began beside an end of the fold, so reader-15 is the likely cause. |
@@ -157,7 +157,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-35 | Results are not encrypted on disk, checksums catch only accidents, and OpenSSL is linked in, so a security update needs a rebuild. | **Not tried.** |
 | known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Fixed:** [cloud-16](bugs/bug-cloud-16-the-password-of-a-user-named-default.md). |
 | clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed in part:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md). **Fixed:** [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
-| stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05.md). |
+| stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
 | stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |
 | stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Breaks no promise.** Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit the seed passes, at 779 s. |
@@ -172,7 +172,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-41 | With `copies = 3` and under three nodes, the Slurm script waits until its time runs out. | **Not tried.** |
 | core-22 (rest) | Two nodes that keep dying could pass a shard between them without end. | **Not tried.** |
 | known-42 | A coordinator that never lives for 3 s may never begin a repair. | **Not tried.** |
-| core-47 (rest) | A node that keeps restarting can put off the retracing of a done job's shard that cannot be copied. | **Open:** [stall-03](bugs/bug-stall-03.md), [stall-10](bugs/bug-stall-10.md). |
+| core-47 (rest) | A node that keeps restarting can put off the retracing of a done job's shard that cannot be copied. | **Open:** [stall-03](bugs/bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md), [stall-10](bugs/bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md). |
 | scale-03 (rest) | On a crowded machine, replacing a hung coordinator can take twenty minutes. | **Not tried.** |
 | known-43 | On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. | **Not tried.** |
 | known-44 | A coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time; the lead predates the seeds' move out of etcd. | **Not tried.** |
@@ -191,10 +191,10 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
 | promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Not tried.** |
 | known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |
-| promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Open:** [lead-13](bugs/bug-lead-13.md). |
+| promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Open:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
 | core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
-| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15.md). |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
 | known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
 | known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Not tried.** |
@@ -207,7 +207,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-61 | Five large uploads at once, with room for one, were all refused and kept their room for ten minutes; the lead predates the seeds' move out of etcd. | **Not tried.** |
 | known-62 | A check of the disk that takes over a minute may cause needless copying, and third copies may take a disk past half full. | **Not tried.** |
 | operating-01, operating-02 (rest) | After a stop of all, a one-zone cluster gets a false warning and `forget --zone` misses absent nodes; two drains of etcd's members at once both exit 1 and leave their nodes draining. | The two drains **break no promise**: they do so in 3 of 3 runs, as P227 says. The first was not tried. |
-| known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Open:** [keeper-07](bugs/bug-keeper-07.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
+| known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Open:** [keeper-07](bugs/bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
 | known-64 | A C++ physics from g++ 13 or later, or from a newer glibc, may not load on the nodes, so its job pauses. | **Not tried.** |
 | known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). The rest was not tried. |
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |

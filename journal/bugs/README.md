@@ -38,7 +38,7 @@ Worst class first. Each entry names its test in full.
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
-| [fourth-02](bug-fourth-02.md) | `out=` in Python may replace the file behind the seeds, or a later file of a joined wind | lost data | `bugs/fourth-02-out-still-destroys-seeds-and-joined-winds.py` | open |
+| [fourth-02](bug-fourth-02-out-still-destroys-seeds-and-joined-winds.md) | `out=` in Python may replace the file behind the seeds, or a later file of a joined wind | lost data | `bugs/fourth-02-out-still-destroys-seeds-and-joined-winds.py` | open |
 | [keeper-01](bug-keeper-01-opening-a-backup-erases-a-job.md) | opening a back-up erased a job that was deleted while it was copied | lost data | `system/test_moving_safely.py` | fixed |
 | [keeper-02](bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md) | nodes that cannot read the only copies are called safe to stop | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [keeper-04](bug-keeper-04-seeds-skip-nodes-that-are-checking.md) | seeds skip the nodes that are checking their disks | lost data | `unit/control/safety_test.cpp` | fixed |
@@ -54,7 +54,7 @@ Worst class first. Each entry names its test in full.
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
-| [second-03](bug-second-03.md) | `move --backup` without `--data` erases a job that was deleted during the copying | lost data | `bugs/second-03-a-back-up-opened-without-data-erases-a-job.py` | open |
+| [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erases a job that was deleted during the copying | lost data | `bugs/second-03-a-back-up-opened-without-data-erases-a-job.py` | open |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
@@ -305,15 +305,15 @@ Worst class first. Each entry names its test in full.
 | [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed in part |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-28](bug-cloud-28-a-nested-zarr-store-is-traced-as.md) | a nested Zarr store is traced as all fill | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [fourth-01](bug-fourth-01.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `bugs/fourth-01-a-footprint-depends-on-record-every.py` | open |
-| [fourth-04](bug-fourth-04.md) | going on forgets that a keyword is one of numpy's truths | wrong answer | `bugs/fourth-04-going-on-forgets-a-keywords-type.py` | open |
-| [fourth-05](bug-fourth-05.md) | a mask made from a wind whose members count from 1 selects the next member | wrong answer | `bugs/fourth-05-a-mask-of-the-winds-members-selects-the-next.py` | open |
+| [fourth-01](bug-fourth-01-a-footprint-depends-on-record-every.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `bugs/fourth-01-a-footprint-depends-on-record-every.py` | open |
+| [fourth-04](bug-fourth-04-going-on-forgets-a-keywords-type.md) | going on forgets that a keyword is one of numpy's truths | wrong answer | `bugs/fourth-04-going-on-forgets-a-keywords-type.py` | open |
+| [fourth-05](bug-fourth-05-a-mask-of-the-winds-members-selects-the-next.md) | a mask made from a wind whose members count from 1 selects the next member | wrong answer | `bugs/fourth-05-a-mask-of-the-winds-members-selects-the-next.py` | open |
 | [keeper-09](bug-keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.md) | a new coordinator calls the cluster healthy while etcd lacks a member | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-08](bug-lead-08-done-is-taken-back-beside-living-witnesses.md) | a done job runs again, though nodes that saw it end never stopped | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-09](bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md) | two stale nodes of four vouch that a done job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
-| [lead-11](bug-lead-11.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
-| [lead-12](bug-lead-12.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
+| [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
+| [lead-12](bug-lead-12-an-index-too-far-changes-another-particle.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
 | [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [lead-17](bug-lead-17-one-members-wind-serves-all.md) | one member's wind serves all | wrong answer | `system/test_field_audit.py` | fixed |
 | [lead-18](bug-lead-18-an-unconfirmed-runs-grid-is-served.md) | the grid of a run that was never confirmed is exported | wrong answer | `unit/control/safety_test.cpp` | fixed |
@@ -352,7 +352,7 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01-a-cut-off-coordinator-hides-reachable-results.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [record-02](bug-record-02-an-undo-is-confirmed-and-the-node-drains.md) | `drain --undo` is confirmed by a coordinator that was replaced | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
-| [second-01](bug-second-01.md) | a back up revives a job deleted before it began | wrong answer | `bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py` | open |
+| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py` | open |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -378,9 +378,9 @@ Worst class first. Each entry names its test in full.
 | [store-09](bug-store-09-seeds-on-a-hung-disk-count.md) | seeds on a disk that hangs go on counting | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [store-10](bug-store-10-an-unreadable-disk-takes-copies.md) | a disk that failed every read took copies without end | wrong answer | `unit/store/doubt_test.cpp` | fixed |
 | [store-11](bug-store-11-healthy-while-a-cancelled-job-is-lost.md) | healthy while a cancelled job's results have no living copy (also ops-07) | wrong answer | `unit/control/safety_test.cpp` | fixed |
-| [third-01](bug-third-01.md) | a stale `nodata` makes packed winds missing | wrong answer | `bugs/third-01-a-stale-nodata-makes-packed-winds-missing.py` | open |
-| [third-03](bug-third-03.md) | bounds of time in their own units are misread | wrong answer | `bugs/third-03-bounds-in-their-own-units-are-misread.py` | open |
-| [third-04](bug-third-04.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `bugs/third-04-an-interpolated-marker-is-traced-as-wind.py` | open |
+| [third-01](bug-third-01-a-stale-nodata-makes-packed-winds-missing.md) | a stale `nodata` makes packed winds missing | wrong answer | `bugs/third-01-a-stale-nodata-makes-packed-winds-missing.py` | open |
+| [third-03](bug-third-03-bounds-in-their-own-units-are-misread.md) | bounds of time in their own units are misread | wrong answer | `bugs/third-03-bounds-in-their-own-units-are-misread.py` | open |
+| [third-04](bug-third-04-an-interpolated-marker-is-traced-as-wind.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `bugs/third-04-an-interpolated-marker-is-traced-as-wind.py` | open |
 | [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -451,7 +451,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
-| [third-05](bug-third-05.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `bugs/third-05-netrc-gives-a-host-the-next-ones-password.py` | open |
+| [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `bugs/third-05-netrc-gives-a-host-the-next-ones-password.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -525,37 +525,37 @@ Worst class first. Each entry names its test in full.
 | [cloud-14](bug-cloud-14-a-listing-that-goes-round-never-ends.md) | a listing that goes round never ends | hang or crash | `system/test_odd_answers.py` | fixed |
 | [cloud-18](bug-cloud-18-a-changed-file-pauses-a-job-for.md) | a changed file pauses a job for ever | hang or crash | `system/test_odd_answers.py` | fixed |
 | [cloud-22](bug-cloud-22-a-large-chunk-without-ranges-pauses-for.md) | a large chunk without ranges pauses for ever | hang or crash | `system/test_odd_answers.py` | fixed |
-| [flow-01](bug-flow-01.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
-| [flow-02](bug-flow-02.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
-| [flow-05](bug-flow-05.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
+| [flow-01](bug-flow-01-drain-never-ends-beside-a-paused-job.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
+| [flow-02](bug-flow-02-paused-jobs-take-all-sixteen-places.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
+| [flow-05](bug-flow-05-a-node-without-workers-deadlocks-a-large-job.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
 | [keeper-03](bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md) | under Slurm, a lost task and then a crash stalled the allocation | hang or crash | `system/test_slurm.py` | fixed |
 | [keeper-05](bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md) | a job whose deed cannot be written stays `running` with no reason | hang or crash | `unit/control/safety_test.cpp` | fixed in part |
-| [lead-07](bug-lead-07.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
+| [lead-07](bug-lead-07-two-nodes-of-one-name-stall-a-job.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
 | [lead-14](bug-lead-14-a-passing-error-ends-a-node.md) | a passing error in reading the cluster file ended a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [ops-08](bug-ops-08-a-restarting-node-keeps-a-cluster-empty.md) | one restarting node kept a moved cluster from restoring its jobs | hang or crash | `unit/control/arrivals_test.cpp` | fixed |
 | [ops-13](bug-ops-13-slurm-waits-for-a-lost-task.md) | the Slurm script waited for a lost task until its time ran out | hang or crash | `system/test_slurm.py` | fixed |
-| [ops-17](bug-ops-17.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
-| [ops-20](bug-ops-20.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
+| [ops-17](bug-ops-17-drain-does-not-hand-over-a-long-jobs-work.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
+| [ops-20](bug-ops-20-up-stalls-a-minute-after-a-port-was-busy.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
 | [query-10](bug-query-10-a-parallel-export-ends-nodes.md) | one parallel export ends every node | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [query-11](bug-query-11-a-long-dotted-key-crashes-the-client.md) | a long dotted key crashes the client | hang or crash | `system/test_odd_arguments.py` | fixed |
 | [query-12](bug-query-12-growing-histories-hang-a-scan.md) | growing histories hang a scan | hang or crash | `system/test_recorded_names.py` | fixed |
 | [query-15](bug-query-15-a-parallel-export-without-descriptors.md) | a parallel export ends a node that lacks descriptors | hang or crash | `unit/export/parallel_test.cpp` | fixed |
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08-one-slow-disk-keeps-seeds-from-being-copied.md) | one slow disk keeps a large seed file from being copied | hang or crash | `unit/control/many_seeds_test.cpp` | fixed |
-| [second-02](bug-second-02.md) | a hung disk on another node holds it up for minutes | hang or crash | `bugs/second-02-a-bystanders-hung-disk-holds-up-drain.py` | open |
-| [stall-01](bug-stall-01.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
-| [stall-02](bug-stall-02.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
-| [stall-03](bug-stall-03.md) | an only copy on a restarting node is never copied | hang or crash | `bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py` | open |
+| [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `bugs/second-02-a-bystanders-hung-disk-holds-up-drain.py` | open |
+| [stall-01](bug-stall-01-jobs-awaiting-a-third-copy-block-the-queue.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
+| [stall-02](bug-stall-02-dear-steps-hold-every-other-job.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
+| [stall-03](bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md) | an only copy on a restarting node is never copied | hang or crash | `bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py` | open |
 | [stall-04](bug-stall-04-a-sound-copy-is-forgotten.md) | a node forgot its second copy of a chunk | hang or crash | `unit/store/doubt_test.cpp` | fixed |
-| [stall-05](bug-stall-05.md) | after a suspension, lost particles wait for minutes | hang or crash | `bugs/stall-05-after-a-suspension-lost-particles-wait-minutes.py` | open |
-| [stall-06](bug-stall-06.md) | one node without the mesh pauses the job | hang or crash | `bugs/stall-06-one-node-without-the-mesh-pauses-the-job.py` | open |
-| [stall-07](bug-stall-07.md) | a pause of all nodes is charged to the job in hand | hang or crash | `bugs/stall-07-a-pause-is-charged-to-the-job-in-hand.py` | open |
-| [stall-08](bug-stall-08.md) | `drain` waits for a job's second leg | hang or crash | `bugs/stall-08-drain-waits-for-a-jobs-second-leg.py` | open |
-| [stall-09](bug-stall-09.md) | one restarting node blocks `drain` | hang or crash | `bugs/stall-09-one-restarting-node-blocks-drain-and-answers.py` | open |
-| [stall-10](bug-stall-10.md) | a repair never ends beside a restarting node | hang or crash | `bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py` | open |
+| [stall-05](bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md) | after a suspension, lost particles wait for minutes | hang or crash | `bugs/stall-05-after-a-suspension-lost-particles-wait-minutes.py` | open |
+| [stall-06](bug-stall-06-one-node-without-the-mesh-pauses-the-job.md) | one node without the mesh pauses the job | hang or crash | `bugs/stall-06-one-node-without-the-mesh-pauses-the-job.py` | open |
+| [stall-07](bug-stall-07-a-pause-is-charged-to-the-job-in-hand.md) | a pause of all nodes is charged to the job in hand | hang or crash | `bugs/stall-07-a-pause-is-charged-to-the-job-in-hand.py` | open |
+| [stall-08](bug-stall-08-drain-waits-for-a-jobs-second-leg.md) | `drain` waits for a job's second leg | hang or crash | `bugs/stall-08-drain-waits-for-a-jobs-second-leg.py` | open |
+| [stall-09](bug-stall-09-one-restarting-node-blocks-drain-and-answers.md) | one restarting node blocks `drain` | hang or crash | `bugs/stall-09-one-restarting-node-blocks-drain-and-answers.py` | open |
+| [stall-10](bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md) | a repair never ends beside a restarting node | hang or crash | `bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py` | open |
 | [step-11](bug-step-11-an-endless-python-loop.md) | an endless Python loop holds the cluster | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [store-05](bug-store-05-a-descriptor-for-each-job.md) | a node kept a file open for each stored job | hang or crash | `unit/platform/disk_test.cpp` | fixed |
-| [store-17](bug-store-17.md) | scattered damage in a long job stalls the cluster | hang or crash | `bugs/store-17-scattered-damage-stalls-the-cluster.py` | open |
+| [store-17](bug-store-17-scattered-damage-stalls-the-cluster.md) | scattered damage in a long job stalls the cluster | hang or crash | `bugs/store-17-scattered-damage-stalls-the-cluster.py` | open |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -660,15 +660,15 @@ Worst class first. Each entry names its test in full.
 | [cloud-21](bug-cloud-21-a-second-of-odd-answers-fails-a.md) | a second of odd answers fails a job | other promise | `system/test_odd_answers.py` | fixed |
 | [field-14](bug-field-14-axes-named-unlike-their-dimensions.md) | axes named unlike their dimensions | other promise | `system/test_signs_in_conflict.py` | fixed |
 | [field-15](bug-field-15-the-year-0-names-the-wrong-key.md) | the year 0 names the wrong key | other promise | `system/test_signs_in_conflict.py` | fixed |
-| [flow-03](bug-flow-03.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
-| [flow-04](bug-flow-04.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
-| [fourth-03](bug-fourth-03.md) | some sound seed tables are refused for their headings | other promise | `bugs/fourth-03-sound-seed-tables-are-refused.py` | open |
+| [flow-03](bug-flow-03-a-node-away-at-submit-fails-a-grid-job.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
+| [flow-04](bug-flow-04-grids-within-the-limits-are-refused.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
+| [fourth-03](bug-fourth-03-sound-seed-tables-are-refused.md) | some sound seed tables are refused for their headings | other promise | `bugs/fourth-03-sound-seed-tables-are-refused.py` | open |
 | [keeper-06](bug-keeper-06-an-unreadable-deed-stops-a-move.md) | one unreadable deed made every `move --data` fail | other promise | `system/test_moving_safely.py` | fixed |
-| [keeper-07](bug-keeper-07.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
+| [keeper-07](bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
 | [keeper-08](bug-keeper-08-a-damaged-member-is-a-stranger.md) | `up` took a damaged member of etcd for another cluster's | other promise | `system/test_moving_safely.py` | fixed |
 | [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
-| [lead-13](bug-lead-13.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `bugs/lead-13-a-long-repair-is-given-up-at-once.py` | open |
-| [lead-15](bug-lead-15.md) | a deleted job is served again after a move | other promise | `bugs/lead-15-a-deleted-job-is-served-again.py` | open |
+| [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `bugs/lead-13-a-long-repair-is-given-up-at-once.py` | open |
+| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `bugs/lead-15-a-deleted-job-is-served-again.py` | open |
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
@@ -676,23 +676,23 @@ Worst class first. Each entry names its test in full.
 | [ops-18](bug-ops-18-slurm-submits-twice.md) | the Slurm script submitted a job twice | other promise | `system/test_slurm.py` | fixed |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
 | [outside-06](bug-outside-06-s3s-temporary-redirect-is-not-followed.md) | S3's temporary redirect is not followed | other promise | `system/test_credentials_stay.py` | fixed |
-| [paths-03](bug-paths-03.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
+| [paths-03](bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
 | [query-13](bug-query-13-scan-and-export-refuse-a-mask-of-members.md) | scan and export refuse a mask of members | other promise | `system/test_typed_selections.py` | fixed |
 | [query-14](bug-query-14-alike-names-cannot-be-exported.md) | alike names cannot be exported | other promise | `system/test_recorded_names.py` | fixed |
 | [query-17](bug-query-17-an-exports-times-are-rounded.md) | an export's times are rounded | other promise | `system/test_typed_selections.py` | fixed |
 | [reader-02](bug-reader-02-a-jobs-dataset-denies-its-nan.md) | a job's Dataset denies its NaN | other promise | `system/test_recorded_names.py` | fixed |
 | [reader-16](bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md) | failures in Python that are no TidewrightError | other promise | `system/test_odd_arguments.py` | fixed |
-| [record-05](bug-record-05.md) | drain takes the member that joins the other two | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
+| [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04-a-nan-in-the-state.md) | a NaN in the State fails a sound job | other promise | `system/test_compiled_rightly.py` | fixed |
-| [step-13](bug-step-13.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
+| [step-13](bug-step-13-a-gap-far-from-a-grid-fails-the-job.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
 | [store-12](bug-store-12-verify-does-not-wait-for-a-check.md) | `verify` does not wait for a node that is checking its disk | other promise | `sim/stories/rereading_test.cpp` | fixed |
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
-| [store-16](bug-store-16.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
-| [third-02](bug-third-02.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `bugs/third-02-cams-own-history-files-are-refused.py` | open |
-| [third-06](bug-third-06.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `bugs/third-06-bystanders-make-sound-winds-refused.py` | open |
+| [store-16](bug-store-16-no-spares-on-a-host-with-several-disks.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
+| [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `bugs/third-02-cams-own-history-files-are-refused.py` | open |
+| [third-06](bug-third-06-bystanders-make-sound-winds-refused.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `bugs/third-06-bystanders-make-sound-winds-refused.py` | open |
 | [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-12](bug-user-12-files-that-only-one-reader-takes.md) | files that only one reader takes | other promise | `system/test_odd_arguments.py` | fixed |

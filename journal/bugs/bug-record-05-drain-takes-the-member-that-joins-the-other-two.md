@@ -1,4 +1,4 @@
-# record-05: drain takes the member that joins the other two
+# record-05: the member of etcd that joins the other two is called safe to stop
 
 - Class: other promise
 - State: open
@@ -14,4 +14,4 @@ The cluster works and is called healthy with that link cut. Once the drained nod
 **Cause.** `members_among` and `call_roll` (src/cli/departures.cpp) count the members that serve a read now. Both do, but only through the
 leader, which is the one that leaves. Nothing asks whether those that stay reach each other.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to ask whether the members that stay reach each other.

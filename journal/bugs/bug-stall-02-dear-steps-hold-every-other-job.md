@@ -17,4 +17,4 @@ Promises: P180, P224 (a higher priority starts at once, with seven eighths of th
 A task gives each of its particles one step at least, whatever `visit_time_max` says, and jobs take turns only between
 tasks (Tracing::next_task). So the first task holds the thread for thousands of steps.
 
-**Fix.** None yet. The plan is to give places only to jobs that can step, and end tasks by the clock.
+**Fix.** None yet. The plan is to end tasks by the clock, and hand unstepped particles back.

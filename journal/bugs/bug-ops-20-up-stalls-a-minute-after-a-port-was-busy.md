@@ -16,4 +16,4 @@ Promise: P201, P51, P50 (the truth about members with no vote).
 TLS error until the deadline of start_local_etcd (deploy/etcd/warden.cpp). Probably the failed handshake leaves state behind in
 OpenSSL, such as an entry in the thread's queue of errors; that was not confirmed.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to confirm the cause, and then clear the failed handshake.

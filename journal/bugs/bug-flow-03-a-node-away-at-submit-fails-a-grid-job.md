@@ -19,4 +19,4 @@ never changes. SumHome::take and Closed::seal (src/ledger/sum_home.cpp) fail the
 number of cells, or a chunk's size, whatever memory there is by then.
 Control (inline): the first submission, with no pause, is done.
 
-**Fix.** None yet. The plan is to derive a grid's parts from its cells, and store even edges as a range.
+**Fix.** None yet. The plan is to derive the parts from the grid's cells, and not from the nodes that are present.

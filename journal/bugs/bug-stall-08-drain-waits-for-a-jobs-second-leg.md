@@ -16,4 +16,4 @@ Promise: P226 (a draining node hands over its work). P228 lists when `drain` wai
 **Cause.** Homes::needs_home bears a slow or draining home for `leg_time_`. Supervisor::place_homes estimates that as the job's
 running time over max(legs stored, 1), so the deadline moves on as fast as time does. A slow home is kept likewise.
 
-**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
+**Fix.** None yet. The plan is to fix the deadline when the drain begins.

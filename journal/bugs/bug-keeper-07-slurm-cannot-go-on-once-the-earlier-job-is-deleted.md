@@ -15,4 +15,4 @@ Promises: P255 (the same command goes on from what was stored), P126.
 
 **Cause.** deploy/trace.sbatch finds its job only by `fingerprint`, and print_fingerprint (src/cli/jobs.cpp) reads the earlier job again.
 
-**Fix.** None yet. The plan is to let `submit` be repeated under a key, and watch the cluster during the last wait.
+**Fix.** None yet. The plan is to find the job without reading the earlier one again.

@@ -18,4 +18,4 @@ Promise: P226 and operating.md ("A draining node hands over its work"); P228 nam
 "passing" slowness for leg_time_, and until two legs are stored Supervisor::place_homes sets that to the job's whole age, which
 grows as fast as the wait.
 
-**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
+**Fix.** None yet. The plan is to fix the deadline when the drain begins, as for stall-08.

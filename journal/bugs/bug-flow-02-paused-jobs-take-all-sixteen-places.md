@@ -18,4 +18,4 @@ for 15 s and then tried again in a full place, at its own priority, until a node
 From about 120 such jobs on, these tries fill all sixteen places all the time.
 Control: --control gives the 200 jobs one priority, so that they fill only eight places.
 
-**Fix.** None yet. The plan is to give places only to jobs that can step, and end tasks by the clock.
+**Fix.** None yet. The plan is to give the retries of paused jobs a small allowance of their own.

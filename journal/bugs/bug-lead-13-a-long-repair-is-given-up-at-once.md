@@ -17,4 +17,4 @@ succeed, it first waits for up to a minute").
 **Cause.** Supervisor::reconcile_done (src/control/coordinator/supervisor.cpp) measures the minute from holed_at_, and not from the start of
 the hindrance. Results::drive (src/client/results.cpp) settles as soon as it sees is_beyond_repair once.
 
-**Fix.** None yet. The plan is to keep one deadline for each goal, which restarts and pauses do not extend.
+**Fix.** None yet. The plan is to count the minute from the start of the hindrance.

@@ -17,4 +17,4 @@ Promises: P264 (jobs up to each size in the table are taken), P52 (a refusal nam
 8 bytes each, and so counts against definition_bytes_max in Client::submit (src/client/client.cpp).
 Control (inline): eight such grids are taken, and the job is done.
 
-**Fix.** None yet. The plan is to derive a grid's parts from its cells, and store even edges as a range.
+**Fix.** None yet. The plan is to store even edges as a range.

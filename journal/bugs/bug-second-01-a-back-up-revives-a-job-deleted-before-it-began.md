@@ -1,4 +1,4 @@
-# second-01: a back up revives a job deleted before it began
+# second-01: opening a back-up revives a job that was deleted before it began, while a node was down
 
 - Class: wrong answer
 - State: open
@@ -15,4 +15,4 @@ Promises: P45, P144, P196 (a job stays deleted while any node's note survives), 
 
 **Cause.** keep_done_jobs (src/store/regroup.cpp) takes one stale deed and one file of chunks for a deletion during the copying.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to tell a deletion during the copying from an earlier one.

@@ -16,4 +16,4 @@ Promises: P25, P163 (none starves another), P15 (the others do not wait), P47 (t
 **Cause.** Coordinator::choose_traced frees a place only if Supervisor::hindrance() says so, but the state comes from
 Supervisor::reason_to_pause(), which knows more reasons. A job with nothing left to trace keeps its place.
 
-**Fix.** None yet. The plan is to give places only to jobs that can step, and end tasks by the clock.
+**Fix.** None yet. The plan is to give places only to jobs that have something to step.

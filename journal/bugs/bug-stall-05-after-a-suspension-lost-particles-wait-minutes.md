@@ -17,4 +17,4 @@ Promises: P19, P121 (a clock may jump), P12, P15, P125 (a lost particle is relea
 becomes hours. It fades only in Exchange::patrol, which stops once no letters flow. Through relay_time() it is the quiet that
 Home::chase awaits before it calls a particle lost. What is left is stillness_borne(), 120 s for each leg that lost any.
 
-**Fix.** None yet. The plan is to keep one deadline for each goal, which restarts and pauses do not extend.
+**Fix.** None yet. The plan is to clamp each sample of the time to answer, and let the estimate fade.

@@ -16,4 +16,4 @@ Promises: P15 (the others do not wait), P32, P238, P198.
 Homes::reconcile then moves the first shards to that node, past the `shunned` of core-22. It reckons that a move wastes one leg,
 but a repair stores nothing before its shard's end (store::Remakes). A running job with legs longer than the period stalls likewise.
 
-**Fix.** None yet. The plan is to keep one deadline for each goal, which restarts and pauses do not extend.
+**Fix.** None yet. The plan is to count only steady nodes as growth.
