@@ -45,7 +45,7 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Fixed:** [reader-06](bugs/bug-reader-06-a-recorded-truth-selects-trajectories-0-and-1.md). |
 | query | Two histories of 600 are refused, as "too many keywords". | Seen once. **Not tried** again. |
 | query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
-| query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen once. **Not tried** again. |
+| query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen again after the fix of query-15, in 11 of 11 tries with five or fewer. The nodes live, and it is not known whether the export ends. It has no test. |
 | query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | **Fixed** for `describe`. `wait` was seen once, and not tried again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
