@@ -1,8 +1,8 @@
 # third-01: a stale `nodata` makes packed winds missing
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/third-01-a-stale-nodata-makes-packed-winds-missing.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_harmless_signs.py`
 - Found by: an independent test (third)
 
 **How it showed.** A wind with `nodata` or `fill_value` = -9999.0 is packed by xarray, which keeps that attribute and adds its own _FillValue. No value is missing,
@@ -12,4 +12,6 @@ Promise: P93.
 
 **Cause.** src/dataset/cf/packing.cpp, names_of_marks() and read_missing(), take the other spellings for packed codes, whatever their type.
 
-**Fix.** None yet. The plan is to heed other spellings only without a `_FillValue`, and in the array's own type.
+**Fix.** On packed integers with a `_FillValue`, another spelling counts only in the array's own type.
+
+**Cost.** None known.

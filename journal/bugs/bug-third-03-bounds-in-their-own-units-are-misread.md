@@ -1,8 +1,8 @@
 # third-03: bounds of time in their own units are misread
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/third-03-bounds-in-their-own-units-are-misread.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_harmless_signs.py`
 - Found by: an independent test (third)
 
 **How it showed.** xarray gives `time` and `time_bnds` units of their own if `time` has no encoding. The bounds are read in the units of `time`. So monthly means
@@ -12,4 +12,6 @@ Promises: P93, P318.
 
 **Cause.** src/dataset/cf/times.cpp, add_means(), ignores the bounds' units, and Series::check() and centre_means() now trust the result.
 
-**Fix.** None yet. The plan is to read bounds in their own units.
+**Fix.** Bounds are read in their own units, if they then enclose their times.
+
+**Cost.** Results from such files of CAM change. Means whose bounds `coarsen` averaged are still refused, since they look like a series with even losses; the message offers `longest_interval`.

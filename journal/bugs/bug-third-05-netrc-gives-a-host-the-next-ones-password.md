@@ -1,8 +1,8 @@
 # third-05: a `.netrc` entry without a password takes that of a commented-out entry below it
 
 - Class: security
-- State: open
-- Test: `tests/bugs/third-05-netrc-gives-a-host-the-next-ones-password.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_credentials_stay.py`, `test_the_login_that_netrc_gives_a_host`
 - Found by: an independent test (third)
 
 **How it showed.** A .netrc has a token for a login, with an empty password or none, and below it an entry whose `machine` line is commented out. That entry's
@@ -12,4 +12,6 @@ Promise: P331.
 
 **Cause.** src/platform/real/objects/netrc.cpp, login_for(), ends an entry only when both its values are non-empty, and lets a second login replace the first.
 
-**Fix.** None yet. The plan is to end an entry at its second `login`.
+**Fix.** An entry ends at a second login or password, or, once it has either, at a commented-out `machine`. A later whole entry for a host replaces a partial one.
+
+**Cost.** A comment that begins with "machine" between a login and its password ends the entry.

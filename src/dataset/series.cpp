@@ -61,6 +61,10 @@ tl::expected<field::Decision, Series::Gap> Series::check(std::span<const double>
   // A model's first or last record may be off its step, as an initial state is beside means. But if its
   // interval divides the next, that may be what is left of a finer series.
   const auto is_odd_end = [&](std::size_t t) {
+    if (t == 0 && count > 1 && are_adjacent_means(times[0], times[1])) {
+      const cf::Times::Bounds first = means_.at(times[0]), second = means_.at(times[1]);
+      if (first.begin == first.end && second.begin < second.end) return true;
+    }
     if (count < 4 || (t > 0 && t + 1 < count) || is_crossed(t)) return false;
     const std::size_t next = t == 0 ? 1 : t - 1;
     return std::abs(std::remainder(interval(next), interval(t))) > slack_of(interval(t)) ||

@@ -144,6 +144,7 @@ Result<> refuse_unnamed_map(const Variable& variable) {
     for (const auto& [name, attribute] : attributes) {
       const std::string& text = attribute.text;
       if (is_any_of(name, {"history"}) || name.starts_with("geospatial_") ||
+          (has_any_of(name, {"vertical"}) && !has_any_of(text, {"proj"})) ||
           !has_any_of(text, {"+proj=", "projcs[", "projcrs[", "epsg:"}) ||
           has_any_of(text, {"+proj=longlat", "+proj=latlong", "epsg:4326"}))
         continue;

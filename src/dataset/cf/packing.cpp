@@ -46,6 +46,10 @@ std::vector<std::string> names_of_marks(const Array& array) {
   std::vector<std::string> names = {"_FillValue", "missing_value", stored_fill};
   for (const auto& [name, attribute] : array.attributes) {
     if (attribute.numbers.size() != 1 || std::ranges::count(names, name) > 0) continue;
+    // A tool that packs values declares its own code, and keeps what was said of the unpacked ones.
+    if (!is_real(array.type) && attribute.type != array.type && array.has("_FillValue") &&
+        (array.has("scale_factor") || array.has("add_offset")))
+      continue;
     const double number = attribute.numbers[0];
     if (std::isnan(number) || (number > -99 && !looks_like_a_mark(number))) continue;
     const std::string letters = boost::erase_all_copy(boost::to_lower_copy(name), "_");

@@ -61,6 +61,11 @@ std::string sign_against(const Variable& variable, const Array& coordinate, Role
   if (variable.request().units.contains(coordinate.name) && has_any_of(units, {"east", "north"})) return {};
   if (has_any_of(coordinate.text("standard_name"), {other})) return "standard_name";
   if (boost::istarts_with(coordinate.name, std::string_view(other, 3))) return "name";
+  // Free text does not outweigh units and a name that agree.
+  if (has_any_of(units, {"east", "north"}) &&
+      (has_any_of(coordinate.text("standard_name"), {ours}) ||
+       boost::istarts_with(coordinate.name, std::string_view(ours, 3))))
+    return {};
   return description_with(coordinate, {ours}).empty() ? description_with(coordinate, {other}) : "";
 }
 

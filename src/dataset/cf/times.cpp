@@ -491,6 +491,24 @@ Result<Verdict> judge(const Variable& variable, const Candidates& found) {
                   valid.name, Reading{&valid, period}.line(), Reading{&valid}.line()));
 }
 
+// xarray may give bounds other units than their times. Nothing unless they then enclose those times.
+std::vector<Times::Bounds> bounds_in(const std::string& units, const std::vector<double>& values,
+                                     const Times& times) {
+  const auto unit_s = unit_s_of(units);
+  const auto date = field::parse_date(std::string(boost::ifind_first(units, " since ").end(), units.end()));
+  if (!unit_s || !date) return {};
+  const auto epoch = seconds_since_1970(*date, times.calendar);
+  if (!epoch) return {};
+  std::vector<Times::Bounds> all;
+  const double slack_s = 1 + times.rounding_s;
+  for (std::size_t t = 0; t < times.seconds.size(); ++t) {
+    const double begin = *epoch + values[2 * t] * *unit_s, end = *epoch + values[2 * t + 1] * *unit_s;
+    if (!(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s)) return {};
+    all.push_back({begin, end});
+  }
+  return all;
+}
+
 // Nothing if they are no means, or their bounds make no sense.
 Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
   const Array* bounds = variable.container().find(dates.text("bounds"));
@@ -500,6 +518,10 @@ Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
     return {};
   const Result<std::vector<double>> values = variable.values_of(*bounds);
   if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
+  if (values && bounds->has("units") && bounds->text("units") != dates.text("units")) {
+    times.means = bounds_in(bounds->text("units"), *values, times);
+    if (!times.means.empty()) return {};
+  }
   const Result<std::vector<double>> centres = variable.values_of(dates);
   TW_TRY(centres);
   const double unit_s = unit_s_of(variable.units_of(dates)).value_or(0);

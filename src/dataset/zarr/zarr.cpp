@@ -324,8 +324,18 @@ class Store final : public Container {
       if (array && named.insert(array->name).second)
         std::ranges::move(names_in(*array), std::back_inserter(pending));
     }
+    // The pressure at the ground tells nothing of a wind that has just its dimensions, and so no levels.
+    const auto is_idle = [&](const std::string& name) {
+      const Array* pressure = find(name);
+      return boost::contains(" ps PS sp aps PSFC lnsp surface_pressure surface_air_pressure ",
+                             " " + name + " ") &&
+             pressure != nullptr && pressure->dimensions.size() > 1 &&
+             !pressure->dimensions[0].name.empty() && std::ranges::all_of(arrays_, [&](const Array& other) {
+               return other.dimensions.size() < 3 || other.dimensions == pressure->dimensions;
+             });
+    };
     for (const auto& [name, why] : unknown_)
-      if (named.contains(name) || is_telling(name))
+      if (named.contains(name) || (is_telling(name) && !is_idle(name)))
         return bad_input(
             fmt::format("{}: variable \"{}\", which may bear on the wind: {}", path_, name, why));
     return {};

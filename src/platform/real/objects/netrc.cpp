@@ -19,17 +19,28 @@ std::string home() {
   return found != nullptr ? found->pw_dir : "";
 }
 
+struct Entry {
+  std::optional<std::string> user, password;
+
+  bool is_begun() const { return user || password; }
+  bool is_whole() const { return user && password; }
+};
+
 }  // namespace
 
 std::optional<Login> login_for(const std::string& host, bool may_be_default) {
   std::ifstream file(home() + "/.netrc");
-  std::optional<Login> own, by_default;
-  Login* entry = nullptr;
+  std::optional<Entry> own, by_default;
+  Entry later;  // for the same host
+  Entry* entry = nullptr;
   for (std::string key, value; file >> key;) {
     boost::to_lower(key);
     if (key.starts_with("\xEF\xBB\xBF")) key.erase(0, 3);
     if (key.starts_with('#')) {
       std::getline(file, value);
+      // What follows is the login of a host that is commented out.
+      const std::string comment = boost::trim_left_copy_if(key + value, boost::is_any_of("# \t"));
+      if (entry != nullptr && entry->is_begun() && boost::istarts_with(comment, "machine")) entry = nullptr;
     } else if (key == "macdef") {
       std::getline(file, value);
       while (std::getline(file, value) && !boost::trim_copy(value).empty()) {
@@ -39,15 +50,27 @@ std::optional<Login> login_for(const std::string& host, bool may_be_default) {
     } else if ((key == "machine" || key == "login" || key == "user" || key == "password" ||
                 key == "account") &&
                file >> std::quoted(value)) {
-      if (key == "machine") entry = !own && boost::iequals(value, host) ? &own.emplace() : nullptr;
-      if (entry != nullptr && (key == "login" || key == "user")) entry->user = value;
-      if (entry != nullptr && key == "password") entry->password = value;
-      // What follows may be the login of a host that is commented out.
-      if (entry != nullptr && !entry->user.empty() && !entry->password.empty()) entry = nullptr;
+      if (key == "machine") {
+        entry = nullptr;
+        if (!boost::iequals(value, host) || later.is_whole()) continue;
+        later = {};
+        entry = own ? &later : &own.emplace();
+      } else if (entry != nullptr && key != "account") {
+        std::optional<std::string>& slot = key == "password" ? entry->password : entry->user;
+        if (slot)
+          entry = nullptr;  // a second one is another host's
+        else
+          slot = value;
+      }
     }
   }
-  const std::optional<Login>& login = own ? own : by_default;
-  return login && !(login->user + login->password).empty() ? login : std::nullopt;
+  if (own && !own->is_whole() && later.is_whole()) own = later;
+  const Entry found = own.value_or(by_default.value_or(Entry{}));
+  Login login;
+  login.user = found.user.value_or("");
+  login.password = found.password.value_or("");
+  if (login.user.empty() && login.password.empty()) return std::nullopt;
+  return login;
 }
 
 }  // namespace tidewright::platform
