@@ -273,6 +273,7 @@ def switched_job(folder, name, recorded, **more):
 def footprint_of(job, *flags):
     """Over that of a weight of 1; or the refusal."""
     out = job.with_name("out.nc")
+    out.unlink(missing_ok=True)  # the pattern of the wind files would match it
     run = tidewright("reference", job, "--grid=near", "--as=footprint", "-o", out, *flags, expect=None)
     assert run.returncode in (0, 2), run.stderr
     return run.stderr if run.returncode else float(xr.load_dataset(out).footprint.sum()) / STILL_AIRS_FOOTPRINT
