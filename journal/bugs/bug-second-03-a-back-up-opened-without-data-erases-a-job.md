@@ -1,17 +1,14 @@
-# second-03: `move --backup` without `--data` erases a job that was deleted during the copying
+# second-03: `move --backup` without `--data` erased a job that was deleted during the copying
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/second-03-a-back-up-opened-without-data-erases-a-job.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_is_not_opened_without_its_folders`
 - Found by: an independent test (second)
 
-**How it showed.** `move --backup` without `--data` is accepted, and the nodes then erase a job that the back-up holds whole.
+**How it showed.** `move` exited 0, and the nodes erased the job's last two copies. The refusal of a folder on another mount advised such a move.
 
-Two of three folders are copied, the done job is deleted, and the third is copied. The copies are opened where they lie, as the
-refusal of folders on other mounts advises. In the control the job is deleted just after the third folder was copied.
+**Cause.** Without `--data`, `move` sees no folder, and so cannot take a deletion back.
 
-Promises: P186, P253 (a back-up holds every job that was done before it began, even one that is deleted later).
+**Fix.** `--backup` needs `--data`. The refusal of another mount says what to do with a back-up.
 
-**Cause.** move_cluster (src/deploy/move.cpp) reaches keep_done_jobs only with `--data`, and neither refuses nor warns without it.
-
-**Fix.** None yet. The plan is to refuse `--backup` without `--data`.
+**Cost.** `--backup` alone exits 2. The manual always had the copies put in one folder.

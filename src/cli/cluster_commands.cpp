@@ -242,7 +242,7 @@ void add_move(CLI::App& app, Action& action) {
       .add_option("--data", move->data, "If one folder holds all the data folders: deal them to that many")
       ->type_name("DIR");
   command.add_flag("--backup", move->is_backup,
-                   "The file and the folders are copies, whose cluster may still run");
+                   "The file and the folders are copies, whose cluster may still run. Needs --data");
   when_chosen(command, action, [move] { return deploy::move_cluster(*move); });
 }
 

@@ -189,6 +189,10 @@ Result<> move_cluster(const Move& move) {
   if (!move.data.empty() && (!fs::is_directory(move.data) || is_data_folder(move.data)))
     return bad_input("--data " + move.data.string() +
                      ": give the folder that holds all the nodes' data folders");
+  if (move.is_backup && move.data.empty())
+    return bad_input(
+        "--backup needs --data, or the nodes would erase a job that was deleted during the copying: put the "
+        "copies of the data folders in one folder, and give that");
   if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file, move.etcd_nodes));
 
   const fs::path file = fs::canonical(move.cluster_file);

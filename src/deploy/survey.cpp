@@ -102,7 +102,7 @@ Result<> check_one_mount(const fs::path& root, Paths staying, Paths leaving) {
     if (can_rename_between(folder, other)) return {};
     return bad_input(fmt::format(
         "{} cannot be emptied by renaming, since it is on another mount than {}: move without --data, and "
-        "start a node on each folder where it is",
+        "start a node on each folder where it is; or if this is a back-up, copy all its folders to one mount",
         folder.string(), other.string()));
   };
   for (const fs::path& folder : leaving) {

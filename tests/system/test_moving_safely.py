@@ -114,6 +114,13 @@ def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nod
     backup("status", earlier, expect=2)
 
 
+def test_a_backup_is_not_opened_without_its_folders(nodes):
+    backup = nodes().init()
+    before = backup.file.read_bytes()
+    assert "--backup needs --data" in backup.move("--backup", expect=2).stderr
+    assert backup.file.read_bytes() == before
+
+
 def test_a_move_does_without_a_paper_that_it_cannot_read_unless_it_is_the_only_one(tmp_path, nodes):
     def spoil(file):
         file.unlink()
