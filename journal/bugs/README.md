@@ -54,7 +54,7 @@ Worst class first. Each entry names its test in full.
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
-| [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erases a job that was deleted during the copying | lost data | `bugs/second-03-a-back-up-opened-without-data-erases-a-job.py` | open |
+| [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erased a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
@@ -378,8 +378,8 @@ Worst class first. Each entry names its test in full.
 | [store-09](bug-store-09-seeds-on-a-hung-disk-count.md) | seeds on a disk that hangs go on counting | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [store-10](bug-store-10-an-unreadable-disk-takes-copies.md) | a disk that failed every read took copies without end | wrong answer | `unit/store/doubt_test.cpp` | fixed |
 | [store-11](bug-store-11-healthy-while-a-cancelled-job-is-lost.md) | healthy while a cancelled job's results have no living copy (also ops-07) | wrong answer | `unit/control/safety_test.cpp` | fixed |
-| [third-01](bug-third-01-a-stale-nodata-makes-packed-winds-missing.md) | a stale `nodata` makes packed winds missing | wrong answer | `bugs/third-01-a-stale-nodata-makes-packed-winds-missing.py` | open |
-| [third-03](bug-third-03-bounds-in-their-own-units-are-misread.md) | bounds of time in their own units are misread | wrong answer | `bugs/third-03-bounds-in-their-own-units-are-misread.py` | open |
+| [third-01](bug-third-01-a-stale-nodata-makes-packed-winds-missing.md) | a stale `nodata` makes packed winds missing | wrong answer | `system/test_harmless_signs.py` | fixed |
+| [third-03](bug-third-03-bounds-in-their-own-units-are-misread.md) | bounds of time in their own units are misread | wrong answer | `system/test_harmless_signs.py` | fixed |
 | [third-04](bug-third-04-an-interpolated-marker-is-traced-as-wind.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `bugs/third-04-an-interpolated-marker-is-traced-as-wind.py` | open |
 | [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -451,7 +451,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
-| [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `bugs/third-05-netrc-gives-a-host-the-next-ones-password.py` | open |
+| [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -691,8 +691,8 @@ Worst class first. Each entry names its test in full.
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
 | [store-16](bug-store-16-no-spares-on-a-host-with-several-disks.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
-| [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `bugs/third-02-cams-own-history-files-are-refused.py` | open |
-| [third-06](bug-third-06-bystanders-make-sound-winds-refused.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `bugs/third-06-bystanders-make-sound-winds-refused.py` | open |
+| [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `system/test_harmless_signs.py` | fixed in part |
+| [third-06](bug-third-06-bystanders-make-sound-winds-refused.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `system/test_harmless_signs.py` | fixed |
 | [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-12](bug-user-12-files-that-only-one-reader-takes.md) | files that only one reader takes | other promise | `system/test_odd_arguments.py` | fixed |

@@ -21,7 +21,7 @@ class SeedFolder final : public control::SeedVault {
         return platform::write_private(path, {reinterpret_cast<const char*>(sealed.data()), sealed.size()});
       });
     };
-    thread().run(std::move(work), [kept, done = std::move(done)] { done(*kept); });
+    thread_->run(std::move(work), [kept, done = std::move(done)] { done(*kept); });
   }
 
   void fetch(JobId job, std::uint32_t piece, std::function<void(Bytes)> done) override {
@@ -30,7 +30,7 @@ class SeedFolder final : public control::SeedVault {
       const std::string sealed = platform::read_text(path).value_or("");
       append(*rows, stored::unwrap(std::as_bytes(std::span(sealed))).value_or(ByteView()));
     };
-    thread().run(std::move(work), [rows, done = std::move(done)] { done(std::move(*rows)); });
+    thread_->run(std::move(work), [rows, done = std::move(done)] { done(std::move(*rows)); });
   }
 
   // If this fails, the next coordinator tries again.
@@ -39,7 +39,7 @@ class SeedFolder final : public control::SeedVault {
       std::error_code ignored;
       for (const JobId job : jobs) fs::remove_all(folder / control::job_id_text(job), ignored);
     };
-    thread().run(std::move(work), [] {});
+    thread_->run(std::move(work), [] {});
   }
 
  private:
@@ -47,14 +47,9 @@ class SeedFolder final : public control::SeedVault {
     return folder_ / control::job_id_text(job) / std::to_string(piece);
   }
   // Only a node that comes to coordinate needs one.
-  platform::Background& thread() {
-    if (!thread_) thread_ = platform::make_background(loop_);
-    return *thread_;
-  }
-
   platform::EventLoop& loop_;
   const fs::path folder_;
-  std::unique_ptr<platform::Background> thread_;
+  std::unique_ptr<platform::Background> thread_ = platform::make_background(loop_);
 };
 
 }  // namespace

@@ -191,7 +191,7 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
     for path in chunks:
         path.rename(path.with_suffix(".away"))
     cluster.up()
-    until(lambda: "differ from those that were confirmed" in cluster.status(job_id)["reason"], "the repair is refused")
+    until(lambda: "has changed since" in cluster.status(job_id)["reason"], "the repair is refused")
     status = cluster.status(job_id)
     assert (status["state"], status["digest"]) == ("repairing", truth.digest)
     assert not list(cluster.folder.glob("nodes/*/data/*.chunks"))

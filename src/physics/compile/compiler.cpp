@@ -82,19 +82,19 @@ TIDEWRIGHT_VECTORISED double pow(double, double) noexcept asm("tidewright_vector
 constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos", "pow"};
 
 std::vector<std::string> compiling_options() {
-  std::vector<std::string> words = split(
-      "-std=c++20 -O2 " TIDEWRIGHT_SOUND_PASSES
-      " -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
-      // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
-      "-mstringop-strategy=libcall "
-      // So that a loop over a batch makes no calls.
-      "--param=max-inline-insns-single=400 --param=max-inline-insns-auto=80 "
-      // The same bits everywhere.
-      "-march=x86-64 -ffp-contract=off -fno-math-errno "
-      // A mistake must show itself as a fault, and not be optimised into something else.
-      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
-      "-fPIC -fvisibility=hidden -fno-gnu-unique",
-      " ");
+  std::vector<std::string> words =
+      split("-std=c++20 -O2 " TIDEWRIGHT_SOUND_PASSES
+            " -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+            // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
+            "-mstringop-strategy=libcall "
+            // So that a loop over a batch makes no calls.
+            "--param=max-inline-insns-single=400 --param=max-inline-insns-auto=80 "
+            // The same bits everywhere.
+            "-march=x86-64 -ffp-contract=off -fno-math-errno "
+            // A mistake must show itself as a fault, and not be optimised into something else.
+            "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
+            "-fPIC -fvisibility=hidden -fno-gnu-unique",
+            " ");
   // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
   // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
   for (const std::string& function : split(kit::inexact_functions, " ")) {

@@ -72,6 +72,7 @@ TEST_F(Export, ReplacesAnEarlierExportOnlyOnSuccess) {
   std::ofstream(folder / "a.zarr/time/999.0");
   EXPECT_FALSE(to("a.zarr", source_with([](auto& tracks) { tracks.pop_back(); })));
   EXPECT_TRUE(fs::exists(folder / "a.zarr/time/999.0"));
+  fs::last_write_time(folder / "a.zarr/time/999.0", fs::last_write_time(folder / "a.zarr/.zmetadata"));
   EXPECT_TRUE(to("a.zarr/"));
   EXPECT_FALSE(fs::exists(folder / "a.zarr/time/999.0"));
   EXPECT_EQ(entries(), 1);
