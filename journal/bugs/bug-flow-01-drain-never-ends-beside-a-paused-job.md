@@ -1,8 +1,8 @@
 # flow-01: `drain` never ends beside a paused job
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/flow-01-drain-never-ends-beside-a-paused-job.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.NorForAPausedJobThatFillsTheOtherNodes`
 - Found by: an independent test (flow)
 
 **How it showed.** `drain` never ends while a job with a large seed file is paused.
@@ -20,4 +20,6 @@ shard only once another has taken it, and Homes::reconcile (homes.cpp) skips the
 `!has_room`: the others each hold their 8 MiB of seeds, or 1,024 shards. In a paused job they never use those up.
 Control: --control has 20,000 seeds, and the drain ends after the minute for which a slow home is borne.
 
-**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
+**Fix.** A home that is draining, unfit or unable to store now gives up its shards though no other node has room. They wait at the coordinator, as a dead node's do. A draining node also ranks below an unfit one, so it is given no work when all the others lack the wind. See [the design](../why-a-job-cannot-advance.md).
+
+**Cost.** Those shards take a later turn. A job that only a draining node could step is `paused`.

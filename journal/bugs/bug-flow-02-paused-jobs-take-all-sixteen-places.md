@@ -1,8 +1,8 @@
 # flow-02: paused jobs take all sixteen places
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/flow-02-paused-jobs-take-all-sixteen-places.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.TrialsOfManyPausedJobsTakeNoPlace`
 - Found by: an independent test (flow)
 
 **How it showed.** Many jobs that are paused for a missing wind file keep a sound job of lower priority in the queue, for good.
@@ -18,4 +18,6 @@ for 15 s and then tried again in a full place, at its own priority, until a node
 From about 120 such jobs on, these tries fill all sixteen places all the time.
 Control: --control gives the 200 jobs one priority, so that they fill only eight places.
 
-**Fix.** None yet. The plan is to give the retries of paused jobs a small allowance of their own.
+**Fix.** A job that was set aside is tried in one of eight places for trials, the longest waiting first. It takes a full place only once it has got further than ever. It stays `paused` until it takes a step. See [the design](../why-a-job-cannot-advance.md).
+
+**Cost.** Nodes may have 32 open jobs at once, where they had 24.

@@ -1,8 +1,8 @@
 # flow-05: a node without workers deadlocks a large job
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.ANodeWithoutWorkersGivesUpShardsThatNoOtherHasRoomFor`
 - Found by: an independent test (flow)
 
 **How it showed.** One node that cannot keep a worker stops a large job for good, though the other nodes could trace it.
@@ -19,4 +19,6 @@ finishing shards. But Supervisor::leg_limits (supervisor.cpp) holds their partic
 any living home, and the unfit node's shards never leave leg 0.
 Control: --control has 20,000 seeds, and the same fault. --shards shows the same with no seed file, by over 1,024 shards a node.
 
-**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
+**Fix.** A home that is draining, unfit or unable to store now gives up its shards though no other node has room. They wait at the coordinator, as a dead node's do. See [the design](../why-a-job-cannot-advance.md).
+
+**Cost.** Those shards take a later turn, and load their wind again.

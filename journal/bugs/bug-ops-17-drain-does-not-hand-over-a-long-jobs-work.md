@@ -1,8 +1,8 @@
 # ops-17: `drain` does not hand over a long job's work
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.ADrainDoesNotWaitForALongLeg`
 - Found by: an independent test (ops)
 
 **How it showed.** A draining node does not hand over its work while a long job is young: `drain` waits until two legs of the whole job are stored.
@@ -18,4 +18,6 @@ Promise: P226 and operating.md ("A draining node hands over its work"); P228 nam
 "passing" slowness for leg_time_, and until two legs are stored Supervisor::place_homes sets that to the job's whole age, which
 grows as fast as the wait.
 
-**Fix.** None yet. The plan is to fix the deadline when the drain begins, as for stall-08.
+**Fix.** A draining home's shards move at once. The time for which a slow home is borne is now fixed when it turns slow.
+
+**Cost.** The leg in hand of those shards is stepped again. It was before too, only later.

@@ -1,8 +1,8 @@
 # stall-01: eight jobs that await a third copy block the queue
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py`, expected to fail
+- State: fixed
+- Test: `tests/unit/control/places_test.cpp`, `Places.JobsThatAwaitAThirdCopyTakeNoneAndEndWhenItCanBeMade`
 - Found by: an independent test (stall)
 
 **How it showed.** Eight jobs that wait for a third copy keep every other job queued for good, on idle nodes.
@@ -16,4 +16,6 @@ Promises: P25, P163 (none starves another), P15 (the others do not wait), P47 (t
 **Cause.** Coordinator::choose_traced frees a place only if Supervisor::hindrance() says so, but the state comes from
 Supervisor::reason_to_pause(), which knows more reasons. A job with nothing left to trace keeps its place.
 
-**Fix.** None yet. The plan is to give places only to jobs that have something to step.
+**Fix.** A job's state and its place now come from one `Blocker`. A job whose legs all have two copies leaves the nodes after about three seconds, whatever it still waits for: a third node, room for a third copy, or disks for its record. Its copies are made all the same. See [the design](../why-a-job-cannot-advance.md).
+
+**Cost.** If such a job then loses a leg, it waits for a place to trace that again.

@@ -1,8 +1,8 @@
 # stall-06: one node without the mesh pauses the job
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-06-one-node-without-the-mesh-pauses-the-job.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.NodesWithoutTheWindLeaveAJobToThoseThatHaveIt`
 - Found by: an independent test (stall)
 
 **How it showed.** One node of five that cannot see the wind files pauses every job on a curvilinear grid for good, though four can run it.
@@ -18,4 +18,6 @@ that cannot step a job leaves it to the others. P328 allows a pause for a missin
 keeps its shards and is sent particles. It reports `trouble`, which only sets the state (Supervisor::hindrance). Only `unfit`
 moves work away (Unfit::apply_to).
 
-**Fix.** None yet. The plan is to have a draining or unfit home release its shards without awaiting a taker.
+**Fix.** A node that cannot get the mesh or a brick now reports that it is unfit for the job, and passes its particles on. The job is `paused` only until another node advances it. Plain grids had the same fault when most nodes lacked the mount. See [the design](../why-a-job-cannot-advance.md).
+
+**Cost.** The job is `paused` for two or three seconds first. A report has two more bytes. If the wind is away for all, particles may move to idle nodes, until those have found that too.

@@ -1,8 +1,8 @@
 # stall-07: a pause of all nodes is charged to the job in hand
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-07-a-pause-is-charged-to-the-job-in-hand.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.APauseOfAllNodesIsChargedToNoJob`
 - Found by: an independent test (stall)
 
 **How it showed.** After all nodes were paused, a job that had a task in hand gets no more turns until another job has had as long as the pause.
@@ -16,4 +16,6 @@ Promises: P25, P163 (none starves another, a short job passes a long one), P180 
 **Cause.** Threads::step times a task by the raw clock, and Tracing::finish adds that to the job's `served`. Tracing::next_task
 bounds the lead of a job only when it is chosen, which the one that is hours ahead no longer is.
 
-**Fix.** None yet. The plan is to clamp each sample of a task's time.
+**Fix.** A task counts only for the time that its node was awake, by a `Watch` that is read at every beat. The same time feeds the costs of bricks. A dear task still counts in full, since the event loop runs beside it.
+
+**Cost.** A pause still counts for up to one second.

@@ -1,8 +1,8 @@
 # stall-08: `drain` waits for a job's second leg
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-08-drain-waits-for-a-jobs-second-leg.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/blocked_test.cpp`, `Blocked.ADrainDoesNotWaitForALongLeg`
 - Found by: an independent test (stall)
 
 **How it showed.** `drain` does not end while a running job has stored fewer than two legs, however long that is. Some jobs have only two.
@@ -16,4 +16,6 @@ Promise: P226 (a draining node hands over its work). P228 lists when `drain` wai
 **Cause.** Homes::needs_home bears a slow or draining home for `leg_time_`. Supervisor::place_homes estimates that as the job's
 running time over max(legs stored, 1), so the deadline moves on as fast as time does. A slow home is kept likewise.
 
-**Fix.** None yet. The plan is to fix the deadline when the drain begins.
+**Fix.** A draining home's shards move at once. The time for which a slow home is borne is now fixed when it turns slow.
+
+**Cost.** The leg in hand of those shards is stepped again. It was before too, only later.

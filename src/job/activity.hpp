@@ -58,12 +58,14 @@ inline void lower(std::map<std::uint32_t, std::uint32_t>& least, std::uint32_t m
   known = std::min(known, value);
 }
 
-// A node's tasks keep failing for a reason of its own, as when its workers are killed. Others may do better.
+// A node cannot step a job, as when its workers are killed or a mount is missing. Others may do better.
 struct Unfitness {
   std::string reason;
-  bool is_recent = true;  // or else it has had no task for a while, and may be well again
+  bool is_recent = true;     // or else it has had no task for a while, and may be well again
+  bool lacks_wind = false;   // and keeps trying to read it
+  bool can_be_home = false;  // since others can step its particles
 
-  void serialize(auto& archive) { archive(reason, is_recent); }
+  void serialize(auto& archive) { archive(reason, is_recent, lacks_wind, can_be_home); }
 };
 
 struct Activity {

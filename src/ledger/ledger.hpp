@@ -77,6 +77,7 @@ class Ledger {
   void chase(Survey survey, bool holds_released);
 
   std::vector<std::uint32_t> shards() const;
+  bool has_shards() const { return !shards_.empty(); }
   job::LegLimits leg_limits() const;
   bool lacks_room() const { return !waiting_.empty(); }
   // The shards that have not begun hold as many rows of the seed file as they should.

@@ -29,7 +29,9 @@ Node::Node(platform::Platform platform, Settings settings)
 
 Node::~Node() = default;
 
-std::unique_ptr<traversal::Task> Node::next_task() { return parts_->tracing.next_task(); }
+std::unique_ptr<traversal::Task> Node::next_task(std::span<const JobId> jobs_left_out) {
+  return parts_->tracing.next_task(jobs_left_out);
+}
 
 void Node::finish(std::unique_ptr<traversal::Task> task, platform::Duration took) {
   parts_->tracing.finish(std::move(task), took);

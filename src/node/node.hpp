@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "control/etcd_room.hpp"
@@ -47,7 +48,7 @@ class Node {
   ~Node();
 
   // Work for an idle stepping thread, or null. The caller bounds how many are out at once.
-  std::unique_ptr<traversal::Task> next_task();
+  std::unique_ptr<traversal::Task> next_task(std::span<const JobId> jobs_left_out = {});
   // Takes back a task that has run for `took`.
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
   // When there is no task: how long to let events gather before looking at them.

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr platform::Duration stand_by_period = 25ms;
+constexpr platform::Duration long_task = 200ms;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ void Threads::run(Node& node, std::size_t count) {
   threads.emplace_back([this] { step(); });
   for (std::size_t i = 1; i < count; ++i) threads.push_back(try_thread([this] { step(); }));
   stand_by();
+  spares_.clear();
 }
 
 bool Threads::await_loop(std::function<void()> request, const std::atomic<bool>& done) {
@@ -33,18 +35,79 @@ bool Threads::await_loop(std::function<void()> request, const std::atomic<bool>&
 
 void Threads::step() {
   Lock lock(mutex_);
-  while (TaskPointer task = await_task(lock)) {
-    lock.unlock();
-    const platform::Instant began = clock_.now();
-    const platform::Duration spent = processor_time();
-    task->run();
-    const platform::Duration took = clock_.now() - began;
-    task->processor_time = processor_time() - spent;
-    lock.lock();
-    finished_.emplace_back(std::move(task), took);
-    if (asleep_in_loop_) loop_.wake();
-  }
+  ++steppers_;
+  while (TaskPointer task = await_task(lock)) carry_out(lock, std::move(task));
   idle_.notify_all();
+}
+
+void Threads::carry_out(Lock& lock, TaskPointer task) {
+  const platform::Instant began = clock_.now();
+  const auto entry = in_hand_.insert(in_hand_.end(), {task->job, began});
+  lock.unlock();
+  const platform::Duration spent = processor_time();
+  task->run();
+  const platform::Duration took = clock_.now() - began;
+  task->processor_time = processor_time() - spent;
+  lock.lock();
+  in_hand_.erase(entry);
+  finished_.emplace_back(std::move(task), took);
+  if (asleep_in_loop_) loop_.wake();
+}
+
+void Threads::step_as_spare() {
+  Lock lock(mutex_);
+  while (true) {
+    spare_called_.wait(lock, [this] { return for_a_spare_ || loop_.stopped(); });
+    if (loop_.stopped()) return;
+    for (TaskPointer task = std::move(for_a_spare_); task;) {
+      ++busy_spares_;
+      carry_out(lock, std::exchange(task, nullptr));
+      --busy_spares_;
+      if (baton_taken_ || loop_.stopped() || !are_all_held()) break;
+      take_baton();
+      task = task_for_a_spare(lock);
+      give_up_baton();
+    }
+  }
+}
+
+bool Threads::are_all_held() const {
+  return !for_a_spare_ && !in_hand_.empty() && in_hand_.size() == steppers_ + busy_spares_ &&
+         clock_.now() - in_hand_.back().since >= long_task;
+}
+
+Threads::TaskPointer Threads::task_for_a_spare(Lock& lock) {
+  std::vector<JobId> holders;
+  holders.reserve(in_hand_.size());
+  for (const InHand& each : in_hand_) holders.push_back(each.job);
+  const auto ready = std::ranges::find_if(
+      ready_, [&](const TaskPointer& task) { return std::ranges::count(holders, task->job) == 0; });
+  TaskPointer task;
+  if (ready != ready_.end()) {
+    task = std::move(*ready);
+    ready_.erase(ready);
+    return task;
+  }
+  auto finished = std::exchange(finished_, {});
+  out_ -= finished.size();
+  lock.unlock();
+  for (auto& [done, took] : finished) node_->finish(std::move(done), took);
+  if (!finished.empty()) loop_.poll();
+  task = node_->next_task(holders);
+  lock.lock();
+  out_ += task ? 1 : 0;
+  return task;
+}
+
+void Threads::call_a_spare(TaskPointer task) {
+  if (!task) return;
+  if (busy_spares_ == spares_.size()) {
+    std::jthread spare = try_thread([this] { step_as_spare(); });
+    if (!spare.joinable()) return ready_.push_front(std::move(task));
+    spares_.push_back(std::move(spare));
+  }
+  for_a_spare_ = std::move(task);
+  spare_called_.notify_one();
 }
 
 Threads::TaskPointer Threads::await_task(Lock& lock) {
@@ -94,7 +157,7 @@ void Threads::serve(Lock& lock) {
 
 void Threads::make_ready(Lock& lock, std::size_t tasks) {
   for (std::size_t wanted = tasks - std::min(tasks, ready_.size());
-       wanted > 0 && out_ < 2 * count_ + count_ / 2; --wanted) {
+       wanted > 0 && out_ < 2 * count_ + count_ / 2 + busy_spares_; --wanted) {
     lock.unlock();
     TaskPointer task = node_->next_task();
     lock.lock();
@@ -157,8 +220,10 @@ void Threads::stand_by() {
     is_waited_for ? loop_.run_one() : void(loop_.poll());
     lock.lock();
     asleep_in_loop_ = false;
+    if (are_all_held()) call_a_spare(task_for_a_spare(lock));
     give_up_baton();
   }
+  spare_called_.notify_all();
   turned_.notify_all();
   idle_.notify_all();
 }

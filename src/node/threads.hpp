@@ -5,7 +5,9 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
+#include <thread>
 
 #include "node/node.hpp"
 #include "platform/real/event_loop.hpp"
@@ -17,7 +19,8 @@ class Threads {
   Threads(platform::EventLoop& loop, const platform::Clock& clock) : loop_(loop), clock_(clock) {}
 
   // Steps on `count` threads until the loop is stopped. The calling thread stands by, and runs the
-  // loop when all the others are in long tasks, so that slow physics does not silence the node.
+  // loop when all the others are in long tasks, so that slow physics does not silence the node. Meanwhile
+  // other jobs go on, on a spare thread. Each job holds at most one of those.
   void run(Node& node, std::size_t count);
   // A supply::AwaitLoop. While a task waits, the thread that stands by runs the loop whenever nobody else
   // does.
@@ -30,12 +33,23 @@ class Threads {
 
   using Lock = std::unique_lock<std::mutex>;
 
+  struct InHand {
+    JobId job;
+    platform::Instant since;
+  };
+
   void step();
+  void step_as_spare();
   // These are called with `lock` held, and let go of it while they work or wait.
   TaskPointer await_task(Lock& lock);
+  void carry_out(Lock& lock, TaskPointer task);
   // With the baton: takes back finished tasks, runs the loop, and makes a task ready for each thread.
   void serve(Lock& lock);
   void make_ready(Lock& lock, std::size_t tasks);
+  bool are_all_held() const;  // by long tasks
+  // With the baton, if they are: a task of a job that holds none of them, or null.
+  TaskPointer task_for_a_spare(Lock& lock);
+  void call_a_spare(TaskPointer task);
   void sleep(Lock& lock);
   void take_baton();
   void give_up_baton();
@@ -61,6 +75,12 @@ class Threads {
   std::condition_variable became_busy_;
   std::size_t waiting_ = 0;         // tasks, in await_loop
   std::condition_variable turned_;  // the loop has had a turn
+  std::list<InHand> in_hand_;       // the latest is last
+  std::size_t steppers_ = 0;        // the threads that could be had, without the spare ones
+  TaskPointer for_a_spare_;
+  std::condition_variable spare_called_;
+  std::size_t busy_spares_ = 0;
+  std::vector<std::jthread> spares_;  // they stay, since a worker ends with the thread that started it
 };
 
 }  // namespace tidewright::node

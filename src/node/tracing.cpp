@@ -16,6 +16,7 @@ constexpr Duration printed_news_time = 2s;  // long enough for several reports
 constexpr double turn_us_max = 1000;
 constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
 constexpr Duration look_again_max = 250ms;
+constexpr Duration pause_min = 1s;  // a node that is awake notes its lateness more often
 // Beyond the particle memory: for each job that finds it taken, and for particles that were on their way.
 constexpr std::size_t small_job_bytes = 4 * MiB, waiting_bytes_spare = 8 * MiB;
 
@@ -38,6 +39,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
                          settings.cache_disk_bytes > 0}),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
+  watch_.set_stride(pause_min);
   exchange_.subscribe(exchange::Topic::particles, particles_);
   exchange_.subscribe(exchange::Topic::results, results_);
   exchange_.subscribe(exchange::Topic::stealing, stealing_);
@@ -119,6 +121,7 @@ void Tracing::set_pace() {
 }
 
 void Tracing::note_lateness(Duration late, Duration strain) {
+  watch_.now();
   if (!restraint_.may_be_crowded()) strain = 0s;
   restraint_.note_lateness(late);
   if (std::exchange(strain_, strain) != strain) set_pace();
@@ -210,7 +213,7 @@ void Tracing::announce_load() {
   exchange_.set_load(load);
 }
 
-std::unique_ptr<traversal::Task> Tracing::next_task() {
+std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_left_out) {
   if (runs_.empty()) return nullptr;
   if (const Duration rest = restraint_.rest_left(platform_.clock.now()); rest > 0s) {
     look_again_->set(rest);
@@ -218,7 +221,8 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   }
   std::vector<Run*> order;
   for (auto& [id, run] : runs_)
-    if (run.traversal) order.push_back(&run);
+    if (run.traversal && std::ranges::count(jobs_left_out, id) == 0) order.push_back(&run);
+  if (order.empty() && !jobs_left_out.empty()) return nullptr;
   std::ranges::stable_sort(order, {}, &Run::served);
 
   const bool all_sweep = std::ranges::all_of(order, [](Run* run) { return sweeps(run->traversal.get()); });
@@ -240,6 +244,8 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   if (work) {
     availability_.note_tasks(tasks_out_, platform_.clock.now());
     ++tasks_out_;
+    work->job = work->kit->id;
+    work->given_at = watch_.now();
     return work;
   }
   for (Run* run : order)
@@ -263,6 +269,8 @@ Duration Tracing::look_again_after() const {
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   availability_.note_tasks(tasks_out_, platform_.clock.now());
   --tasks_out_;
+  // A pause of the node is neither the job's turn nor the cost of its steps.
+  took = std::min(took, watch_.now() - task->given_at);
   auto& work = dynamic_cast<traversal::Work&>(*task);
   // Every survey makes a task, even in a job that is paused.
   if (!work.sorting && !(work.posting && work.released.empty())) {

@@ -2,6 +2,7 @@
 // does not wait for a large one.
 #pragma once
 
+#include "control/pace.hpp"
 #include "control/tracer.hpp"
 #include "node/availability.hpp"
 #include "node/job_shares.hpp"
@@ -29,7 +30,7 @@ class Tracing final : public control::Tracer {
   void note_lateness(platform::Duration late, platform::Duration strain) override;
 
   // As in Node.
-  std::unique_ptr<traversal::Task> next_task();
+  std::unique_ptr<traversal::Task> next_task(std::span<const JobId> jobs_left_out);
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
   platform::Duration nap() const { return tasks_out_ == 0 ? nap_ : platform::Duration(0); }
   void account_for_loop(platform::Duration took) { in_loop_ += took; }
@@ -81,6 +82,7 @@ class Tracing final : public control::Tracer {
   std::size_t tasks_out_ = 0;
   double threads_per_core_ = 0;  // of all the nodes on this machine
   platform::Duration nap_{}, strain_{};
+  control::Watch watch_{platform_.clock};
   Restraint restraint_;
   Availability availability_{settings_.threads};
   std::unique_ptr<platform::Alarm> look_again_;

@@ -4,6 +4,7 @@
 
 #include "physics/builtin/builtin.hpp"
 #include "physics/seeds/seeding.hpp"
+#include "physics/visits/stint.hpp"
 #include "physics/worker/program.hpp"
 
 namespace tidewright::physics {
@@ -32,15 +33,18 @@ class LocalStepper final : public Stepper {
                                        Outlet& outlet) override {
     TW_TRY(runner_.construct());
     std::vector<Visited> visited;
+    Task turn = task;
+    Stint stint = Stint::of_task(task.visit_time_max);
     for (const Visit& visit : task.visits) {
       const std::span particles = room_in(particles_, visit.particles.size());
       const std::span destinations = room_in(destinations_, particles.size() / particle_bytes_);
       records_.clear();
       const Result<Visited> made =
-          visitor_->visit(task, visit, bricks, {particles.data(), destinations.data(), records_});
+          visitor_->visit(turn, visit, bricks, {particles.data(), destinations.data(), records_});
       TW_TRY(made);
       visited.push_back(*made);
       delivery_.make(particles, destinations, records_, outlet);
+      turn.is_overdue = stint.is_over();
     }
     return visited;
   }

@@ -50,6 +50,7 @@ struct Task {
   std::span<const Visit> visits;
   // Particles still in a visit after about this much time depart for the same brick.
   std::chrono::nanoseconds visit_time_max = std::chrono::nanoseconds::max();
+  bool is_overdue = false;  // so they do at once. A stepper sets this for the later visits of a long task.
 };
 
 struct Visited {

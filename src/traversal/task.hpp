@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/ids.hpp"
+
 namespace tidewright::traversal {
 
 class Task {
@@ -21,6 +23,8 @@ class Task {
   // Called once, off the event loop, beside other tasks. It waits for the event loop only for a brick.
   virtual Effort run() = 0;
 
+  JobId job = 0;
+  std::chrono::nanoseconds given_at{};  // by its node's watch
   // What its thread spent on it. The one who runs it may set this.
   std::optional<std::chrono::nanoseconds> processor_time;
 };

@@ -150,7 +150,9 @@ bool Traversal::may_release() const {
 }
 
 void Traversal::prepare(std::size_t particle_memory_bytes) {
-  if (failure_ || !supply_->has_grid()) return;
+  if (failure_) return;
+  if (supply_->trouble()) dispatcher_.pass_on(ledger_.has_shards());
+  if (!supply_->has_grid()) return dispatcher_.place();
   ledger_.admit(particle_memory_bytes);
   if (!released_.empty() && may_release()) dispatcher_.take_released(std::exchange(released_, {}));
   if (Bytes& copies = recounter_.released(); !copies.empty())
@@ -217,7 +219,7 @@ void Traversal::note_fitness(const std::optional<Error>& error) {
   if (!error || error->kind != Error::Kind::unavailable) return;
   if (fitness_.note_failure(error->message, around_.platform.clock.now()))
     log.warn("job {:016x}: this node cannot step it: {}", kit_->id, error->message);
-  if (fitness_.is_unfit()) dispatcher_.pass_on(!ledger_.shards().empty());
+  if (fitness_.is_unfit()) dispatcher_.pass_on(ledger_.has_shards());
 }
 
 // A slow seed takes turns with other jobs. The processor's time counts, so a crowded machine's turns are as
@@ -291,7 +293,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
     outbox_.note_source({from.member, visit.queue.window, from.is_copy});
 }
 
-// A task gives each of its particles one step at least, and steps are counted only when it ends.
+// A task may give each of its particles a step, and steps are counted only when it ends.
 bool Traversal::is_stepping() const {
   if (!kit_->job->physics.builtin.empty()) return false;
   double seconds_max = 0;
@@ -316,8 +318,15 @@ job::Activity Traversal::activity() const {
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();
-  activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
+  activity.trouble = failure_ ? failure_ : ledger_.failure();
   activity.unfit = fitness_.report(around_.platform.clock.now());
+  if (const std::optional<Error> lack = supply_->trouble(); lack && lack->kind == Error::Kind::unavailable) {
+    activity.unfit = {.reason = lack->message,
+                      .lacks_wind = true,
+                      .can_be_home = supply_->has_grid() && (steps_ > 0 || !ledger_.is_starting())};
+  } else if (!activity.trouble) {
+    activity.trouble = lack;
+  }
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
   recounter_.lower(pending);

@@ -18,6 +18,7 @@ struct NodeFacts {
   std::uint64_t deletions_noted = 0;  // as in its report
   Duration joined_at{};               // its process did; 0 if before this coordinator's time
   EtcdRoom etcd_room;
+  bool cannot_step = false;  // one job, in the census that Unfit makes for it
 };
 
 struct Census {

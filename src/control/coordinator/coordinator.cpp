@@ -1,15 +1,10 @@
 #include "control/coordinator/coordinator.hpp"
 
 #include "control/coordinator/disk_room.hpp"
+#include "control/coordinator/job_queue.hpp"
 
 namespace tidewright::control {
 namespace {
-
-// Each priority has its own queue. If that makes too many, the last job of the lowest goes back to wait.
-constexpr std::size_t traced_jobs_max = 8, traced_jobs_of_all_priorities_max = 16;
-// Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
-constexpr std::size_t hindered_jobs_max = 8;
-constexpr Duration set_aside_for = 15s;
 
 constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
@@ -320,35 +315,6 @@ void Coordinator::provide_for(Supervisor& job) {
                                  lost));
 }
 
-// Of the open jobs, or of the repairs. One that is under way goes on, since to stop it would lose its legs.
-// A failure ends an open job. A repair is set aside for it, and so begins afresh: the cause may be mended.
-std::set<JobId> Coordinator::choose_traced(bool open, const Census& census) {
-  std::set<std::tuple<std::int64_t, bool, Duration, std::uint64_t, JobId>> line;
-  for (const auto& [id, job] : supervisors_) {
-    if (job.is_open() != open || !job.can_be_traced()) continue;
-    line.emplace(-std::int64_t{job.outline().priority}, !job.is_traced(),
-                 job.is_traced() ? 0s : job.set_aside_at(), job.place(), id);
-  }
-  std::set<JobId> chosen;
-  std::map<std::int64_t, std::size_t> of_rank;
-  std::size_t hindered = 0;
-  for (const auto& [rank, waits, set_aside_at, place, id] : line) {
-    Supervisor& job = supervisors_.at(id);
-    if (waits && (of_rank[rank] >= traced_jobs_max || census.now - set_aside_at <= set_aside_for)) continue;
-    if (waits || !outlook_.trouble.empty() || !job.is_hindered(census)) {
-      if (chosen.size() - hindered >= traced_jobs_of_all_priorities_max) continue;
-      chosen.insert(id);
-      ++of_rank[rank];
-    } else if (hindered < hindered_jobs_max && (open || !job.was_given_up(census))) {
-      chosen.insert(id);
-      ++hindered;
-    } else {
-      job.set_aside(census);
-    }
-  }
-  return chosen;
-}
-
 OrdersByNode Coordinator::reconcile() {
   const Census census = nodes_->census();
   Supervisor::Leave leave{.informed = informed_,
@@ -368,8 +334,8 @@ OrdersByNode Coordinator::reconcile() {
   leave.repaired_at = repaired_at_;
 
   OrdersByNode orders;
-  std::set<JobId> traced = choose_traced(true, census);
-  traced.merge(choose_traced(false, census));
+  std::set<JobId> traced = choose_traced(supervisors_, true, census, outlook_.trouble);
+  traced.merge(choose_traced(supervisors_, false, census, outlook_.trouble));
   if (!outlook_.gathering) {
     seeds_.sweep(
         [this](JobId id) {

@@ -34,7 +34,6 @@ class Coordinator final : private Nodes::Listener {
   void follow_roster();
   void look_around();
   void take_stock();
-  std::set<JobId> choose_traced(bool open, const Census& census);
   void provide_for(Supervisor& job);
   OrdersByNode reconcile();
   bool have_all_arrived() const;

@@ -20,18 +20,21 @@ class Headway {
     noted_at_ = now;
     const std::array marks{signs.counts.steps, signs.counts.field_bytes_loaded,
                            signs.counts.source_bytes_read, signs.legs_stored};
+    has_advanced_ = signs.counts.steps > marks_.front() || signs.legs_stored > marks_.back();
     const bool has_moved = std::exchange(marks_, marks) != marks || !is_free_to_move;
     unchanged_for_ = has_moved ? 0s : unchanged_for_ + passed;
     still_for_ = has_moved || signs.is_stepping ? 0s : still_for_ + passed;
     run_for_ += passed;
   }
 
+  bool has_advanced() const { return has_advanced_; }        // by a step or a leg, between the last two notes
   Duration unchanged_for() const { return unchanged_for_; }  // as a user sees it
   Duration still_for() const { return still_for_; }          // nor has any node been stepping
   Duration run_for() const { return run_for_; }              // under this coordinator
 
  private:
   std::array<std::uint64_t, 4> marks_{};
+  bool has_advanced_ = false;
   std::optional<Duration> noted_at_;
   Duration unchanged_for_{}, still_for_{}, run_for_{};
 };

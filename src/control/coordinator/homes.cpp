@@ -184,10 +184,9 @@ bool Homes::is_tended(std::uint32_t index, const Census& census) const {
 
 bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
   const auto serves = [&](NodeId node) {
-    const bool passing =
-        shard.slow_since && census.now - *shard.slow_since < std::max(leg_time_, passing_slowness);
-    const bool borne =
-        (passing || census.now - shard.chosen_at < shard.slowness_borne) && !census.nodes[node].cannot_store;
+    const bool passing = shard.slow_until && census.now < *shard.slow_until;
+    const bool borne = (passing || census.now - shard.chosen_at < shard.slowness_borne) &&
+                       !census.nodes[node].cannot_store && census.view.stays(node);
     return anyone_present && !borne ? census.view.present(node) : census.view.alive(node);
   };
   if (std::ranges::any_of(shard.homes, serves)) return false;
@@ -197,6 +196,17 @@ bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_pre
   // However long that takes, the order is not lost until the node has answered a later pulse.
   return census.nodes[shard.chosen].as_of > shard.chosen_at &&
          census.now - shard.chosen_at > census.pace.patience();
+}
+
+// No other node can take the shard yet. A home that is leaving, or cannot go on, gives it up all the same, as
+// a dead one does: the others may get room only once it no longer holds them back.
+void Homes::release(std::uint32_t index, const Census& census, OrdersByNode& orders) const {
+  for (const NodeId home : shards_[index].homes) {
+    const NodeFacts& facts = census.nodes[home];
+    if (census.view.alive(home) && !census.view.present(home) &&
+        (!census.view.stays(home) || facts.cannot_store || facts.cannot_step))
+      orders[home].abandon.emplace_back(id_, index);
+  }
 }
 
 // Its own work may be what makes each of its homes seem slow, and every move loses the leg in hand.
@@ -360,11 +370,16 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const std::uint32_t end_leg = index < outline_.particle_shards() && !seen.afresh
                                       ? round_ends[outline_.member_of_shard(index)]
                                       : legs;
-    if (first_leg >= end_leg || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
+    if (first_leg >= end_leg) continue;
+    if (first_leg == 0 && waits[outline_.member_of_shard(index)]) {
+      release(index, census, orders);
+      continue;
+    }
     const bool slow = std::ranges::any_of(
         seen.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
-    if (slow != seen.slow_since.has_value())
-      shards_.edit(index).slow_since = slow ? std::optional(census.now) : std::nullopt;
+    if (slow != seen.slow_until.has_value())
+      shards_.edit(index).slow_until =
+          slow ? std::optional(census.now + std::max(leg_time_, passing_slowness)) : std::nullopt;
     const bool homeless = needs_home(seen, census, present > 0);
     std::uint32_t& foremost = foremost_legs_[outline_.member_of_shard(index)];
     const std::uint32_t stored = std::min(first_leg, catalog.cover(index).first_single);
@@ -379,11 +394,13 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       chooser->withdraw(seen.chosen, index);
       shards_.edit(index).ordered = false;
     }
-    if (chooser->are_all_stocked(index)) continue;
     // A member's sum shards can end only together, so none of them waits once one has a place.
-    const bool is_of_sums = index >= outline_.particle_shards();
-    if (!chooser->has_room(index) && !(is_of_sums && has_a_home_of_sums(outline_.member_of_shard(index)))) {
-      lacks_room_ |= homeless && !is_of_sums;
+    const bool is_of_sums = index >= outline_.particle_shards(),
+               are_stocked = chooser->are_all_stocked(index);
+    if (are_stocked ||
+        (!chooser->has_room(index) && !(is_of_sums && has_a_home_of_sums(outline_.member_of_shard(index))))) {
+      lacks_room_ |= homeless && !is_of_sums && !are_stocked;
+      if (homeless) release(index, census, orders);
       continue;
     }
     if (!homeless && !chooser->relieve(seen.homes.front(), index)) continue;

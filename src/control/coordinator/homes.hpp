@@ -29,8 +29,8 @@ class Homes {
   // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
   void start_afresh(std::uint32_t shard) { shards_.edit(shard).afresh = true; }
 
-  // A move loses the leg in hand, so a home is left alone until it has been slow for as long as a leg takes.
-  // Otherwise slowness that wanders from node to node would throw away every leg.
+  // A move loses the leg in hand, so a home is left alone until it has been slow for as long as a leg took
+  // by then. Otherwise slowness that wanders from node to node would throw away every leg.
   void set_leg_time(Duration leg_time) { leg_time_ = leg_time; }
   // The orders must leave in the next pulse. Returns the number of shards given a home.
   std::size_t reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
@@ -55,7 +55,7 @@ class Homes {
     Duration left_at{};                // when a home last left it
     std::optional<Duration> holed_at;  // since when it has lacked a leg behind later ones
     Duration recalled_at{};
-    std::optional<Duration> slow_since;  // since when it has had a slow home
+    std::optional<Duration> slow_until;  // if it has a slow home: until when that is taken to be passing
     bool afresh = false;
     std::optional<Duration>
         remade_since;           // when it was first ordered for a done job, if it still lacks a leg
@@ -65,6 +65,7 @@ class Homes {
 
   bool cluster_has_grown(std::size_t present, Duration now);
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
+  void release(std::uint32_t index, const Census& census, OrdersByNode& orders) const;
   static void bear_slowness_longer(Shard& shard, const Census& census);
   void abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
                            OrdersByNode& orders);

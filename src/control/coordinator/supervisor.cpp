@@ -226,7 +226,7 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
                            OrdersByNode& orders) {
   traced_ = leave.may_trace && can_be_traced();
-  if (traced_ || !wants_tracing()) set_aside_for_.clear();
+  if (catalog_.shortfall()[1] > 0) unstored_at_ = census.now;
   note_headway(census, leave);
   is_counted_ |= leave.informed && !leave.checking;
   is_beyond_repair_ = false;
@@ -237,7 +237,8 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
   } else if (recorded_.state != JobState::deleted) {
     mend_copies(census, leave, orders);
   }
-  if (recorded_.state != JobState::deleted && leave.informed && (traced_ || !leave.checking) && !differs_)
+  const bool is_urgent = traced_ || (is_open() && !needs_nodes(census));
+  if (recorded_.state != JobState::deleted && leave.informed && (is_urgent || !leave.checking) && !differs_)
     copies_.top_up(catalog_, census, orders);
 }
 
@@ -249,15 +250,8 @@ void Supervisor::mend_copies(const Census& census, const Leave& leave, OrdersByN
 }
 
 std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave) const {
-  if (!leave.trouble.empty()) return leave.trouble;
-  if (is_open() && census.ring.size() < catalog_.wanted() && catalog_.shortfall()[1] == 0)
-    return too_few_nodes_for(catalog_.wanted(), census.ring.size());
-  if (wants_tracing() && crashes_.verdict()) return *crashes_.verdict();
-  if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
-    return fmt::format("it was begun by Tidewright {}, and this is {}: submit it again", outline_.engine,
-                       TIDEWRIGHT_VERSION);
-  }
-  return set_aside_for_.empty() ? hindrance(census) : set_aside_for_;
+  const Blocker found = blocker(census, leave.trouble);
+  return found ? found.reason : set_aside_for_;
 }
 
 void Supervisor::place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders) {
@@ -295,11 +289,12 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
                                 OrdersByNode& orders) {
   reason_ = reason_to_pause(census, leave);
   state_ = reason_.empty() ? JobState::running : JobState::paused;
-  if (state_ == JobState::running && !traced_) {
+  const bool waits = !traced_ && needs_nodes(census);
+  if (state_ == JobState::running && waits) {
     state_ = JobState::queued;
     reason_ = "earlier jobs are being traced";
   }
-  if (!leave.informed || !traced_) return mend_copies(census, leave, orders);
+  if (!leave.informed || waits) return mend_copies(census, leave, orders);
   if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);

@@ -2,6 +2,7 @@
 // clients are told. It decides that a job has ended; the JobBook then makes that true.
 #pragma once
 
+#include "control/coordinator/blocker.hpp"
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
 #include "control/coordinator/forecast.hpp"
@@ -65,13 +66,16 @@ class Supervisor {
   bool wants_tracing() const { return is_open() || recomputing_; }
   // It wants that, and this version of the nodes can do it without crashing.
   bool can_be_traced() const;
-  // Some living node cannot go on with it for now.
-  bool is_hindered(const Census& census) const { return !hindrance(census).empty(); }
+  // It has something to step, or had a moment ago and is about to end.
+  bool needs_nodes(const Census& census) const;
+  Blocker blocker(const Census& census, const std::string& cluster_trouble) const;
   // Some living node has met a failure that it keeps for as long as the job is traced.
   bool was_given_up(const Census& census) const;
-  // It gives up its turn, and stays paused for the same reason until it has another.
-  void set_aside(const Census& census);
-  Duration set_aside_at() const { return set_aside_at_; }
+  // It gives up its turn, and stays paused for that reason until it moves in another.
+  void set_aside(const Census& census, std::string reason);
+  // When that was last done, unless it has since got further than ever.
+  std::optional<Duration> set_aside_at() const { return set_aside_at_; }
+  Duration traced_for(const Census& census) const { return census.now - untraced_at_; }
   bool is_traced() const { return traced_; }
   bool has_started(NodeId node) const { return nodes_.contains(node); }
   bool has_any_started() const { return !nodes_.empty(); }
@@ -112,7 +116,7 @@ class Supervisor {
   bool owes_limits(const membership::View& view) const;
   bool is_surveyed(const Census& census) const;
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
-  std::string hindrance(const Census& census) const;
+  void note_trial(const Census& census, double share_reached, bool has_moved);
   void note_headway(const Census& census, const Leave& leave);
   std::string reason_for_standstill(const Census& census) const;
   std::optional<std::string> reason_to_fail() const;
@@ -138,8 +142,11 @@ class Supervisor {
   Unfit unfit_;
   Headway headway_;
   Forecast forecast_;
-  Duration set_aside_at_{};
+  std::optional<Duration> set_aside_at_;
   std::string set_aside_for_;
+  Duration untraced_at_{}, unstored_at_{};  // when it was last so; the latter, if a leg lacked two copies
+  double share_reached_max_ = 0;
+  std::uint64_t legs_traced_max_ = 0;
   placement::Balancer balancer_;
   job::LegLimits limits_sent_;
   std::uint32_t survey_ = 0;

@@ -7,6 +7,8 @@ namespace tidewright::control {
 namespace {
 
 constexpr Duration standstill_told_after = 30s;
+constexpr Duration ending_awaited_for = 3s;     // of a job whose legs all have two copies
+constexpr Duration trouble_shows_within = 15s;  // of a job's start, even if a filesystem hangs
 
 // A member with no particles has got as far as it is stored.
 double share_reached(const job::Job& job, const Catalog& catalog, const job::Frontier& foremost) {
@@ -31,13 +33,29 @@ bool Supervisor::have_all_started(const membership::View& view) const {
   return true;
 }
 
-std::string Supervisor::hindrance(const Census& census) const {
-  if (!loss_.empty()) return loss_;
-  for (const auto& [id, node] : nodes_) {
-    if (!node.trouble || !census.view.alive(id)) continue;
-    return fmt::format("node {} ({}): {}", id, census.view.members[id].address, node.trouble->message);
+bool Supervisor::needs_nodes(const Census& census) const {
+  return catalog_.shortfall()[1] > 0 ||
+         (traced_ && census.now - unstored_at_ < ending_awaited_for + census.pace.patience());
+}
+
+Blocker Supervisor::blocker(const Census& census, const std::string& cluster_trouble) const {
+  using Kind = Blocker::Kind;
+  if (!cluster_trouble.empty()) return {Kind::cluster, cluster_trouble};
+  if (is_open() && census.ring.size() < catalog_.wanted() && catalog_.shortfall()[1] == 0)
+    return {Kind::copies, too_few_nodes_for(catalog_.wanted(), census.ring.size())};
+  if (wants_tracing() && crashes_.verdict()) return {Kind::engine, *crashes_.verdict()};
+  if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
+    return {Kind::engine, fmt::format("it was begun by Tidewright {}, and this is {}: submit it again",
+                                      outline_.engine, TIDEWRIGHT_VERSION)};
   }
-  return unfit_.is_every(census.view) ? unfit_.reason(census.view) : "";
+  if (!loss_.empty()) return {Kind::job, loss_};
+  for (const NodeId id : troubled_) {
+    const std::optional<Error>& trouble = nodes_.at(id).trouble;
+    if (!trouble || !census.view.alive(id)) continue;
+    return {Kind::job,
+            fmt::format("node {} ({}): {}", id, census.view.members[id].address, trouble->message)};
+  }
+  return unfit_.blocker(census.view);
 }
 
 bool Supervisor::was_given_up(const Census& census) const {
@@ -45,9 +63,21 @@ bool Supervisor::was_given_up(const Census& census) const {
       nodes_, [&](const auto& node) { return node.second.has_given_up && census.view.alive(node.first); });
 }
 
-void Supervisor::set_aside(const Census& census) {
+void Supervisor::set_aside(const Census& census, std::string reason) {
   set_aside_at_ = census.now;
-  set_aside_for_ = hindrance(census);
+  set_aside_for_ = std::move(reason);
+}
+
+// Each trial may step as far as the file that is missing, so steps alone do not earn a place.
+void Supervisor::note_trial(const Census& census, double share_reached, bool has_moved) {
+  if (!traced_) untraced_at_ = census.now;
+  const std::uint64_t legs = catalog_.totals().legs_traced;
+  const bool is_further = traced_ && (legs > legs_traced_max_ || share_reached > share_reached_max_);
+  legs_traced_max_ = traced_ ? std::max(legs, legs_traced_max_) : legs;
+  share_reached_max_ = wants_tracing() ? std::max(share_reached, share_reached_max_) : 0;
+  const bool is_over = !wants_tracing() || !needs_nodes(census);
+  if (is_over || (traced_ && has_moved) || traced_for(census) > trouble_shows_within) set_aside_for_.clear();
+  if (is_over || (is_further && set_aside_for_.empty())) set_aside_at_.reset();
 }
 
 void Supervisor::note_headway(const Census& census, const Leave& leave) {
@@ -57,11 +87,15 @@ void Supervisor::note_headway(const Census& census, const Leave& leave) {
     signs.is_stepping |= node.is_stepping && census.view.alive(id);
   }
   const bool is_running = traced_ && reason_to_pause(census, leave).empty();
-  headway_.note(signs, is_running, census.now);
+  const bool is_tried_elsewhere = traced_ && blocker(census, leave.trouble).kind == Blocker::Kind::some_nodes;
+  headway_.note(signs, is_running || is_tried_elsewhere, census.now);
+  unfit_.review(headway_.has_advanced(), census.now);
+  const double reached =
+      wants_tracing() ? share_reached(outline_, catalog_, occupancy(census.view).foremost()) : 0;
+  note_trial(census, reached, headway_.has_advanced());
   if (is_open() && leave.informed)
-    forecast_.note({signs.counts.steps, catalog_.totals().steps, steps_left_at_most(),
-                    share_reached(outline_, catalog_, occupancy(census.view).foremost())},
-                   is_running, census.now);
+    forecast_.note({signs.counts.steps, catalog_.totals().steps, steps_left_at_most(), reached}, is_running,
+                   census.now);
 }
 
 // A net under all the particular reasons. It names what the job seems to be waiting for.

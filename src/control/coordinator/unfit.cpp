@@ -6,9 +6,33 @@ namespace tidewright::control {
 
 using membership::Standing;
 
+namespace {
+
+constexpr Duration doubted_for = 2s;
+
+}  // namespace
+
 void Unfit::report(NodeId node, const std::optional<job::Unfitness>& unfitness) {
-  nodes_.erase(node);
-  if (unfitness) nodes_[node] = *unfitness;
+  const auto before = nodes_.extract(node);
+  const bool lacked_wind = before && before.mapped().lacks_wind,
+             lacks_wind = unfitness && unfitness->lacks_wind;
+  if (unfitness) (nodes_[node] = *unfitness).reason = abridged(unfitness->reason);
+  if (lacked_wind == lacks_wind) return;
+  same_since_.reset();
+  if (lacks_wind) {
+    doubted_.insert(node);
+    others_have_wind_ = false;
+    return;
+  }
+  doubted_.erase(node);
+  for (const auto& [id, other] : nodes_)
+    if (other.lacks_wind && !others_have_wind_) doubted_.insert(id);
+}
+
+void Unfit::review(bool has_job_advanced, Duration now) {
+  others_have_wind_ |= has_job_advanced && doubted_.empty();
+  same_since_ = same_since_.value_or(now);
+  if (now - *same_since_ >= doubted_for) doubted_.clear();
 }
 
 std::string Unfit::reason(const membership::View& view) const {
@@ -19,19 +43,37 @@ std::string Unfit::reason(const membership::View& view) const {
   return "";
 }
 
-bool Unfit::is_every(const membership::View& view) const {
-  for (NodeId id = 0; id < view.members.size(); ++id)
-    if (view.alive(id) && !nodes_.contains(id)) return false;
-  return true;
+bool Unfit::is_any(const membership::View& view) const {
+  return std::ranges::any_of(
+      nodes_, [&](const auto& node) { return view.alive(node.first) && is_left_out(node.first); });
+}
+
+Blocker Unfit::blocker(const membership::View& view) const {
+  const std::string any = reason(view);
+  if (any.empty()) return {};
+  bool is_every = true;
+  for (NodeId id = 0; id < view.members.size() && is_every; ++id)
+    is_every = !view.stays(id) || nodes_.contains(id);
+  if (!is_every && others_have_wind_) return {};
+  for (const auto& [id, unfitness] : nodes_) {
+    if (!view.alive(id) || !unfitness.lacks_wind) continue;
+    return {is_every ? Blocker::Kind::job : Blocker::Kind::some_nodes,
+            fmt::format("node {} ({}): {}", id, view.members[id].address, unfitness.reason)};
+  }
+  return is_every ? Blocker{Blocker::Kind::job, any} : Blocker();
 }
 
 Census Unfit::apply_to(const Census& census) {
-  if (!is_any(census.view)) return census;
+  const auto& members = census.view.members;
+  const bool drains_among_slow =
+      std::ranges::find(members, Standing::present, &membership::Member::standing) == members.end() &&
+      std::ranges::count(members, membership::Service::draining, &membership::Member::service) > 0;
+  if (!is_any(census.view) && !drains_among_slow) return census;
   // Only the living nodes of the best rank are present.
   const auto rank_of = [&](NodeId id) {
-    const auto unfit = nodes_.find(id);
-    if (unfit != nodes_.end()) return unfit->second.is_recent ? 0 : 1;
-    return census.view.present(id) ? 3 : 2;
+    if (!census.view.stays(id)) return 0;
+    if (is_left_out(id)) return nodes_.at(id).is_recent ? 1 : 2;
+    return census.view.present(id) ? 4 : 3;
   };
   view_ = census.view;
   facts_ = census.nodes;
@@ -41,7 +83,9 @@ Census Unfit::apply_to(const Census& census) {
   for (NodeId id = 0; id < view_.members.size(); ++id) {
     if (!view_.alive(id)) continue;
     view_.members[id].standing = rank_of(id) == best ? Standing::present : Standing::slow;
-    facts_[id].cannot_store |= nodes_.contains(id);  // so that its shards do not wait for this to pass
+    if (!is_left_out(id)) continue;
+    facts_[id].cannot_step = true;
+    facts_[id].cannot_store |= !nodes_.at(id).can_be_home;  // so that its shards do not wait for this to pass
   }
   return {view_, facts_, census.ring, census.now, census.pace};
 }

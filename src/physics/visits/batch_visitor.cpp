@@ -106,7 +106,7 @@ class BatchVisitor final : public Visitor {
     records_.begin(outcomes.records);
     const Result<std::uint64_t> steps =
         runner_.focus_on(bricks, task.member, visit.brick, stage_.windows.snapshots(visit.window))
-            .and_then([&] { return step_until_empty(Stint(task.visit_time_max)); });
+            .and_then([&] { return step_until_empty(task); });
     runner_.let_go();
     TW_TRY(steps);
     grids_.take(outcomes.records.sums);
@@ -144,12 +144,14 @@ class BatchVisitor final : public Visitor {
   static constexpr int boarding_min = 12;
   static constexpr Step never = ~Step{0};
 
-  Result<std::uint64_t> step_until_empty(Stint stint) {
+  Result<std::uint64_t> step_until_empty(const Task& task) {
+    Stint stint(task.visit_time_max, job_.physics.builtin.empty());
     interior_ = stage_.edges.interior(visit_.brick);
     vicinity_.is_known = false;
     if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, leeway_);
     const auto [low, high] = visit_.may_linger ? vicinity_.interior : interior_;
     waiting_ = line_up_.of(visit_.particles, interior_);
+    if (task.is_overdue) put_off_those_waiting();
     runner_.expect(waiting_.size());
 
     bunch_.size = 0;

@@ -15,6 +15,7 @@
 #include "physics/calls/float_mode.hpp"
 #include "physics/compile/sharing.hpp"
 #include "physics/seeds/seeding.hpp"
+#include "physics/visits/stint.hpp"
 #include "physics/visits/visitor.hpp"
 #include "physics/worker/confinement.hpp"
 #include "physics/worker/protocol.hpp"
@@ -189,7 +190,8 @@ class Server {
         loans.add({advance.member, stage_.windows.snapshots(visit.window)[s], visit.brick}, visit.bricks[s]);
     }
     runner_.take(advance.precautions);
-    const Task task{advance.member, {}, std::chrono::nanoseconds(advance.visit_ns_max)};
+    Task task{advance.member, {}, std::chrono::nanoseconds(advance.visit_ns_max)};
+    Stint stint = Stint::of_task(task.visit_time_max);
     Done done;
     const auto began = processor_time();
     records_.clear();
@@ -202,6 +204,7 @@ class Server {
       TW_TRY(visited);
       done.visited.push_back(*visited);
       outcomes.first += visit.particles;
+      task.is_overdue = stint.is_over();
     }
     if (!done.visited.empty()) done.visited.back().worker_ns = (processor_time() - began).count();
     done.sums = hand_over_sums();

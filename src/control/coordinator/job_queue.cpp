@@ -1,0 +1,83 @@
+#include "control/coordinator/job_queue.hpp"
+
+namespace tidewright::control {
+namespace {
+
+// Each priority has its own queue. If that makes too many, the last job of the lowest goes back to wait.
+constexpr std::size_t traced_jobs_max = 8, traced_jobs_of_all_priorities_max = 16;
+// Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
+constexpr std::size_t blocked_jobs_max = 8, trials_max = 8;
+constexpr Duration set_aside_for = 15s;
+constexpr Duration trial_elsewhere_max = 30s;
+
+class Places {
+ public:
+  // For one more of that priority, beside `trials` that may come to need one.
+  bool has_free(std::int32_t priority, std::size_t trials = 0) const {
+    const auto not_lower =
+        static_cast<std::size_t>(std::distance(taken_.lower_bound(priority), taken_.end()));
+    return taken_.count(priority) + trials < traced_jobs_max && not_lower < traced_jobs_of_all_priorities_max;
+  }
+  bool is_full() const { return taken_.size() >= traced_jobs_of_all_priorities_max; }
+  void take(std::int32_t priority) { taken_.insert(priority); }
+
+ private:
+  std::multiset<std::int32_t> taken_;
+};
+
+// A job that was set aside takes no place until it has got further than before, so its trials stop no other.
+// Whichever has waited longest is tried first, whatever its priority.
+void add_trials(std::vector<const Supervisor*> jobs, const Places& places, std::set<JobId>& chosen) {
+  std::ranges::stable_sort(
+      jobs, {}, [](const Supervisor* job) { return std::pair(!job->is_traced(), job->set_aside_at()); });
+  std::multiset<std::int32_t> trials;
+  for (const Supervisor* job : jobs) {
+    const std::int32_t priority = job->outline().priority;
+    if (trials.size() >= trials_max || !places.has_free(priority, trials.count(priority))) continue;
+    trials.insert(priority);
+    chosen.insert(job->id());
+  }
+}
+
+}  // namespace
+
+// One that is under way goes on, since to stop it would lose its legs. A failure ends an open job. A repair
+// is set aside for it, and so begins afresh: the cause may be mended.
+std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census,
+                              const std::string& trouble) {
+  std::set<std::tuple<std::int64_t, bool, std::uint64_t, JobId>> line;
+  for (const auto& [id, job] : jobs) {
+    if (job.is_open() == open && job.can_be_traced() && job.needs_nodes(census))
+      line.emplace(-std::int64_t{job.outline().priority}, !job.is_traced(), job.place(), id);
+  }
+  std::set<JobId> chosen;
+  Places places;
+  std::vector<const Supervisor*> to_try;
+  std::size_t blocked = 0;
+  for (const auto& [rank, waits, place, id] : line) {
+    using enum Blocker::Kind;
+    Supervisor& next = jobs.at(id);
+    const std::int32_t priority = next.outline().priority;
+    const Blocker blocker = waits ? Blocker() : next.blocker(census, trouble);
+    if (blocker.kind == job || blocker.kind == some_nodes) {
+      if (blocked < blocked_jobs_max && (open || !next.was_given_up(census))) {
+        chosen.insert(id);
+        ++blocked;
+      } else if (blocker.kind == some_nodes && next.set_aside_at() &&
+                 next.traced_for(census) < trial_elsewhere_max) {
+        to_try.push_back(&next);
+      } else {
+        next.set_aside(census, blocker.reason);
+      }
+    } else if (const std::optional<Duration> since = next.set_aside_at()) {
+      if (!waits || census.now - *since > set_aside_for) to_try.push_back(&next);
+    } else if (waits ? places.has_free(priority) : !places.is_full()) {
+      chosen.insert(id);
+      places.take(priority);
+    }
+  }
+  add_trials(std::move(to_try), places, chosen);
+  return chosen;
+}
+
+}  // namespace tidewright::control

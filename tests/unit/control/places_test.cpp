@@ -1,0 +1,36 @@
+// A job that has nothing to step takes no place from one that has.
+#include "unit/control/cluster.hpp"
+
+namespace tidewright::control {
+namespace {
+
+void submit(Cluster& cluster, JobId id, std::uint32_t legs, std::int32_t priority, std::uint32_t copies = 2) {
+  job::Job job = Cluster::make_job(1, legs);
+  job.priority = priority;
+  job.copies = copies;
+  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Submit{id, job})));
+}
+
+TEST(Places, JobsThatAwaitAThirdCopyTakeNoneAndEndWhenItCanBeMade) {
+  Cluster cluster(3);
+  for (JobId id = 1; id <= 20; ++id) submit(cluster, id, 20, 0, 3);
+  const NodeId lost = cluster.other(0);
+  cluster.nodes[lost].machine->kill();
+  cluster.world.run_for(2s);
+  submit(cluster, 100, 2, 0);
+  ASSERT_TRUE(cluster.await(100, JobState::done, 60s));
+  cluster.world.run_for(20s);
+  EXPECT_TRUE(cluster.nodes[cluster.view().coordinator].tracer->activities().empty());
+  for (JobId id = 1; id <= 20; ++id) {
+    EXPECT_EQ(cluster.status(id).state, JobState::paused) << id;
+    EXPECT_EQ(cluster.status(id).share_done, 1) << id;
+  }
+  cluster.start(lost);
+  for (JobId id = 1; id <= 20; ++id) {
+    ASSERT_TRUE(cluster.await(id, JobState::done, 30s)) << id;
+    EXPECT_EQ(cluster.least_copies(id, 1, 20), 3);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::control
