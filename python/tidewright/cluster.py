@@ -222,6 +222,7 @@ class Job:
         molar_mass: float | None = None,
         member: int | None = None,
         weight_is: str | None = None,
+        class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
     ) -> xr.Dataset:
         """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint.
@@ -229,6 +230,7 @@ class Job:
         With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
         """
         options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
+        options["class_is"] = class_is
         return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
 
     def export_grid(
@@ -240,10 +242,11 @@ class Job:
         molar_mass: float | None = None,
         member: int | None = None,
         weight_is: str | None = None,
+        class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
     ) -> Path:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
-        options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is)
+        options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
         with tempfile.TemporaryDirectory() as folder:
             if from_records is not None:
                 keys = changed(from_records, {"name": name})

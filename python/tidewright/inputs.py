@@ -1,25 +1,77 @@
-"""Keeps an output off the files behind a job's Datasets. The program sees only copies of those, and guards the rest."""
+"""Keeps an output off the files behind a job's arrays. The program sees only copies of those, and guards the rest."""
 
+import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
 
+import numpy as np
 import xarray as xr
 
-from .command import BadInput, StrPath
+from .command import BadInput
+from .netcdf import open_raw
+from .origins import unreadable_ignored
+
+_DEPTH_MAX = 5  # as deep as a release's region lies in a job
 
 
-def _sources_of(given: object) -> Iterator[str]:
-    if isinstance(given, list | tuple):
-        for each in given:
-            yield from _sources_of(each)
-    elif isinstance(given, xr.Dataset):
-        encodings = [given.encoding, *(each.encoding for each in given.variables.values())]
-        yield from (str(each["source"]) for each in encodings if "source" in each)
+def arrays_in(given: object, depth: int = _DEPTH_MAX) -> Iterator[Any]:
+    """Whatever may have been read from a file: Datasets, tables and arrays."""
+    if isinstance(given, xr.Dataset) or hasattr(type(given), "shape") and not isinstance(given, np.generic):
+        yield given
+    elif depth and isinstance(given, dict | list | tuple):
+        for each in given.values() if isinstance(given, Mapping) else given:
+            if not isinstance(each, float | int | str):
+                yield from arrays_in(each, depth - 1)
 
 
-def refuse_to_overwrite(out: StrPath | None, *inputs: object) -> None:
-    if out is None or not os.path.exists(out):
+def _named_sources(array: Any) -> list[Any]:
+    if isinstance(array, xr.Dataset | xr.DataArray):
+        parts = array.variables if isinstance(array, xr.Dataset) else array.coords
+        return [each.encoding.get("source") for each in (array, *parts.values())]
+    return [array.encoding.get("source")] if isinstance(array, xr.Variable) else []
+
+
+def sources_of(arrays: list[Any]) -> list[str]:
+    """The files that they remember. xarray forgets them in arithmetic, and all but the first in a join."""
+    found = {os.path.abspath(str(each)) for array in arrays for each in _named_sources(array) if each}
+    return sorted(filter(os.path.exists, found))
+
+
+def note_sources(table: dict[str, Any], arrays: list[Any]) -> None:
+    """So that no later export of the job replaces them either."""
+    for source in sources_of(arrays):
+        with contextlib.suppress(UnicodeEncodeError):  # a job cannot hold that name
+            table["inputs"] = [*table.get("inputs", []), source.encode().decode()]
+
+
+def _has_ends_of(array: Any, export: xr.Dataset) -> bool:
+    """Whether some of its trajectories end where one of the export's does, and none of those begins."""
+    name = "lon" if "lon" in export else "x"
+    ours = array.get(name) if isinstance(array, xr.Dataset) else array
+    if not isinstance(ours, xr.DataArray) or ours.name != name or "trajectory" not in ours.dims:
+        return False
+    if name not in export or export[name].dims != ("trajectory", "obs") or 0 in (export[name].size, ours.size):
+        return False
+    first, last = export[name].isel(obs=[0, -1]).values.T
+    return bool(np.isin(ours.isel(obs=-1, missing_dims="ignore"), np.setdiff1d(last, first)).any())
+
+
+def refuse_to_overwrite(out: Path, arrays: list[Any]) -> None:
+    if not arrays or not out.exists():
         return
-    for source in _sources_of(inputs):
-        if os.path.exists(source) and os.path.samefile(source, out):
+    for source in sources_of(arrays):
+        if out.samefile(source):
             raise BadInput(f"out: that would overwrite the job's own input {source}; choose another name")
+    may_be_input = False
+    with unreadable_ignored(), open_raw(out) as file:
+        is_export = file.attrs.keys() & {"tidewright_start", "tidewright_grid"}
+        may_be_input = any(_has_ends_of(each, file) for each in arrays) if is_export else bool(file.variables)
+        # A part of a result that xarray has saved as seeds still has the result's attributes.
+        may_be_input |= "trajectory" in file.dims and "obs" not in file.dims
+    if may_be_input:
+        raise BadInput(
+            f"out: {out} holds data that may be the job's own input, since arrays do not always remember their "
+            "files; remove it, or choose another name"
+        )

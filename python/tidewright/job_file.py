@@ -15,6 +15,7 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
+from .inputs import arrays_in, note_sources
 from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.physics import physics as physics_of
@@ -53,6 +54,7 @@ def job_file(
         return
 
     table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
+    note_sources(table, list(arrays_in([job, changes, seeds, release])))
     home = Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent
     with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
         physics = take_physics(table)

@@ -32,6 +32,7 @@ def open_tied(path: StrPath) -> xr.Dataset:
     stamps = {each.name: _stamp(each) for each in path.iterdir()}
     raw = open_raw(path)
     for name, variable in raw.variables.items():
+        variable.encoding["source"] = str(path)
         if name not in raw.indexes:
             chunks = _SameChunks(path / str(name), stamps[str(name)], variable.copy(deep=False), raw.attrs)
             lazy: Any = indexing.LazilyIndexedArray(chunks)

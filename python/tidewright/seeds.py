@@ -48,11 +48,20 @@ class SeedTable(Columns):
             for (ours, (_, values)), heading in zip(given.items(), self.headings)
             if ours != "time" and (attributes := attributes_of(values)) and columns[ours].any()
         }
+        # pandas gives each column the attributes of its table, which may speak of any.
+        shared = [each.attrs.get("units") for _, each in given.values() if isinstance(each, pd.Series)]
+        for (_, values), heading in zip(given.values(), self.headings):
+            units = values.attrs.get("units") if isinstance(values, pd.Series) else None
+            if "units" in self.attributes.get(heading, {}) and not isinstance(units, Mapping | None):
+                if list(map(str, shared)).count(str(units)) > 1:
+                    self.attributes[heading]["table_units"] = self.attributes[heading].pop("units")
 
 
 def attributes_of(values: Any) -> dict[str, str]:
     """The units and direction that xarray, pandas, netCDF4, pint or astropy keep with an array."""
     found = dict(getattr(values, "attrs", {}))
+    if isinstance(values, pd.Series):  # it has its table's, which may be by column
+        found = {key: each.get(values.name) if isinstance(each, Mapping) else each for key, each in found.items()}
     holder = values.data if isinstance(values, xr.DataArray) else values
     if not isinstance(holder, pd.Series | pd.DataFrame):
         for key, theirs in (("units", "unit"), ("units", "units"), ("positive", "positive")):
@@ -119,6 +128,11 @@ def with_pythons_remedies(message: str, argument: str) -> str:
     if "For the one that does" in message:
         message = message.replace("add under [particles]", "drop the other, or give the columns as arguments, as in")
         return re.sub(r"columns\.(\w+) = (.*)", lambda m: f"{argument if m[1] == 'time' else m[1]}=seeds[{m[2]}]", message)
+    message = re.sub(
+        r"(?<=no time of day,) add under \[particles\]\n  columns\.time = (.*)",
+        lambda m: f" give the times apart, as in\n  {argument}=seeds.pop({m[1]})",
+        message,
+    )
     message = re.sub(r"(?<=If these values are that already,) add under \[particles\]\n.*", " call them z", message)
     message = re.sub(r"(?<=at the start,) add under \[particles\]\n  release ?= ?", " give\n  release=", message)
     return re.sub(
@@ -332,7 +346,8 @@ def _checked(name: str, given: Any, meaning: str) -> Any:
         numbers = values if values.dtype.kind in "biu" else values.astype(np.float64)
     except (TypeError, ValueError, OverflowError):
         raise BadInput(f"seeds: `{name}` must hold plain numbers, and holds {values.dtype}") from None
-    if meaning in ("x", "y", "z") and not np.isfinite(numbers).all():
+    may_lack = meaning == "z" and name != "z"  # on a single level, which the program knows of
+    if meaning in ("x", "y", "z") and not may_lack and not np.isfinite(numbers).all():
         raise BadInput(f"seeds: `{name}` is not finite for seed {np.argmin(np.isfinite(numbers))}; remove that seed")
     if meaning not in ("x", "y", "z") and numbers.dtype.kind == "f" and (np.abs(numbers) >= 2**53).any():
         texts = [str(each) for each in np.asarray(given, object).flat]

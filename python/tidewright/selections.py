@@ -61,9 +61,9 @@ def _are_whole(numbers: Array) -> bool:
     return bool(numbers.ndim == 1 and numbers.dtype.kind in "iuf" and np.all(numbers == np.floor(numbers)))
 
 
-def _labels_of(mask: Any, name: str) -> Array | None:
-    """The numbers of the trajectories or members that a mask's truths belong to, if it says."""
-    ours = ("member", "ensemble_member") if name == "member" else ("trajectory",)
+def _labels_of(mask: Any, name: str, end: int) -> Array | None:
+    """The numbers of the trajectories or members that a mask's truths belong to, or None if they go by position."""
+    ours = ("ensemble_member", "member") if name == "member" else ("trajectory",)
     if isinstance(mask, pd.Series):
         along, labels = mask.index.name, {level: mask.index.get_level_values(level) for level in mask.index.names}
     elif hasattr(mask, "coords"):
@@ -72,18 +72,39 @@ def _labels_of(mask: Any, name: str) -> Array | None:
         return None
     if along in {"trajectory", "member", "ensemble_member", "obs"}.difference(ours):
         raise BadInput(f"{name}: the mask lies along `{along}`; give one along `{ours[0]}`, or the numbers")
-    for key in ours:
-        if key in labels:
-            return np.asarray(labels[key])
-    if (index := np.asarray(labels.get(along, []))).dtype.kind in "iu" and np.any(index[1:] < index[:-1]):
-        raise BadInput(f"{name}: the mask's labels are out of order; name them `{ours[0]}`, or give its .values")
+    # Only a result's own coordinate has the job's numbers. A wind labels its members as it likes, even by that name.
+    own = np.asarray(labels.get(ours[0], []))
+    if ours[0] in labels and (name != "member" or len(own) != end or np.isin(own, np.arange(end)).all()):
+        return own
+    index = np.asarray(labels.get(along, labels.get(ours[-1], own)))
+    if len(index) != end or _is_in_order(index):
+        return None
+    if name == "member" or index.dtype.kind in "iu" and np.array_equal(np.sort(index), np.arange(end)):
+        raise BadInput(
+            f"{name}: the mask's labels are out of order. If it was reordered, put it back, as with .sort_index() or "
+            f".sortby(). Only if the job's {'members' if name == 'member' else 'seeds'} were given in this very order, "
+            "give np.asarray(mask)"
+        )
     return None
+
+
+def _is_in_order(labels: Array) -> bool:
+    """Names are compared by their numbers, among those that are otherwise alike, as r2 and r10 are."""
+    if labels.dtype.kind not in "OUST":
+        return bool(np.all(labels[1:] >= labels[:-1]))
+    last: dict[str, list[int]] = {}
+    for label in map(str, labels):
+        stem, numbers = re.sub(r"\d+", "", label), [int(each) for each in re.findall(r"\d+", label)]
+        if numbers < last.get(stem, []):
+            return list(map(str, labels)) == sorted(map(str, labels))
+        last[stem] = numbers
+    return True
 
 
 def _checked(name: str, given: int | Iterable[int], end: int) -> Array:
     numbers = _as_array(given := bare(given))
     if numbers.dtype == bool and numbers.ndim == 1 and isinstance(given, Iterable):
-        if (labels := _labels_of(given, name)) is not None:
+        if (labels := _labels_of(given, name, end)) is not None:
             numbers = np.unique(labels[numbers])
             if len(numbers) == 0:
                 return numbers.astype(np.int64)

@@ -19,7 +19,7 @@ from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import LargeInteger, load_dataset, open_dataset, write_last_records
 from .fields import field_section, holds_datasets
 from .headers import field_keys
-from .inputs import refuse_to_overwrite
+from .inputs import arrays_in, note_sources, refuse_to_overwrite
 from .job_file import changed, in_own_words, starting_values, take_physics, write_job
 from .language.edits import refuse_edited_modules
 from .language.loading import load, python_file
@@ -69,6 +69,7 @@ def trace(
     seeds     a DataFrame, a dict of arrays, or rows of x, y, z. Or give lon=, lat=, z=, time= and the physics'
               keywords as arguments; or count= and region=
     """
+    arrays = list(arrays_in([field, seeds, more, releases, continue_from, grid, parameters, changes]))
     # Changes to the physics and the field come first, since those are compiled and written before the job is.
     early = {key: value for key, value in (changes or {}).items() if _comes_first(key)}
     changes = {key: value for key, value in (changes or {}).items() if key not in early}
@@ -101,7 +102,10 @@ def trace(
     if cluster and holds_datasets(field) and scratch is None and not cluster.is_local():
         raise BadInput("scratch: the nodes read a Dataset from a file; name a folder that they share, or give files")
 
-    refuse_to_overwrite(out, field, continue_from)
+    if out and Path(out).suffix == ".parquet":
+        raise BadInput("out: the result is opened as a Dataset; end the name with .nc or .zarr")
+    if out:
+        refuse_to_overwrite(Path(out), arrays)
 
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()
@@ -128,6 +132,7 @@ def trace(
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": given["physics"],
         }
+        note_sources(job, arrays)
         with _in_own_words(path):
             write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd(), seeds)
             if cluster:

@@ -97,6 +97,20 @@ void read_values_as_typed(CLI::App& command) {
   }
 }
 
+Result<> check_output_is_no_argument(const CLI::App& command) {
+  const CLI::Option* output = command.get_option_no_throw("--output");
+  if (!output || output->results().empty()) return {};
+  const std::string& out = output->results().back();
+  for (const CLI::Option* option : command.get_options()) {
+    for (const std::string& argument : option->results()) {
+      if (std::error_code ignored; option != output && std::filesystem::equivalent(argument, out, ignored))
+        return bad_input(fmt::format(
+            "-o {}: it exists, and is the command's own input {}; choose another name", out, argument));
+    }
+  }
+  return {};
+}
+
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings) {
   command.add_option("JOB.toml", job_file, "The job file")->required();
   command.add_option("--set", settings, "Overrule a key of the job file; may be repeated")

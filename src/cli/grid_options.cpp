@@ -49,6 +49,15 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
           "What a footprint's weight is, in place of the grid's weight_is")
       ->check(CLI::IsMember({"factor", "amount"}))
       ->needs(grid);
+  command
+      .add_option_function<std::string>(
+          "--class-is",
+          [&](const std::string& kind) {
+            request.class_is = kind == "part" ? job::Grid::ClassKind::part : job::Grid::ClassKind::receptor;
+          },
+          "What each of a footprint's classes is, in place of the grid's class_is")
+      ->check(CLI::IsMember({"receptor", "part"}))
+      ->needs(grid);
   command.add_option("--member", request.only_member, "Only this member of the grid")->needs(grid);
   command.add_option("--class", request.only_class, "Only this class of the grid")->needs(grid);
   // Makes the file smaller by all the members' own grids; by how much was not measured. Off, since an export

@@ -104,7 +104,9 @@ int run_program(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
-  const Result<> result = carry_out(action);
+  const Result<> result = cli::check_output_is_no_argument(*app.get_subcommands().front()).and_then([&] {
+    return carry_out(action);
+  });
   if (result) return 0;
   std::fprintf(stderr, "tidewright: %s\n", result.error().message.c_str());
   return result.error().kind == Error::Kind::bad_input ? 2 : 1;

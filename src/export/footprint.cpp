@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "job/carried_values.hpp"
 #include "job/grids.hpp"
@@ -34,6 +35,18 @@ std::pair<const job::Column*, std::size_t> column_named(const job::Job& job, con
   std::size_t offset = 0;
   for (auto before = job.physics.columns.begin(); before != column; ++before) offset += before->bytes();
   return {&*column, offset};
+}
+
+// During a particle's life. Python's compiler says so in its program. Of C++, nothing is known.
+std::optional<bool> may_vary(const job::Physics& physics, const std::string& name) {
+  if (!physics.builtin.empty()) return name != "source";
+  const nlohmann::json program = nlohmann::json::parse(physics.program, nullptr, false);
+  if (!program.contains("columns")) return std::nullopt;
+  for (const nlohmann::json& column : program["columns"]) {
+    if (column.contains("name") && column["name"] == name && column.contains("varies"))
+      return column["varies"] != false;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -100,13 +113,18 @@ void Receptors::add(std::span<const job::Track> tracks) {
       are_kept_ &= later == first;
       are_the_releases_ &= later == static_cast<double>(nth);
     }
-    if (releases.empty() || id + releases[nth].count == release_ends_[nth]) {
-      class_of_release_ = first;
-      if (first >= 0 && first < grid_.classes)
-        weights_[static_cast<std::size_t>(first)] +=
-            releases.empty() ? 1 : weight_of(releases[nth], job_, grid_);
-    } else if (track.steps.size() > 1) {
-      are_kept_ &= first == class_of_release_;
+    has_every_step_ &= track.steps.empty() || track.steps.back() - track.steps.front() < track.steps.size();
+    if (releases.empty() || id + releases[nth].count == release_ends_[nth]) class_of_release_ = first;
+    const double own = track.steps.size() > 1 ? first : class_of_release_;
+    are_kept_ &= track.steps.size() < 2 || own == class_of_release_;
+    if (own >= 0 && own < grid_.classes) ++counts_[static_cast<std::size_t>(own)];
+    if (releases.empty() || id + 1 == release_ends_[nth]) {
+      for (const auto& [each, count] : std::exchange(counts_, {})) {
+        weights_[each] += releases.empty()
+                              ? 1
+                              : static_cast<double>(count) / static_cast<double>(releases[nth].count) *
+                                    weight_of(releases[nth], job_, grid_);
+      }
     }
     if (id + 1 == job_.seeding.count) end_member();
   }
@@ -118,20 +136,49 @@ void Receptors::end_member() {
   std::ranges::fill(weights_, 0);
 }
 
-Result<std::vector<double>> Receptors::released_by_class() {
-  std::vector<double> weights(grid_.classes);
+job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const {
+  using Kind = job::Grid::ClassKind;
+  const std::string& name = grid_.class_column;
+  const std::optional<bool> varies = may_vary(job_.physics, name);
+  if (varies == false || (are_the_releases_ && name == "source" && (!varies || has_every_step_)))
+    return Kind::receptor;
+  const bool is_given = release_ends_.empty() && std::ranges::count(job_.seeding.columns, name) > 0;
+  const bool may_be_given = is_given || (!varies && release_ends_.empty() && !job_.seeding.columns.empty());
+  // That nobody happened to cross a coast does not make land and sea receptors.
+  if (!may_be_given && !are_the_releases_) return Kind::part;
+  if (!varies && (has_every_step_ || is_of_records || (is_given && name == "source"))) return Kind::receptor;
+  return Kind::unstated;
+}
+
+Result<std::vector<double>> Receptors::released_by_class(bool is_of_records) const {
+  using Kind = job::Grid::ClassKind;
+  const std::vector<double> whole(grid_.classes, released(job_, grid_));
+  const Kind kind = grid_.class_is != Kind::unstated ? grid_.class_is
+                    : are_kept_ || are_the_releases_ ? kind_of_steady_classes(is_of_records)
+                                                     : Kind::part;
+  if (kind == Kind::part) return whole;
+  std::vector<double> weights = first_members_weights_;
   if (are_the_releases_) {
+    weights.assign(grid_.classes, 0);
     for (std::size_t nth = 0; nth < std::min(weights.size(), release_ends_.size()); ++nth)
       weights[nth] = weight_of(job_.seeding.releases[nth], job_, grid_);
-  } else if (are_kept_) {
-    if (members_differ_)
-      return bad_input(
-          fmt::format("--as footprint: the members share their particles differently among the classes of "
-                      "\"{}\"; export one --member at a time",
-                      grid_.class_column));
-    weights = first_members_weights_;
   }
-  std::ranges::replace(weights, 0.0, released(job_, grid_));
+  std::ranges::replace(weights, 0.0, whole[0]);
+  const bool members_differ = members_differ_ && !are_the_releases_;
+  if (kind == Kind::unstated && (weights != whole || members_differ)) {
+    return bad_input(fmt::format(
+        "--as footprint must know what the classes of \"{}\" are. They change in no record, but the physics "
+        "might change them; add one of these to its [[grid]]:\n"
+        "  class_is = \"receptor\"  # each particle keeps its class, which has a footprint of its own\n"
+        "  class_is = \"part\"      # the classes add up to one footprint\n"
+        "For a job that is traced already, add --class-is receptor or --class-is part",
+        grid_.class_column));
+  }
+  if (members_differ)
+    return bad_input(
+        fmt::format("--as footprint: the members share their particles differently among the classes of "
+                    "\"{}\"; export one --member at a time",
+                    grid_.class_column));
   return weights;
 }
 

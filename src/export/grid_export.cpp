@@ -127,6 +127,7 @@ class GridWriter {
 job::Grid as_requested(const job::Job& job, const GridRequest& request) {
   job::Grid grid = job.grids[*job::grid_named(job, request.grid)];
   if (request.weight_is) grid.weight_is = *request.weight_is;
+  if (request.class_is) grid.class_is = *request.class_is;
   return grid;
 }
 
@@ -141,7 +142,7 @@ Result<std::vector<double>> weights_released(const job::Job& job, const job::Tra
     if (grid.classes > 1) receptors.add(tracks);
     return needs_first_weights(job, grid) ? check_first_weights(job, grid, tracks) : Result<>();
   }));
-  return grid.classes > 1 ? receptors.released_by_class() : whole;
+  return grid.classes > 1 ? receptors.released_by_class(request.is_of_records) : whole;
 }
 
 }  // namespace
@@ -151,6 +152,8 @@ Result<> check(const job::Job& job, const GridRequest& request) {
   const job::Grid grid = as_requested(job, request);
   if (request.weight_is && (request.quantity != Quantity::footprint || grid.weight.empty()))
     return bad_input("--weight-is is only for --as footprint of a grid that has a weight");
+  if (request.class_is && (request.quantity != Quantity::footprint || grid.class_column.empty()))
+    return bad_input("--class-is is only for --as footprint of a grid that has classes");
   if (request.only_member >= job.field.members)
     return bad_input(fmt::format("--member must be from 0 to {}", job.field.members - 1));
   if (request.only_class >= grid.classes)

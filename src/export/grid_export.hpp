@@ -18,6 +18,7 @@ struct GridRequest {
   Quantity quantity = Quantity::sum;
   double molar_mass = 0;
   std::optional<job::Grid::WeightKind> weight_is;  // overrules the grid's
+  std::optional<job::Grid::ClassKind> class_is;    // likewise
   // Each of these takes a dimension away, which CDO needs.
   std::optional<std::uint32_t> only_member, only_class;
   bool summary = false;        // only the mean and the spread

@@ -6,6 +6,7 @@
 
 #include "job/carried_values.hpp"
 #include "job/grids.hpp"
+#include "job/unit_spellings.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -34,7 +35,7 @@ bool are_degrees(const std::string& units) {
 // Empty if it has none.
 std::string attribute_of(const Section& particles, const std::string& name, const char* attribute) {
   const Section attributes = particles.section("attributes").section(name);
-  attributes.allow_only({"units", "positive"});
+  attributes.allow_only({"units", "table_units", "positive"});
   return attributes.has(attribute) ? attributes.text(attribute, "\"hPa\"") : "";
 }
 
@@ -48,12 +49,18 @@ std::string attribute_of(const Section& particles, const std::string& name, cons
 }  // namespace
 
 void check_units(const Section& particles, const std::string& name, const std::string& units) {
-  const auto is_stated = [](const std::string& each) { return !each.empty() && each != "1"; };
+  const auto is_stated = [](const std::string& each) {
+    return !each.empty() && each != "1" && each != "dimensionless";
+  };
   const std::string theirs = attribute_of(particles, name, "units");
   if (is_stated(theirs) && is_stated(units) && !are_same_units(theirs, units) &&
-      !(are_degrees(theirs) && are_degrees(units)) &&
-      !(units == "kg" && (theirs == "kilogram" || theirs == "kilograms")))
+      !(are_degrees(theirs) && are_degrees(units)))
     refuse(name, "units", theirs, units);
+  // Those of a whole table count only for the columns that they could be meant for.
+  const std::string shared = attribute_of(particles, name, "table_units");
+  if (is_stated(shared) && is_stated(units) &&
+      (are_degrees(units) ? shared.starts_with("rad") : ratio_of_units(shared, units).value_or(1) != 1))
+    refuse(name, "units", shared, units);
 }
 
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,

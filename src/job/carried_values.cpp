@@ -5,6 +5,7 @@
 
 #include "dataset/cf/units.hpp"
 #include "job/times.hpp"
+#include "job/unit_spellings.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -56,7 +57,7 @@ bool are_same_units(std::string one, std::string other) {
   boost::trim(other);
   const std::size_t a = one.find(" since "), b = other.find(" since ");
   if (a == std::string::npos || b == std::string::npos || one == other)
-    return dataset::cf::conversion(one, other) == 1;
+    return ratio_of_units(one, other) == 1;
   const std::string epoch = epoch_in(one.substr(a + 7));
   return dataset::cf::conversion(one.substr(0, a), other.substr(0, b)) == 1 && !epoch.empty() &&
          epoch == epoch_in(other.substr(b + 7));

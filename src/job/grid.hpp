@@ -14,6 +14,8 @@ struct Grid {
   enum class AirSum : std::uint8_t { none, times_density, over_density };
   // A footprint divides a factor by the number of particles, and an amount by what was released.
   enum class WeightKind : std::uint8_t { unstated, factor, amount };
+  // A receptor's footprint is divided by what it released itself, and a part of one by the whole.
+  enum class ClassKind : std::uint8_t { unstated, receptor, part };
 
   std::string name;
   std::array<std::vector<double>, 3> edges;  // ascending; with none along z, one layer holds everything
@@ -23,6 +25,7 @@ struct Grid {
   std::string weight, vertical, class_column;
   std::uint32_t classes = 1;
   WeightKind weight_is = WeightKind::unstated;
+  ClassKind class_is = ClassKind::unstated;
   // These two are set once the physics' columns are known.
   std::string vertical_units;
   AirSum air_sum = AirSum::none;
@@ -48,6 +51,7 @@ struct Grid {
     visit(8, vertical_units);
     visit(9, air_sum);
     visit(10, weight_is);
+    visit(11, class_is);
   }
 };
 

@@ -77,7 +77,8 @@ std::pair<Grid::WeightKind, const char*> meaning_of_weight(const Grid& grid, con
 }
 
 Grid grid_in(const Section& section, const Job& job) {
-  section.allow_only({"name", "x", "y", "z", "every", "weight", "weight_is", "vertical", "class", "classes"});
+  section.allow_only(
+      {"name", "x", "y", "z", "every", "weight", "weight_is", "vertical", "class", "classes", "class_is"});
   Grid grid{.name = section.text("name", "\"residence\""), .every = job.timeline.steps};
   if (!is_plain_name(grid.name))
     section.refuse("name", "becomes a variable's; use letters, digits and _, and not a coordinate's name");
@@ -92,6 +93,12 @@ Grid grid_in(const Section& section, const Job& job) {
   if (section.has("class") || section.has("classes")) {
     grid.class_column = section.text("class", "\"source\"");
     grid.classes = section.whole("classes", 1, 1 << 20);
+  }
+  if (section.has("class_is")) {
+    if (!section.has("class")) section.refuse("class_is", "has no use without a class; remove it");
+    const std::string kind = section.text("class_is", "\"receptor\"");
+    if (kind != "receptor" && kind != "part") section.refuse("class_is", R"(must be "receptor" or "part")");
+    grid.class_is = kind == "part" ? Grid::ClassKind::part : Grid::ClassKind::receptor;
   }
 
   const double cells = static_cast<double>(grid.layer_cells() * grid.cells(2));

@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view beginnings =
     "release released start started starts begin launch launched deploy deployed deployment departure "
     "arrival emission emitted birth born delay valid";
+constexpr std::string_view time_units = "s sec second min minute h hr hour d day week month a y yr year";
 
 bool is_among(const std::string& word, std::string_view words) {
   return fmt::format(" {} ", words).find(' ' + word + ' ') != std::string::npos;
@@ -27,6 +28,14 @@ Heading::Heading(std::string_view text) {
     before = c;
   }
   if (text.starts_with('T') && words_ == std::vector<std::string>{"t"}) words_ = {"temperature"};
+  // Rates, as `eggs/day` and `co2_t_yr` are, but not `day/month/year` or `start_t_h`.
+  const std::size_t count = words_.size();
+  if (count > 1 && is_among(words_.back(), time_units) &&
+      (text.find('/') != text.npos || (count > 2 && words_[count - 2] == "t"))) {
+    Heading amount = *this;
+    amount.words_.pop_back();
+    if (!amount.names_a_time() && !amount.has_any("dd mon")) words_.emplace_back("per");
+  }
 }
 
 bool Heading::has_any(std::string_view words) const {
@@ -49,11 +58,12 @@ bool Heading::names_a_duration() const {
          has_any(
              "travel transit flight drift run life lifetime halflife half age old residence duration decay "
              "mixing relaxation exposure response scale per rate max total mean interval length count "
-             "m km mm cm g kg mg ug l mol bq");
+             "settling sink sinking rise retention turnover damping folding incubation competency pld "
+             "m km mm cm g kg mg ug l mol bq ton tons tonne tonnes kt gg tg");
 }
 
 bool Heading::names_a_time() const {
-  if (names_a_duration() ||
+  if (names_a_duration() || has_only("emission emitted valid") ||
       has_any("end ended stop recovery recovered created updated modified installed established built"))
     return false;
   if (has_any(
@@ -82,17 +92,34 @@ double Heading::seconds_divided() const {
   return has_any("minute minutes min") ? 3600 : has_any("second seconds sec") ? 86400 : 0;
 }
 
+bool Heading::plainly_names_a_clock() const {
+  return has_only(fmt::format(
+      "{} time hour hours hr hrs h hh hhmm hhmmss clock utc gmt zeit uhrzeit hora heure minute minutes min "
+      "second seconds sec s local decimal in of day since after midnight",
+      beginnings));
+}
+
 bool Heading::names_a_time_zone() const {
   return has_any("timezone tz tzone") || (has_any("time utc gmt") && has_any("zone")) ||
          (has_any("utc gmt") && has_any("offset"));
 }
 
 bool Heading::names_a_hemisphere() const {
-  return has_any("hemisphere hem hemi ns ew") || has_only("n s e w") || names_degrees(0) || names_degrees(1);
+  return has_any("hemisphere hemispheres hemisferio halbkugel hem hemi ns ew") || has_only("n s e w") ||
+         names_degrees(0) || names_degrees(1);
+}
+
+bool Heading::may_name_a_hemisphere() const {
+  return names_a_hemisphere() || words_.empty() ||
+         has_only(
+             "side sign ref dir direction orientation cardinal compass quadrant indicator suffix pole north "
+             "south east west or sn we h x y unnamed column col");
 }
 
 bool Heading::names_a_label() const {
-  return has_any("name site station id label code type kind class group size species sector wind wd aspect");
+  return has_any(
+      "name site station id label code type kind class group size species sector wind wd aspect "
+      "season element sex stage status category quality");
 }
 
 }  // namespace tidewright::job

@@ -20,8 +20,12 @@ class Heading {
   bool names_a_duration() const;  // or a rate, such as `kg/day`
   // The seconds in what it divides: a day for `hour`, an hour for `minute`, and otherwise 0.
   double seconds_divided() const;
+  // As `hour` and `start_time` do. `settle_time` may be anything.
+  bool plainly_names_a_clock() const;
   bool names_a_time_zone() const;
   bool names_a_hemisphere() const;
+  // As `side` does, or one with no name.
+  bool may_name_a_hemisphere() const;
   // Whose values may be any letters, such as names or wind directions.
   bool names_a_label() const;
   // `words` are between blanks.

@@ -29,12 +29,18 @@ std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file
   std::vector<std::string> paths;
   const auto add = [&](const Section& section, std::string_view key) {
     const auto name = section.has(key) ? section.value(key, "").value<std::string>() : std::nullopt;
-    if (std::error_code ignored; name && fs::exists(file.parent_path() / *name, ignored))
+    if (std::error_code ignored; name && !name->empty() && fs::exists(file.parent_path() / *name, ignored))
       paths.push_back(file.parent_path() / *name);
   };
   for (const char* key : {"mesh", "half_levels"}) add(root.section("field"), key);
   for (const char* key : {"file", "from"}) add(root.section("particles"), key);
   for (const Section& release : root.sections("release")) add(release, "file");
+  const Section parameters = root.section("physics").section("parameters");
+  for (const std::string& key : parameters.keys()) add(parameters, key);  // a physics may open them
+  if (root.has("inputs")) {
+    for (const std::string& name : root.texts("inputs", R"(["table.nc"])"))
+      paths.push_back(file.parent_path() / name);
+  }
   return paths;
 }
 

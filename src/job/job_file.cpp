@@ -297,7 +297,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 
 void refuse_unknown_sections(const Section& root) {
   root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
-                   "physics", "grid", "tuning"});
+                   "physics", "grid", "tuning", "inputs"});
 }
 
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,

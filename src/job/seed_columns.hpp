@@ -13,6 +13,7 @@ struct SeedColumns {
   std::array<std::optional<std::size_t>, 3> place;  // an axis of one point needs none
   std::optional<std::size_t> time;
   double level_numbers = 0;         // a whole z from 1 to this may be the number of a level
+  bool z_may_lack = false;          // on a single level, a seed with no `depth` or `level` starts at that one
   std::vector<std::size_t> values;  // those of Seeding::columns
 };
 

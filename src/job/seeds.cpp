@@ -89,7 +89,10 @@ Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& jo
   Seed seed;
   for (int a = 0; a < 3; ++a) {
     const std::optional<std::size_t> column = columns.place[a];
-    const std::optional<double> x = column ? number_in(row.cell(*column)) : job.field.axes[a].points.front();
+    std::optional<double> x = column ? number_in(row.cell(*column)) : std::nullopt;
+    if (!column || (a == 2 && columns.z_may_lack &&
+                    row.cell(*column).find_first_of("0123456789") == std::string_view::npos))
+      x = job.field.axes[a].points.front();
     if (!x || !std::isfinite(*x)) {
       return bad_input(
           fmt::format("{} is '{}'; make it a finite number, with no units or separator of thousands",
@@ -119,6 +122,8 @@ Result<Seed> seed_of(std::span<const double> row, const PackedRows& rows, const 
   Seed seed;
   for (int a = 0; a < 3; ++a) {
     seed.position[a] = columns.place[a] ? row[*columns.place[a]] : job.field.axes[a].points.front();
+    if (a == 2 && columns.z_may_lack && std::isnan(seed.position[a]))
+      seed.position[a] = job.field.axes[a].points.front();
     if (!std::isfinite(seed.position[a])) return bad_input("its place is not finite; remove that seed");
   }
   for (std::size_t v = 0; v < job.seeding.columns.size(); ++v) seed.values.push_back(row[columns.values[v]]);

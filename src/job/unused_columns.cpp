@@ -41,6 +41,12 @@ bool has_its_zone(std::string_view time) {
   return matches(time, form);
 }
 
+// Whether a physics in C++ asks for this starting value in so many words.
+bool asks_for(const Physics& physics, const std::string& name) {
+  return physics.source.find(".number(\"" + name + '"') != std::string::npos &&
+         !physics.parameters.contains(name);
+}
+
 }  // namespace
 
 UnusedColumns::UnusedColumns(const Section& particles, const Table& table, const SeedColumns& columns,
@@ -51,7 +57,8 @@ UnusedColumns::UnusedColumns(const Section& particles, const Table& table, const
       job_names_the_time_(particles.section("columns").has("time")) {
   for (std::size_t column = 0; column < table.names().size(); ++column) {
     if (!table.is_used(column) ||
-        (particles.flag("offered") && std::ranges::count(columns.values, column) > 0))
+        (particles.flag("offered") && std::ranges::count(columns.values, column) > 0 &&
+         !asks_for(job.physics, table.names()[column])))
       watched_.push_back(
           {.column = column, .heading = Heading(table.names()[column]), .left = values_judged});
   }
@@ -98,11 +105,11 @@ void UnusedColumns::check_without_times(const Watched& watched, std::string_view
   if (!watched.heading.names_a_time() || watched.heading.names_a_time_zone() || !has_digit(text)) return;
   // `release` may hold names such as R1.
   if (std::isalpha(static_cast<unsigned char>(text[0])) != 0 && !watched.heading.has_any("time date")) return;
-  table_.refuse(fmt::format("the column `{}` is named like the time{}, but {}", name,
+  table_.refuse(fmt::format("the column `{}` is named like the time{}, but {}{}", name,
                             job_.field.flow == field::Flow::files
                                 ? fmt::format(" (though '{:.40}' would have to be a full date)", text)
                                 : "",
-                            ways_to_give_times(name, job_)));
+                            ways_to_give_times(name, job_), way_to_keep(watched)));
 }
 
 void UnusedColumns::check_beside_times(Watched& watched, std::string_view text) const {
@@ -127,7 +134,8 @@ void UnusedColumns::check_beside_times(Watched& watched, std::string_view text) 
   if (has_dates && boost::iequals(text, "pm") && heading.has_any("ampm am meridiem"))
     table_.refuse(fmt::format("the column `{}` is a part of the time; join it to `{}`", name, time_name));
   if (has_dates && watched.clock.text.empty() && is_nonzero(text) && !heading.names_a_duration() &&
-      (is_a_clock(text) || (heading.seconds_divided() > 0 && readings_of(text).empty())))
+      (is_a_clock(text) || (heading.seconds_divided() > 0 && readings_of(text).empty() &&
+                            (heading.plainly_names_a_clock() || !job_names_the_time_))))
     watched.clock = {std::string(text), table_.line()};
 }
 
@@ -145,6 +153,20 @@ void UnusedColumns::note_hemisphere(Watched& watched, std::string_view text) con
   }
 }
 
+// A lone W or S may mean anything, unless its heading agrees, or the other axis has such a column too.
+bool UnusedColumns::gives_hemispheres(const Watched& watched, int axis) const {
+  return watched.has_only_hemispheres[axis] &&
+         (watched.heading.may_name_a_hemisphere() || std::ranges::any_of(watched_, [&](const Watched& other) {
+            return !other.last.empty() && other.has_only_hemispheres[1 - axis];
+          }));
+}
+
+std::string UnusedColumns::way_to_keep(const Watched& watched) const {
+  if (std::ranges::count(columns_.values, watched.column) == 0) return {};
+  return fmt::format("\nIf the physics reads it, list all that it reads, as in particles.values = [{:?}]",
+                     table_.names()[watched.column]);
+}
+
 void UnusedColumns::finish(const std::function<bool(double)>& are_multiples_of) const {
   for (const Watched& watched : watched_) {
     const std::string& name = table_.names()[watched.column];
@@ -152,12 +174,18 @@ void UnusedColumns::finish(const std::function<bool(double)>& are_multiples_of) 
     if (!watched.clock.text.empty() && are_multiples_of(divided > 0 ? divided : day_seconds))
       table_.refuse(
           watched.clock.line,
-          fmt::format("the column `{}` holds '{:.40}', a part of the time of day that the seeds' times "
-                      "lack; join them, as in 2020-01-31 06:30, or remove it",
-                      name, watched.clock.text));
+          fmt::format(
+              "the column `{}` holds '{:.40}', a part of the time of day that the seeds' times "
+              "lack; join them, as in 2020-01-31 06:30, or remove it{}{}",
+              name, watched.clock.text,
+              is_a_clock(watched.clock.text) || watched.heading.plainly_names_a_clock()
+                  ? ""
+                  : ". If it is no time of day, add under [particles]" +
+                        line_naming(SeedColumns::time_role, table_.names()[columns_.time.value_or(0)]),
+              way_to_keep(watched)));
     for (int a = 0; a < 2; ++a) {
       if (const Sighting& seen = watched.west_or_south[a];
-          watched.has_only_hemispheres[a] && !seen.text.empty() && !is_signed_[a])
+          !seen.text.empty() && !is_signed_[a] && gives_hemispheres(watched, a))
         table_.refuse(
             seen.line,
             fmt::format("the column `{}` holds '{}', like a hemisphere, but no {} is negative; give "

@@ -41,6 +41,9 @@ class UnusedColumns {
   void check_without_times(const Watched& watched, std::string_view text) const;
   void check_beside_times(Watched& watched, std::string_view text) const;
   void note_hemisphere(Watched& watched, std::string_view text) const;
+  bool gives_hemispheres(const Watched& watched, int axis) const;
+  // For the end of a refusal. Empty, unless a physics is offered the column.
+  std::string way_to_keep(const Watched& watched) const;
 
   const Table& table_;
   const SeedColumns& columns_;

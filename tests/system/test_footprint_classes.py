@@ -10,13 +10,14 @@ COUNTS = [1, 2, 3, 4]
 RELEASES = [{"name": f"r{n}", "place": [20 + 10 * n, 0, 500], "count": count} for n, count in enumerate(COUNTS)]
 
 
-def footprints(physics, name, classes, *seeds, **more):
+def footprints(physics, name, classes, *seeds, class_is=None, **more):
     grid = {
         "x": [0, 90, 1],
         "y": [-9, 9, 1],
         "z": [400, 600],
         "class": name,
         "classes": classes,
+        "class_is": class_is,
         "quantity": "footprint",
     }
     result = tw.trace(physics, globe(), *seeds, grid=grid, runtime="-1h", step="10min", **more, **QUIET)
@@ -60,10 +61,65 @@ def test_receptors_may_be_seeds():
 @pytest.mark.parametrize("name", ["source", "receptor"])
 @pytest.mark.parametrize(
     ("value", "expected"),
-    [(its_release, [1, 1, 1, 1]), (east_or_west, [1, 1]), (young_or_old, [1 / 3, 2 / 3]), (odd_or_even, [0.5, 0.5])],
+    [
+        (its_release, [1, 1, 1, 1]),
+        (east_or_west, [0.7, 0.3]),
+        (young_or_old, [1 / 3, 2 / 3]),
+        (odd_or_even, [0.5, 0.5]),
+    ],
 )
 def test_the_name_of_a_class_does_not_matter(name, value, expected):
     assert footprints(recording(name, value), name, len(expected), releases=RELEASES) == pytest.approx(expected)
+
+
+def crossing_an_island(p):
+    return 1 if p.x < 35 or p.steps == 3 else 0
+
+
+def by_a_branch_on_its_release(p):
+    if p.source < 2:
+        return 1
+    return 0
+
+
+def by_a_branch_on_its_place(p):
+    if p.x < 35:
+        return 1
+    return 0
+
+
+@pytest.mark.parametrize("every", ["10min", "1h"])
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (crossing_an_island, [0.7 * 5 / 6, 0.3 + 0.7 / 6]),
+        (by_a_branch_on_its_release, [1, 1]),
+        (by_a_branch_on_its_place, [0.7, 0.3]),
+    ],
+)
+def test_a_footprint_does_not_depend_on_the_records(value, expected, every):
+    got = footprints(recording("land", value), "land", 2, releases=RELEASES, record_every=every)
+    assert got == pytest.approx(expected)
+
+
+def test_with_sparse_records_classes_in_cpp_that_look_like_receptors_need_a_word(tmp_path):
+    (source := tmp_path / "mine.cpp").write_text("""#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct P {
+  struct State {};
+  void step(tw::Particle<State>&, const tw::Field&, double, tw::Random&) const {}
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out("land", int(p.position[0] < 35));
+  }
+};
+TIDEWRIGHT_PHYSICS(P)
+""")
+    assert footprints(source, "land", 2, releases=RELEASES) == pytest.approx([0.7, 0.3])
+    run = {"releases": [RELEASES[3], RELEASES[0]], "record_every": "1h"}  # as the releases' numbers would be
+    with pytest.raises(tw.BadInput, match="class_is"):
+        footprints(source, "land", 2, **run)
+    assert footprints(source, "land", 2, class_is="part", **run) == pytest.approx([0.8, 0.2])
+    assert footprints(source, "land", 2, class_is="receptor", **run) == pytest.approx([1, 1])
 
 
 def lifted(value, units):

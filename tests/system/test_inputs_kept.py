@@ -1,5 +1,6 @@
 """No command writes over one of its job's inputs."""
 
+import pandas as pd
 import pytest
 import tidewright as tw
 import wind_files
@@ -64,3 +65,62 @@ def test_nor_does_python_replace_the_wind(job, opened):
     with pytest.raises(tw.BadInput, match="own input"):
         tw.trace(tw.rk4, opened(wind), count=3, runtime="1h", step="10min", out=wind)
     assert wind.read_bytes() == before
+
+
+RUN = {"runtime": "1h", "step": "10min", "progress": False, "threads": 1}
+
+
+def is_kept(victim, *arguments, **more):
+    before = victim.read_bytes()
+    with pytest.raises(tw.BadInput, match="own input"):
+        tw.trace(tw.rk4, *arguments, out=victim, **RUN | more)
+    return victim.read_bytes() == before
+
+
+@pytest.fixture
+def seeds(job):
+    table = pd.read_csv(job.with_name("seeds.csv"))
+    table.to_xarray().to_netcdf(job.with_name("seeds.nc"))
+    return job.with_name("seeds.nc")
+
+
+@pytest.mark.parametrize(
+    "given",
+    [
+        lambda ds: {"seeds": ds},
+        lambda ds: {name: ds[name] for name in "xyz"},
+        lambda ds: {name: ds[name].values for name in "xyz"},
+        lambda ds: {"seeds": ds.to_dataframe()},
+    ],
+)
+def test_nor_the_file_behind_its_seeds(job, seeds, given):
+    assert is_kept(seeds, job.with_name("wind0.nc"), **given(xr.load_dataset(seeds)))
+
+
+def test_nor_a_later_file_of_a_joined_wind(job):
+    joined = xr.concat([xr.load_dataset(job.with_name(f"wind{part}.nc")) for part in range(2)], "time")
+    assert is_kept(job.with_name("wind1.nc"), joined, count=3)
+
+
+def test_nor_the_second_of_two_results_that_go_on_together(job):
+    wind, paths = job.with_name("wind?.nc"), [job.with_name(name) for name in ("a.nc", "b.nc")]
+    both = xr.concat(
+        [tw.trace(tw.rk4, wind, count=3, seed=n, out=out, **RUN) for n, out in enumerate(paths)], "trajectory"
+    )
+    assert is_kept(paths[1], wind, both.isel(obs=-1).dropna("trajectory")[["x", "y", "z"]])
+
+
+def test_but_python_replaces_an_empty_file_and_its_earlier_result(job, seeds):
+    (out := job.with_name("out.nc")).touch()
+    for minutes in (10, 20):
+        run = RUN | {"runtime": 60 * minutes, "record_every": 600, "out": out}
+        with tw.trace(tw.rk4, job.with_name("wind0.nc"), xr.load_dataset(seeds), **run) as result:
+            assert result.sizes["obs"] == minutes // 10 + 1
+
+
+def test_a_later_export_spares_the_seeds_and_its_own_arguments(job, seeds, cluster):
+    done = tw.Cluster(cluster.file).submit(job, seeds=xr.load_dataset(seeds)).wait(progress=False)
+    export = ["export", done.id, "--cluster", cluster.file]
+    assert "own input" in refused(seeds, *export, "-o", seeds)
+    (ids := job.with_name("ids.nc")).write_text("0\n")
+    assert "own input" in refused(ids, *export, "--ids-from", ids, "-o", ids)

@@ -158,3 +158,33 @@ class Steps:
 def test_a_parameter_reaches_every_step_that_names_it(step, plain):
     result = traced(tw.physics(takes_it, step, a=0.0, b=0.0), count=1, parameters={"scale": 5.0}, plain=plain)
     assert (result.a[0, -1], result.b[0, -1]) == (5, 5)
+
+
+def in_two_legs(physics):
+    earlier = traced(physics, count=1, end=0.5, step=0.25)
+    return traced(physics, count=None, start=0.5, end=1.0, step=0.25, continue_from=earlier).a[0, -1]
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        ("p.a += p.kept + p.kept\np.kept = np.isfinite(p.x)", 3),
+        ("p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = bool(np.isfinite(p.x))", 6),
+        ("p.a += math.copysign(1, -p.kept)\np.kept = 0.0 * abs(p.x)", -2),
+    ],
+)
+def test_going_on_keeps_the_type_that_a_step_left(tmp_path, body, expected):
+    assert in_two_legs(with_body(tmp_path, body)) == expected
+
+
+def test_going_on_fails_if_nothing_tells_whose_truth_a_keyword_held(tmp_path):
+    physics = with_body(tmp_path, "p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = np.isfinite(p.x)")
+    with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
+        in_two_legs(physics)
+
+
+def test_a_keyword_may_be_complex_until_its_step_ends(tmp_path):
+    root = "p.a = (p.x - 9) ** 0.5"
+    assert traced(with_body(tmp_path, root + "\nif p.x < 9:\n    p.a = 7.0"), count=1).a[0, -1] == 7
+    with pytest.raises(tw.TidewrightError, match=r"complex[\s\S]*p\.a = \(p\.x - 9\)"):
+        traced(with_body(tmp_path, root + "\nif p.x > 9:\n    p.a = 7.0"), count=1)

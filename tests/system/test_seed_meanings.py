@@ -59,6 +59,7 @@ REFUSED = {
     "lon,lat,z,time,tz\n10,20,500,2020-01-01 12:00,CET": "time zone",
     "lon,lat,z,time,UTC offset\n10,20,500,2020-01-01 12:00,-5": "time zone",
     "lon,EW,lat,z\n10,E,20,500\n10,W,20,500": "hemisphere",
+    "lon,a,lat,b,z\n10,E,20,S,500": "hemisphere",
     "lon,lat,side,z\n10,20,S,500": "hemisphere",
     "lon,lat,z,time\n10,20,500,2020 01 02 06 10": "cannot be read",
     "lon,lat,z,time\n10,20,500,2020-01-02_06-10": "cannot be read",
@@ -68,7 +69,19 @@ REFUSED = {
     "lon,lat,z,year,month,day,hour\n10,20,500,20,1,2,6": "`year`",
 } | {
     f"lon,lat,z,{heading}\n10,20,500,43200": re.escape(f"`{heading}`")
-    for heading in ("release_time", "time_s", "startTime", "t0", "delay", "release [s]", "hours", "Date (yy-mm-dd)")
+    for heading in (
+        "release_time",
+        "time_s",
+        "startTime",
+        "t0",
+        "delay",
+        "release [s]",
+        "hours",
+        "day/month",
+        "start_t_h",
+        "emission_time",
+        "Date (yy-mm-dd)",
+    )
 }
 
 
@@ -85,6 +98,9 @@ def test_a_column_that_would_move_a_seed_is_not_ignored(either, table):
         ("release_id,start_mass,half_life_days,kg/day,T,shift", "3,1.5,8,20,280,day", START),
         ("end_lon,end_lat,release,wind", "11,21,R1,S", START),
         ("EW,NS", "E,N", START),
+        ("emission,co2_t_yr,tonnes/year,eggs/day,valid,pld_days,sink_time", "1,2,3,4,1,30,5", START),
+        ("time,season,element,settling_time", "2020-01-01,W,S,3.5", START),
+        ("habitat", "S", START),
         ("time,date,hour,tz", "2020-01-01 12:00,2020-01-01,12,UTC", NOON),
         ("time,tz,zone", "2020-01-01T13:00+01:00,CET,32", NOON),
         ("time,hour,duration,end_time", "2020-01-01,0,12:00,2020-01-02 06:00", START),
@@ -248,3 +264,53 @@ def test_a_generated_table_gives_its_seeds_both_ways(from_file, number):
     text = table[draw.sample(list(table), table.shape[1])].to_csv(index=draw.choice([False, True]))
     expected = [(*place, time) for place, time in zip(places, times.strftime("%Y-%m-%dT%H:%M"), strict=True)]
     assert from_file(text) == from_python(text) == expected
+
+
+def test_a_job_that_names_its_times_overrules_a_vague_heading(from_file):
+    table = "lon,lat,z,time,spawn_time\n10,20,500,2020-01-01,3.5\n"
+    with pytest.raises(tw.BadInput, match='columns.time = "time"'):
+        from_file(table)
+    assert from_file(table, columns={"time": "time"}) == [(10, 20, 500, START)]
+    with pytest.raises(tw.BadInput, match=r'time=seeds\.pop\("time"\)'):
+        from_python(table)
+    seeds = pd.read_csv(io.StringIO(table))
+    assert starts(tw.trace("rk4", globe(), seeds, time=seeds.pop("time"), **RUN, **QUIET)) == [(10, 20, 500, START)]
+
+
+def test_on_a_single_level_a_depth_may_be_blank(either):
+    surface = globe().isel(level=[0]).assign_coords(level=("level", [0.5], {"units": "m", "positive": "down"}))
+    table = "lon,lat,depth\n" + "10,20,\n10,20,3\n" * 60
+    assert [start[2] for start in either(table, surface)] == [0.5, 3] * 60
+    with pytest.raises(tw.BadInput, match="finite"):
+        either("lon,lat,level\n10,20,\n")
+
+
+@pytest.mark.parametrize(("sound", "other"), [("kg", "Pa"), ("hPa", "radians"), ({"z": "hPa"}, {"z": "m"})])
+def test_a_frames_units_count_for_the_columns_that_they_can_mean(sound, other):
+    def traced(units):
+        seeds = pd.DataFrame({"lon": [10], "lat": 20, "z": 500, "load": 3})
+        seeds.attrs["units"] = units
+        return starts(tw.trace("rk4", globe(), seeds, **RUN, **QUIET))
+
+    assert traced(sound) == [(10, 20, 500, START)]
+    with pytest.raises(tw.BadInput, match="has units"):
+        traced(other)
+
+
+@pytest.mark.parametrize(
+    ("ours", "sound", "other"),
+    [
+        ("m2 s-1", "meter ** 2 / second", "centimeter ** 2 / second"),
+        ("kg m-3", "kilogram / meter ** 3", "gram / meter ** 3"),
+        ("K", "kelvin", "degC"),
+    ],
+)
+def test_units_may_be_spelt_as_pint_does(ours, sound, other):
+    def traced(units):
+        amount = xr.DataArray([2.0], attrs={"units": units})
+        physics = tw.physics(tw.rk4, amount=(0.0, ours))
+        return tw.trace(physics, globe(), lon=10, lat=20, z=500, amount=amount, **RUN, **QUIET)
+
+    assert traced(sound).amount[0, -1] == 2
+    with pytest.raises(tw.BadInput, match="has units"):
+        traced(other)

@@ -86,6 +86,7 @@ def by_each_method(job, out, trajectory=None, member=None):
     return [each.trajectory.values.tolist() for each in (exported, scanned, lazy)]
 
 
+FROM_ONE = xr.DataArray(np.arange(12) == 1, {"member": np.arange(1, 13)})
 BACKWARD = xr.DataArray(np.arange(36) < 2, {"trajectory": np.arange(36)[::-1]})
 
 
@@ -94,7 +95,11 @@ BACKWARD = xr.DataArray(np.arange(36) < 2, {"trajectory": np.arange(36)[::-1]})
     [
         ({"member": [1, 1, 1]}, [3, 4, 5]),
         ({"member": np.arange(12) == 1}, [3, 4, 5]),
-        ({"member": xr.DataArray([True, False], {"member": [11, 0]})}, [33, 34, 35]),
+        ({"member": xr.DataArray([True, False], {"ensemble_member": [11, 0]})}, [33, 34, 35]),
+        ({"member": FROM_ONE}, [3, 4, 5]),
+        ({"member": FROM_ONE.rename(member="ensemble_member")}, [3, 4, 5]),
+        ({"member": FROM_ONE.assign_coords(member=[f"r{n}" for n in range(12)])}, [3, 4, 5]),
+        ({"trajectory": BACKWARD.to_series().rename(lambda n: 9000 + n).rename_axis("station")}, [0, 1]),
         ({"trajectory": BACKWARD}, [34, 35]),
         ({"trajectory": BACKWARD.to_series()[1:]}, [34]),
     ],
@@ -109,6 +114,8 @@ def test_masks_and_repeats_select_alike_in_every_method(job, tmp_path, selection
         ({"ids": BACKWARD.to_series().rename_axis(None)}, "out of order"),
         ({"ids": BACKWARD.values * 1}, "look like a mask"),
         ({"member": BACKWARD[:12]}, "lies along `trajectory`"),
+        ({"member": FROM_ONE[::-1]}, "out of order"),
+        ({"member": FROM_ONE[:3]}, "a mask of 12 truths"),
         ({"member": range(30_000)}, "within 0:12"),
         ({"member": range(0, 60_000, 2)}, "from 0 to 11"),
     ],

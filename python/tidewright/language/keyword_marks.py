@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from .arithmetic import Arithmetic
-from .builder import Kind, Marks, Value, common_marks, marked, settled_marks, unmarked
+from .builder import Kind, Marks, Value, common_marks, marked, own_of, settled_marks, unmarked
 
 _BITS = 63
 
@@ -19,6 +19,7 @@ class KeywordMarks:
         self._always = {name: settled_marks(value) for name, value in starting.items()}  # as from common_marks
         self._kept: list[tuple[str, str]] = []  # keywords and the names of their marks
         self._lacking: dict[Value, tuple[str, str]] = {}  # stand-ins for those that vary and are not kept
+        self._stepped: dict[str, Marks] = {}  # as from common_marks, of the keywords that a step may set
         self._has_changed = False
 
     def hidden(self) -> list[str]:
@@ -41,6 +42,30 @@ class KeywordMarks:
         marks = common_marks(settled_marks(value), self._always[name])
         self._has_changed |= marks != self._always[name]
         self._always[name] = marks
+
+    def note_step(self, values: Mapping[str, Any]) -> None:
+        stepped = {name: settled_marks(value) for name, value in values.items()}
+        self._has_changed |= bool(self._kept) and stepped != self._stepped
+        self._stepped = stepped
+
+    def as_brought(self, b: Arithmetic, name: str, value: Any, place: int, kind: Kind) -> Any:
+        """A seeded keyword. Records hold no marks, so one from an earlier job gets those that every step leaves."""
+        kept = {mark for keyword, mark in self._kept if keyword == name}
+        if not kept or name not in self._stepped:
+            return value
+        is_brought, left = b.checked("is_brought", Kind.BOOL, b.value(place, Kind.INT)), self._stepped[name]
+        unknown = {mark for mark in kept if getattr(left, mark) is None}
+        if unknown & {"is_truth", "is_numpys"} and False not in (left.is_truth, left.is_numpys):
+            b.forbid(
+                is_brought,
+                f"cannot go on with `{name}`, since no record says whether it held one of numpy's truths, which add "
+                "up in their own way; set it with bool(...), int(...) or float(...)",
+            )
+        marks = b.marks_as(value, kind)._asdict()
+        for mark in sorted(kept - unknown):
+            is_left = getattr(left, mark)
+            marks[mark] = b.either(is_brought, marks[mark]) if is_left else b.both(b.opposite(is_brought), marks[mark])
+        return marked(b.value(value, kind), Marks(**marks), own_of(value))
 
     def store(self, b: Arithmetic, values: Mapping[Any, Any], first_hidden: int) -> None:
         for place in range(len(self.hidden())):

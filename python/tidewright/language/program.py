@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 
 from .api import IDENTITY, POSITION, Field, Misuse, Particle
-from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, own_of
+from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, marks_of, own_of
 from .compiler import Compiler
 from .arithmetic import widened, widest
+from .constancy import changed_keywords, varying_columns
 from .keyword_marks import KeywordMarks
 from .physics import Physics, check_parameters, parameters_for
 from .subclasses import Methods
@@ -34,7 +35,9 @@ class _Routines:
         self.compiler.has_a_seed = bool(physics.seeds())
         self.b, self.kinds = self.compiler.b, dict(kinds)
         self.owns = dict(owns)  # by keyword, as in Value.own
-        self.columns: list[dict[str, str]] = []
+        self.columns: list[dict[str, Any]] = []
+        self.sampled: list[Value] = []
+        self._set_at: dict[str, str] = {}  # by keyword, the last line that may have made it complex
         self._marks, self._recording = marks, False
         with self.compiler.explaining():
             self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
@@ -45,6 +48,7 @@ class _Routines:
         takes, gives = ([_KINDS[letter] for letter in side] for side in signature.split(">"))
         values = [self.b.handed_over(x, kind) for x, kind in zip(arguments, takes, strict=True)]
         results = self.b.emit(name, gives, *values, text=text, where=self.b.where())
+        self.sampled += results
         return results[0] if len(results) == 1 else tuple(results)
 
     def names(self) -> Iterable[str]:
@@ -56,8 +60,9 @@ class _Routines:
     def set(self, name: str, value: Any) -> None:
         if self._recording:
             raise Misuse("recording cannot change the particle; do that in the step")
-        value = self.b.real(value)
-        self.b.names[name] = widened(value) if name in self.kinds else self.b.to_float(value)
+        self.b.names[name] = widened(value) if name in self.kinds else self.b.to_float(self.b.real(value))
+        if widest(value) == Kind.FLOAT and marks_of(value).is_complex:
+            self._set_at[name] = self.b.where()
 
     def _load(self) -> dict[Any, Any]:
         def load(operation: str, kind: Kind, literal: int = 0) -> Value:
@@ -69,6 +74,14 @@ class _Routines:
         self.b.names |= {name: self.b.having(self.b.names[name], own) for name, own in self.owns.items()}
         self.b.names |= {name: self._marks.loaded(self.b, name, self.get(name), len(self.kinds)) for name in self.kinds}
         return dict(self.b.names)
+
+    def _make_real(self) -> None:
+        """Until its routine ends, a keyword's complex value may yet be replaced."""
+        where = self.b.where
+        for name, line in self._set_at.items():
+            self.b.where = line.__str__
+            self.b.names[name] = self.b.real(self.get(name)) if marks_of(self.get(name)).is_complex else self.get(name)
+        self.b.where = where
 
     def _store(self, loaded: dict[Any, Any]) -> None:
         for operation, names in (("set_position", POSITION), ("set_keyword", self.kinds)):
@@ -106,6 +119,9 @@ class _Routines:
                 self.b.names[name] = self.b.having(self._as_declared(starting, widest(value)), own_of(value))
             for function in self._physics.seeds():
                 self._run(function)
+            self._make_real()
+            for place, name in enumerate(self.kinds):
+                self.b.names[name] = self._marks.as_brought(self.b, name, self.get(name), place, self.kinds[name])
             self._store(loaded)
             self.b.emit("set_time", [], self.b.value(self.get("time"), Kind.FLOAT))
         return routine
@@ -115,6 +131,8 @@ class _Routines:
             loaded = self._load()
             for function in self._physics.steps():
                 self._run(function, self.b.pure("dt", Kind.FLOAT))
+            self._make_real()
+            self._marks.note_step({name: self.get(name) for name in self.kinds if self.get(name) is not loaded[name]})
             self._store(loaded)
         return routine
 
@@ -205,6 +223,10 @@ def compile_physics(
         kinds, owns = routines.kinds, routines.owns
 
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
+    step, record = (list(_flatten(routines.code[name])) for name in ("step", "record"))
+    varying = varying_columns(record, changed_keywords(step) & set(range(len(kinds))), routines.sampled)
+    for place, column in enumerate(routines.columns):
+        column["varies"] = place in varying
     program |= {"keywords": [*kinds, *marks.hidden()], "columns": routines.columns}
     if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
         program["units"] = units
