@@ -93,7 +93,8 @@ void Coordinator::on_bundle(Bundle bundle) {
   if (accusations && nodes_->judge()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
   take_stock();
-  if (!std::exchange(deeds_changed_, false)) return;
+  const auto is_confirming = [this](const auto& job) { return desk_->is_confirming(job.first); };
+  if (!std::exchange(deeds_changed_, false) && std::ranges::none_of(unfiled_, is_confirming)) return;
   desk_->poll();
   if (!unfiled_.empty()) pulse_soon();
 }
@@ -348,7 +349,8 @@ OrdersByNode Coordinator::reconcile() {
     Supervisor& supervisor = supervisors_.at(id);
     provide_for(supervisor);
     leave.may_trace = traced.contains(id);
-    if (unfiled_.contains(id) && (deeds_->is_safe(id) || census.now - unfiled_.at(id) > filing_awaited_for))
+    if (unfiled_.contains(id) && ((deeds_->is_safe(id) && !desk_->is_confirming(id)) ||
+                                  census.now - unfiled_.at(id) > filing_awaited_for))
       unfiled_.erase(id);
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
     leave.ending_is_overdue = supervisor.is_open() && deeds_->overdue_ending(id);

@@ -13,6 +13,7 @@ constexpr Duration linger_max = 200ms;
 constexpr Duration erasure_max = 3s;
 constexpr Duration outcomes_sought_for = 4s;
 constexpr Duration wait_max = 5s;
+constexpr Duration client_gone_after = 10min;
 // A successor is seldom both chosen and informed sooner than this after our last write.
 constexpr Duration fresh_for = 1s;
 
@@ -234,19 +235,34 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 }
 
 // A move leaves the registry behind, so a job is taken only once the disks have all of it.
-std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) const {
+std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) {
   const Census census = nodes_.census();
   // Seeds are of no use without the deed.
   const bool needs_seeds = job.is_open() && job.outline().seeding.listed;
   if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
       (!needs_seeds || (deeds_.lasting_safety(job.id()).copies >= job.outline().copies &&
-                        seeds_.confirm_copies(job.id(), job.outline(), census))))
-    return Accepted{};
+                        seeds_.confirm_copies(job.id(), job.outline(), census)))) {
+    if (have_holders_confirmed(job.id(), census)) return Accepted{};
+  }
   if (waited < fresh_for) return std::nullopt;
   const std::uint32_t copies = needs_seeds ? seeds_.needed(job.outline()) : job.outline().copies;
   return not_now(outlook_.trouble.empty()
                      ? fmt::format("the job is not yet on {} nodes' disks", copies > 2 ? "three" : "two")
                      : outlook_.trouble);
+}
+
+bool Desk::have_holders_confirmed(JobId id, const Census& census) {
+  if (const auto call = roll_calls_.find(id); call != roll_calls_.end() && !call->second.has_failed(census)) {
+    if (!call->second.is_answered(census)) return false;
+    roll_calls_.erase(call);
+    return true;
+  }
+  std::erase_if(roll_calls_,
+                [&](const auto& each) { return census.now - each.second.began_at() > client_gone_after; });
+  std::vector<NodeId> holders = deeds_.living_holders(id);
+  std::ranges::copy(seeds_.living_holders(id, census.view), std::back_inserter(holders));
+  roll_calls_.insert_or_assign(id, RollCall(holders, census));
+  return false;
 }
 
 JobStatus Desk::status_of(const Supervisor& job, const Census& census) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/coordinator/departures.hpp"
+#include "control/coordinator/roll_call.hpp"
 
 namespace tidewright::control {
 
@@ -23,6 +24,8 @@ class Desk {
   void on_request(platform::Peer from, Request request);
   // Looks again at the requests that are waiting.
   void poll();
+  // Whether `submit` waits only for the holders of the job to speak again.
+  bool is_confirming(JobId id) const { return roll_calls_.contains(id); }
 
  private:
   struct Ticket {
@@ -38,7 +41,8 @@ class Desk {
   // Returns false if the request must wait.
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
-  std::optional<Answer> judge_submission(const Supervisor& job, Duration waited) const;
+  std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
+  bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
@@ -63,6 +67,7 @@ class Desk {
   const Outlook& outlook_;
   Departures departures_;
   std::vector<std::pair<Ticket, Question>> waiting_;
+  std::map<JobId, RollCall> roll_calls_;
 };
 
 }  // namespace tidewright::control
