@@ -83,6 +83,7 @@ class Cluster::Shell {
 
 void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores) {
   Machine& machine = world_.add_machine(settings.address, std::move(cores));
+  machine.drive.keeps_cache = false;
   places_.push_back({&machine, std::move(settings)});
 }
 

@@ -16,6 +16,9 @@ class Disk : public platform::Disk {
 
   void list(Done<std::vector<File>> done) override;
   void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override;
+  void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
+    drive_.uncache(name, offset, offset + size);
+  }
   void append(const std::string& name, SharedView bytes, Done<> done) override;
   void sync(const std::string& name, Done<> done) override;
   void remove(const std::string& name, Done<> done) override;

@@ -61,6 +61,13 @@ void Drive::remove(const std::string& name) {
   if (removed && removed.mapped().name_synced) removed_.insert(std::move(removed));
 }
 
+void Drive::uncache(const std::string& name, std::size_t first, std::size_t end) {
+  if (keeps_cache || !files_.contains(name)) return;
+  File& file = files_.at(name);
+  for (const auto& lost : file.unwritten)
+    clear(file.bytes, std::max(first, lost.first), std::min(end, lost.second));
+}
+
 void Drive::lose_power() {
   std::erase_if(files_, [&](const auto& entry) { return !entry.second.name_synced && dice_.chance(0.6); });
   for (auto& [name, file] : std::exchange(removed_, {})) {

@@ -33,6 +33,8 @@ class Drive {
   Result<> append(const std::string& name, ByteView bytes);
   Result<> sync(const std::string& name);
   void remove(const std::string& name);
+  // What a failed sync left in memory only is gone from this range.
+  void uncache(const std::string& name, std::size_t first, std::size_t end);
 
   // Unsynced appends are dropped, cut short or left with holes. Unsynced files may vanish, and
   // files removed since the last sync may come back.
@@ -47,6 +49,7 @@ class Drive {
   bool hides_fullness = false;  // as when another user of the filesystem takes the room at the last moment
   bool spares_all = false;      // what is free is kept for etcd
   double sync_failure_chance = 0;
+  bool keeps_cache = true;  // in spite of uncache(), so that a failed sync leaves no sign
   bool unreadable = false;  // every read fails, as when a process is out of descriptors
   // Files with a bad sector, and its number: every read that touches those 4 KiB fails.
   std::map<std::string, std::uint64_t> bad_sectors;
