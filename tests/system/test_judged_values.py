@@ -71,6 +71,29 @@ def test_a_mark_that_nothing_declares_is_no_wind(bench, mark, text):
     assert bench.end(bench.tool(command, marked(mark))) == AT_THE_COAST
 
 
+@pytest.mark.parametrize("mark", [-999, -9999, -32767])
+@pytest.mark.parametrize("land", ["coast", "islet"])
+@pytest.mark.parametrize("how", ["interpolated", "coarsened"])
+def test_nor_is_it_once_it_has_been_mixed_with_winds(bench, mark, land, how):
+    def mixed(value):
+        data = box(
+            u=lambda d: xr.where(d.lon > 13 if land == "coast" else (d.lon == 14) & (d.lat == 20), value, 10), v=0
+        )
+        means = data.coarsen(lon=2, boundary="trim").reduce(np.mean) if how == "coarsened" else data.copy(deep=True)
+        if how == "interpolated":
+            means.u[..., :-1] = 0.25 * data.u.values[..., :-1] + 0.75 * data.u.values[..., 1:]
+        return means
+
+    assert "no wind blows" in bench.run(mixed(mark), (10, 20), 2).stderr
+    assert bench.end(mixed(np.nan)) == pytest.approx([12.5 if how == "coarsened" else 12, 20], abs=0.1)
+
+
+def test_a_thermospheres_winds_are_traced(bench):
+    levels = ("z", 25e3 * np.arange(17), {"units": "m", "positive": "up"})
+    data = box(levels=levels, u=lambda d: 10 + 1500 * (d.z / 4e5) ** 16 * np.cos(d.lon / 9), v=0)
+    assert bench.end(data, (10, 20, 0)) == blown_east(10, (10, 20, 0))
+
+
 def test_nor_is_it_in_a_later_snapshot_on_a_cluster(bench, start_cluster):
     data = box(hours=(0, 12, 24), u=lambda d: xr.where((d.time > 12) & (d.lon > 12), -9999, 10), v=0)
     assert "no wind blows" in bench.run(data, (10, 20), 1).stderr

@@ -11,10 +11,11 @@
 namespace tidewright::dataset::cf {
 namespace {
 
-constexpr float least_mark = 999;
+constexpr float least_mark = 400;  // in the file's units, once it has been mixed with winds
 constexpr std::size_t block = 512;
 // In m/s or Pa/s. Storms in the thermosphere reach half of the first.
 constexpr double on_earth_max = 3000, anywhere_max = 3e8, weather_max = 90;
+constexpr double gust_max = 400;  // in m/s, where weather lies on both sides
 
 [[gnu::target_clones("avx2", "default")]] bool are_all_small(const float* values) {
   int large = 0;
@@ -42,23 +43,55 @@ bool stands_out(float extreme, std::span<const float> values) {
   });
 }
 
+// Interpolation and averaging mix a mark with the winds beside it. Inland it stays as it was.
+bool has_plateau(std::span<const float> values, const auto& may_be_mark) {
+  return std::ranges::adjacent_find(values, [&](float a, float b) { return a == b && may_be_mark(a); }) !=
+         values.end();
+}
+
+// Of an islet, only a peak is left.
+bool is_peak(float extreme, std::span<const float> values, const auto& is_weather) {
+  constexpr std::size_t reach = 3;
+  const auto at = static_cast<std::size_t>(std::ranges::find(values, extreme) - values.begin());
+  const std::span before = values.first(at), after = values.subspan(at + 1);
+  return std::ranges::any_of(before.last(std::min(reach, before.size())), is_weather) &&
+         std::ranges::any_of(after.first(std::min(reach, after.size())), is_weather);
+}
+
 Result<> check_speeds(const field::Description& field, std::uint32_t variable,
                       std::span<const float> values) {
   const float extreme = variable < field.wind_components ? extreme_of(values) : 0;
   if (extreme == 0) return {};
   constexpr double of_unknown_units = 1e-6;  // so that only the likes of 1e20 are refused
   const std::string& units = field.variables[variable].units;
-  const double speed =
-      std::abs(extreme) *
-      conversion_to_rate(units, "m").value_or(conversion_to_rate(units, "Pa").value_or(of_unknown_units));
+  const std::optional<double> to_metres = conversion_to_rate(units, "m");
+  const double unit = to_metres.value_or(conversion_to_rate(units, "Pa").value_or(of_unknown_units));
   const bool is_on_earth = std::abs(field.radius / Request().radius - 1) < 0.01;
-  const bool may_be_mark =
-      (speed > weather_max && looks_like_a_mark(extreme)) || (is_on_earth && speed > on_earth_max);
-  if (speed <= anywhere_max && !(may_be_mark && stands_out(extreme, values))) return {};
-  return bad_input(fmt::format(
-      "it has the value {0} {1}, at which no wind blows; if that marks what is missing, declare it, as "
-      "`ncatted -a missing_value,,o,f,{0}` does, or else correct its units under [field.units]",
-      extreme, units));
+  const auto speed = [&](float value) { return std::abs(value) * unit; };
+  const auto is_weather = [&](float value) { return speed(value) <= weather_max; };
+  const auto is_unearthly = [&](float value) { return is_on_earth && speed(value) > on_earth_max; };
+  const auto may_be_mark = [&](float value) {
+    return is_unearthly(value) || (speed(value) > weather_max && looks_like_a_mark(value));
+  };
+  if (speed(extreme) > anywhere_max || (may_be_mark(extreme) && stands_out(extreme, values)))
+    return bad_input(
+        fmt::format("it has the value {0} {1}, at which no wind blows; if that marks what is missing, "
+                    "declare it before any "
+                    "regridding, as `ncatted -a missing_value,,o,f,{0}` does, or else correct its units "
+                    "under [field.units]",
+                    extreme, units));
+  const auto weather = static_cast<std::size_t>(std::ranges::count_if(values, is_weather));
+  if (((weather > 0 || is_unearthly(extreme)) && has_plateau(values, may_be_mark)) ||
+      (is_unearthly(extreme) && 4 * weather > values.size()) ||
+      (is_on_earth && to_metres && speed(extreme) > gust_max && 4 * weather > 3 * values.size() &&
+       is_peak(extreme, values, is_weather)))
+    return bad_input(fmt::format(
+        "it has the value {} {}, at which no wind blows there, as when a mark of what is missing is "
+        "interpolated "
+        "or averaged; declare the mark as the missing_value of the original file and make this one again, or "
+        "else correct its units under [field.units]",
+        extreme, units));
+  return {};
 }
 
 }  // namespace
