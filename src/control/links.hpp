@@ -15,6 +15,8 @@ class Links {
     ++messages_;
     network_.send(to, platform::Channel::control, encode(message));
   }
+  // No client is told the parameters of a URL, since any may be a secret.
+  void reply(platform::Peer to, Reply answered);
 
   // One that is too large for a frame goes as several.
   void send_in_parts(const std::string& address, Bundle bundle) {

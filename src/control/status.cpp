@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "platform/url.hpp"
+
 namespace tidewright::control {
 
 std::string_view name_of(JobState state) {
@@ -28,6 +30,7 @@ std::size_t character_at(std::string_view text, std::size_t at) {
 }
 
 std::string abridged(std::string text) {
+  text = platform::without_secrets(std::move(text));
   if (text.size() <= reason_bytes_max) return text;
   constexpr std::size_t kept = reason_bytes_max / 2 - 8;
   return text.substr(0, character_at(text, kept)) + " [...] " +

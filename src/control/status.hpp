@@ -20,7 +20,8 @@ std::string_view name_of(JobState state);
 // Whether there is nothing more to wait for.
 inline bool has_ended(JobState state) { return state == JobState::done || state >= JobState::failed; }
 
-// A reason goes into every pulse, into etcd and to every node. A long one loses its middle.
+// A reason goes into every pulse, into etcd and to every node. Its URLs lose their parameters, and a long one
+// its middle.
 constexpr std::size_t reason_bytes_max = 8 * KiB;
 std::string abridged(std::string text);
 // Where the UTF-8 character begins that has this byte.

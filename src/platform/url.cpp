@@ -35,14 +35,26 @@ bool names_a_secret(std::string name) {
   return std::ranges::find_first_of(words, whole) != words.end();
 }
 
-// A long run of letters and digits is a token, under any name but those that tell which data is meant.
-bool looks_like_a_token(const std::string& name, const std::string& value) {
+bool names_an_expiry(const std::string& parameter) {
+  const std::string name = boost::to_lower_copy(parameter.substr(0, parameter.find('=')));
+  return name == "e" || name == "exp" || name == "ttl" || name == "deadline" || name.ends_with("until") ||
+         name.find("expir") != name.npos;
+}
+
+// A long run of letters and digits is a token, under any name but those that tell which data is meant. In a
+// link that expires, a hash is its signature.
+bool looks_like_a_token(const std::string& name, const std::string& value, bool expires) {
   constexpr std::size_t run_min = 20;
   const auto ends = [&](std::string_view word) { return boost::iends_with(name, word); };
+  if (!expires &&
+      std::ranges::any_of(Words{"md5", "hash", "digest", "sum", "sha", "sha1", "sha256", "sha512"}, ends))
+    return false;
   if (!boost::iequals(name, "sid") &&
       std::ranges::any_of(
-          Words{"id", "version", "rev", "revision", "commit", "ref", "snapshot", "etag", "checksum", "sha",
-                "sha1", "sha256", "file", "files", "dir", "path", "name", "dataset"},
+          Words{"id",     "version",    "rev",     "revision",   "commit", "ref",     "snapshot",
+                "tag",    "branch",     "release", "file",       "files",  "dir",     "path",
+                "name",   "dataset",    "run",     "cycle",      "date",   "time",    "model",
+                "member", "experiment", "product", "collection", "var",    "variable"},
           ends))
     return false;
   std::vector<std::string> runs;
@@ -68,13 +80,15 @@ bool has_secret_parameter(const Url& url) {
   std::vector<std::string> parameters;
   // A value may be a URL, or a list of parameters.
   boost::split(parameters, percent_decoded(url.rest.substr(start)), boost::is_any_of("?#;&~,"));
+  const bool expires = std::ranges::any_of(parameters, names_an_expiry);
   for (const std::string& parameter : parameters) {
     if (parameter.starts_with("eyJ")) return true;  // a JSON Web Token
     std::vector<std::string> parts;
     boost::split(parts, parameter, boost::is_any_of("="));
     for (std::size_t i = 1; i < parts.size(); ++i) {
       const std::string name = parts[i - 1].substr(parts[i - 1].rfind('/') + 1);  // "?" is a wildcard too
-      if (names_a_secret(name) || (url.scheme.starts_with("http") && looks_like_a_token(name, parts[i])))
+      if (names_a_secret(name) ||
+          (url.scheme.starts_with("http") && looks_like_a_token(name, parts[i], expires)))
         return true;
     }
   }
@@ -123,6 +137,21 @@ Result<> check_pattern(const std::string& pattern) {
   if (!has_scheme(pattern) || is_url(pattern)) return check_for_secrets(pattern);
   return bad_input("field.files: " + pattern.substr(0, pattern.find("://")) +
                    ":// is not supported; give a path, or an http://, https://, s3:// or gs:// URL");
+}
+
+std::string without_secrets(std::string text) {
+  for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
+    const std::string_view before = std::string_view(text).substr(0, at);
+    if (!boost::iends_with(before, "http") && !boost::iends_with(before, "https")) continue;
+    const std::size_t start = at + 3, end = std::min(text.find_first_of(" \t\r\n\"'", start), text.size());
+    std::string url = text.substr(start, end - start);
+    // Without a "=", a "?" is a wildcard.
+    if (const std::size_t query = url.find_first_of("?#;"); url.find('=', query) != url.npos)
+      url.replace(query + 1, url.find_last_not_of(":;,") - query, "...");
+    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos) url.erase(0, login + 1);
+    text.replace(start, end - start, url);
+  }
+  return text;
 }
 
 std::string percent_encoded(std::string_view text, std::string_view kept) {

@@ -25,6 +25,8 @@ struct Url {
 Result<> check_for_secrets(std::string_view text);
 // The same, and also if it is a URL of a kind that is not read.
 Result<> check_pattern(const std::string& pattern);
+// A text as it may be shown: its web URLs lack their logins and parameters, any of which may be a secret.
+std::string without_secrets(std::string text);
 
 // As in a URL. Only letters, digits, "-._~" and `kept` stay as they are.
 std::string percent_encoded(std::string_view text, std::string_view kept = "");
