@@ -1,14 +1,15 @@
 # cloud-20: the cache serves the previous forecast
 
 - Class: wrong answer
-- State: fixed in part: a redirect that moves on during a job, to the same size and ETag, is not seen
-- Test: `tests/system/test_odd_answers.py::test_the_cache_tells_apart_runs_whose_etags_are_equal`
+- State: fixed in part: a redirect that moves on during a job is judged by a sample, as in lead-10
+- Test: `tests/system/test_odd_answers.py`, `test_the_cache_tells_apart_runs_whose_etags_are_equal`, `test_a_redirect_may_move_on_to_a_mirror_but_not_to_the_next_run` (its `edited` case is expected to fail)
 - Found by: an independent test (cloud)
 
 **How it showed.** `latest` redirected to a new run with the same size and ETag, and a new job got the old wind from the cache.
 
 **Cause.** An ETag was compared across URLs.
 
-**Fix.** The time and the final URL make a web object's edition, also for each Zarr chunk. They fail no job, since mirrors differ in them. So a redirect that moves on during a job, to the same size and ETag, is still not seen.
+**Fix.** The time and the final URL make a web object's edition, also for each Zarr chunk. Alone they fail no job, since mirrors differ in them.
+If a redirect led to an object whose ETag has too few digits for a hash or a time, `submit` keeps a sample of its bytes, and a node holds each other edition against it. A mirror passes, and the next run fails the job.
 
-**Cost.** Five more bytes in the pin of each chunk on a web server. Jobs that reach different mirrors share no cache.
+**Cost.** Five more bytes in the pin of each chunk on a web server. Jobs that reach different mirrors share no cache. Sixteen more requests for each sampled object, at `submit` and for each other edition.

@@ -31,6 +31,7 @@ struct Needed {
   int dimension = -1;  // or none, for all
   std::uint64_t first = 0, last = 0;
   std::size_t pin_bytes_max = 0;
+  bool wants_samples = false;  // it is read long after it is pinned
 };
 
 class Container {

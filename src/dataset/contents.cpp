@@ -57,13 +57,8 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
 }
 
 Result<> add_samples(platform::Objects& objects, field::File& file) {
-  for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined)) {
-    const Result<std::uint32_t> sample = platform::sample_of(
-        object.bytes,
-        [&](std::uint64_t offset, std::span<std::byte> to) { return objects.read(object, offset, to); });
-    TW_TRY(sample);
-    object.sample = *sample;
-  }
+  for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
+    if (object.needs_sample()) TW_TRY(platform::add_sample(objects, object));
   return {};
 }
 
@@ -76,8 +71,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
-  if (request.format != field::Format::zarr && files * paths.size() <= sampled_files_max &&
-      std::ranges::none_of(paths, platform::is_url))
+  if (request.format != field::Format::zarr && files * paths.size() <= sampled_files_max)
     TW_TRY(add_samples(objects, *file));
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
   TW_TRY(container);
@@ -107,6 +101,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
       TW_TRY(cf::check_cells({{buffered, pages}, **container, *array, path, request}, *found));
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
+    needed.wants_samples = true;
     if (request.format == field::Format::zarr)
       TW_TRY(zarr::check_range({objects, pages}, **container, *array, needed, path));
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);

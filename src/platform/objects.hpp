@@ -29,10 +29,12 @@ struct Object {
   std::uint32_t edition = 0;
   // A web server's edition tells in its lowest bits how the object was found.
   static constexpr std::uint32_t by_etag = 1, under_another_name = 2;
+  static constexpr std::uint32_t by_count = 4;  // a redirect led to it, and its ETag could be any file's
   std::optional<std::uint32_t>
       sample;  // of a file's bytes, which any other edition must match: see sample.hpp
 
   void set_edition(std::uint32_t hash);  // but for those bits
+  bool needs_sample() const;             // another may well have its size and stamp
 
   bool operator==(const Object&) const = default;
   void fields(auto& visit) {
@@ -58,9 +60,11 @@ inline bool is_url(std::string_view path) {
 }
 
 inline void Object::set_edition(std::uint32_t hash) {
-  const std::uint32_t kept = is_url(path) ? by_etag | under_another_name : 0;
+  const std::uint32_t kept = is_url(path) ? by_etag | under_another_name | by_count : 0;
   edition = (hash & ~kept) | (edition & kept);
 }
+
+inline bool Object::needs_sample() const { return !is_url(path) || (edition & by_count) != 0; }
 
 // It begins as a URL does, though perhaps as none that is read.
 inline bool has_scheme(std::string_view path) {

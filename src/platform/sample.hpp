@@ -7,8 +7,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/bytes.hpp"
-#include "base/result.hpp"
+#include "platform/objects.hpp"
 
 namespace tidewright::platform {
 
@@ -26,6 +25,15 @@ Result<std::uint32_t> sample_of(std::uint64_t bytes, const auto& read) {
     hash = XXH3_64bits_withSeed(to.data(), to.size(), hash);
   }
   return static_cast<std::uint32_t>(hash);
+}
+
+inline Result<> add_sample(Objects& objects, Object& object) {
+  const Result<std::uint32_t> sample = sample_of(
+      object.bytes,
+      [&](std::uint64_t offset, std::span<std::byte> to) { return objects.read(object, offset, to); });
+  TW_TRY(sample);
+  object.sample = *sample;
+  return {};
 }
 
 }  // namespace tidewright::platform

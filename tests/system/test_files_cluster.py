@@ -12,6 +12,7 @@ from pathlib import Path
 import harness
 import pytest
 from harness import ROOT, Reference, until
+from other_formats import as_dataset, write_zarr
 from wind_files import edit, flat_winds, write, write_job
 
 BENCHMARK = ROOT / "bench/marrowfield"
@@ -191,6 +192,30 @@ def test_another_file_of_the_same_size_and_time_fails_the_job(held_job):
     assert other.stat().st_size == away.stat().st_size
     other.rename(last)
     assert "last.nc has changed" in cluster("wait", job_id, expect=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lead-10: only a sample of a file is compared")
+def test_so_does_an_edit_of_one_value(held_job):
+    cluster, job_id, _, away, last = held_job
+    with edit(other := shutil.copy(away, away.with_name("other"))) as file:
+        file["u"][0, 1, 1, 1] += 1
+    shutil.copystat(away, other)
+    other.rename(last)
+    cluster("wait", job_id, expect=1)
+
+
+def test_so_does_another_zarr_chunk_of_the_same_size_and_time(cluster, tmp_path):
+    winds = flat_winds(hours=range(201))
+    winds = winds.with_values(**{name: values / 50 for name, values in winds.values.items()})
+    chunks = (1, *winds.values["u"].shape[1:])
+    store = write_zarr(tmp_path / "w.zarr", as_dataset(winds), 2, chunks=chunks, compressors=None)
+    job = write_job(tmp_path, winds, 0, 200, DAWDLING_PHYSICS % (tmp_path / "dawdle"), files=["w.zarr"], source="zarr")
+    (tmp_path / "dawdle").touch()
+    job_id, last = cluster.submit(job), store / "u/200.0.0.0"
+    shutil.copystat(last, other := shutil.copy(store / "v/200.0.0.0", tmp_path / "other"))
+    other.rename(last)
+    (tmp_path / "dawdle").unlink()
+    assert "200.0.0.0 has changed" in cluster("wait", job_id, expect=1).stderr
 
 
 def test_a_file_that_changes_fails_its_job_and_no_other(held_job):

@@ -85,6 +85,37 @@ def test_the_cache_tells_apart_runs_whose_etags_are_equal(cluster, server, tmp_p
         assert last_place(cluster.read(job)) == at_speed(u)
 
 
+BEYOND_THE_SAMPLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="cloud-20: only a sample is compared")
+
+
+@pytest.mark.parametrize(
+    ("name", "later"),
+    [
+        *itertools.product(["w.nc", "w.zarr"], ["mirror", "next"]),
+        pytest.param("w.nc", "edited", marks=BEYOND_THE_SAMPLE),
+    ],
+)
+def test_a_redirect_may_move_on_to_a_mirror_but_not_to_the_next_run(cluster, server, tmp_path, name, later):
+    for folder, u in ("first", 10), ("mirror", 10), ("next", 30), ("edited", 10):
+        (data := flat(u, points=64)).u[1, 7, 8] += folder == "edited"
+        write_zarr(tmp_path / folder / "w.zarr", data, compressors=None)
+        data.to_netcdf(tmp_path / folder / "w.nc", format="NETCDF3_64BIT")
+
+    def latest(request):
+        if request.path.startswith("/latest/"):
+            folder = later if "Authorization" in request.headers else "first"
+            return request.reply(302, Location=request.path.replace("latest", folder))
+        return (path := tmp_path / request.path[1:]).is_file() and answer(request, path, ETag='"1"')
+
+    server.intercept = latest
+    job = cluster.submit(job_for(tmp_path, f"{server.url}/latest/{name}"))
+    if later != "mirror":
+        assert "has changed" in cluster("wait", job, expect=1).stderr
+    else:
+        cluster.wait(job)
+        assert last_place(cluster.read(job)) == at_speed(10)
+
+
 @pytest.mark.parametrize("odd", ["note", "note with an ETag", "no ETag"])
 def test_a_moment_of_odd_answers_is_no_change(server, tmp_path, odd):
     (tmp_path / "wind").mkdir()

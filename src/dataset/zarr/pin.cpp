@@ -8,13 +8,14 @@
 #include "base/arithmetic.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
+#include "platform/sample.hpp"
 
 namespace tidewright::dataset::zarr {
 namespace {
 
 using Found = Pin::Found;
 
-constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, group_bytes = 11;  // as stored
+constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, sample_bytes = 6, group_bytes = 11;  // as stored
 constexpr std::uint64_t objects_max = 1 << 25, few_objects = 4096, objects_at_once = 32'768;
 constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max;
 // A listing gives about this many objects for the price of asking about one.
@@ -97,6 +98,22 @@ Result<> ask_about_absent(platform::Objects& objects, const std::vector<std::str
   return {};
 }
 
+// Of those that size and stamp may not tell from another forecast's. Where neighbours differ in size, it
+// depends on the values.
+Result<> add_samples(platform::Objects& objects, const ObjectGrid& grid, std::vector<Found>& all) {
+  std::vector<platform::Object*> alike;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    Found& found = all[i];
+    if (!found || !found->needs_sample()) continue;
+    const auto differs = [&](const Found& other) { return other && other->bytes != found->bytes; };
+    if (!differs(all[(i + 1) % all.size()]) || !differs(all[(i + all.size() - 1) % all.size()]))
+      alike.push_back(&*found);
+  }
+  return try_in_parallel(
+      alike.size(), threads_max, [&](std::size_t i) { return platform::add_sample(objects, *alike[i]); },
+      platform::is_url(grid.folder) ? 1 : 16);
+}
+
 Result<> check_presence(platform::Objects& objects, const std::string& array) {
   for (const char* key : {"/zarr.json", "/.zarray"}) {
     const Result<Found> document = objects.stat(array + key);
@@ -160,12 +177,14 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   if (count * (exact_bytes + (is_web ? edition_bytes : 0)) > needed.pin_bytes_max)
     pin.group_size_ = std::min(
         divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / group_bytes, 1)), group_size_max);
+  const bool has_room = count * (exact_bytes + edition_bytes + sample_bytes) <= needed.pin_bytes_max;
 
   const std::uint64_t each = std::max<std::uint64_t>(pin.group_size_, 1),
                       batch = objects_at_once / each * each;
   for (std::uint64_t first = 0; first < count; first += batch) {
-    const Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
+    Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
     TW_TRY(found);
+    if (needed.wants_samples && has_room) TW_TRY(add_samples(objects, grid, *found));
     for (std::size_t i = 0; i < found->size(); ++i) {
       const Found& object = (*found)[i];
       if (pin.group_size_ == 0)
@@ -173,7 +192,14 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
       else if (i % each == 0)
         pin.groups_.push_back(summary_of(std::span(*found).subspan(i, std::min(each, found->size() - i)),
                                          platform::is_url(grid.folder)));
-      if (pin.group_size_ == 0 && is_web) pin.editions_.push_back(object ? object->edition : 0);
+      if (pin.group_size_ == 0 && object && (is_web || object->sample)) {
+        pin.editions_.resize(first + i);
+        pin.editions_.push_back(object->edition);
+      }
+      if (object && object->sample) {
+        pin.samples_.resize(first + i);
+        pin.samples_.push_back(object->sample.value_or(0));
+      }
       if (object && (!largest || object->bytes > largest->bytes)) largest = object;
       if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
       pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
@@ -250,8 +276,9 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   const auto range = std::ranges::upper_bound(absent_, number, {}, [](auto& pair) { return pair.second; });
   if (range != absent_.end() && range->first <= number) return std::nullopt;
   if (number < exact_.size())
-    return platform::Object{path, exact_[number].first, exact_[number].second,
-                            number < editions_.size() ? editions_[number] : 0};
+    return platform::Object{
+        path, exact_[number].first, exact_[number].second, number < editions_.size() ? editions_[number] : 0,
+        number < samples_.size() && samples_[number] != 0 ? std::optional(samples_[number]) : std::nullopt};
   if (group_size_ == 0 || group_size_ > group_size_max || number / group_size_ >= groups_.size())
     return failure(path + " was pinned by an earlier version; submit the job again");
 

@@ -46,6 +46,7 @@ class Pin {
     visit(9, group_size_);
     visit(10, groups_);
     visit(100, editions_);
+    visit(101, samples_);
   }
 
  private:
@@ -66,7 +67,8 @@ class Pin {
   // Either these two, or the groups.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> absent_;  // ranges of numbers, without their ends
   std::vector<std::pair<std::uint64_t, std::int64_t>> exact_;    // sizes and stamps
-  std::vector<std::uint32_t> editions_;                          // beside them, on a web server
+  std::vector<std::uint32_t> editions_;  // beside them, on a web server or with samples
+  std::vector<std::uint32_t> samples_;   // beside them, if there is room. 0 for none
   std::uint64_t group_size_ = 0;
   std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
   std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer

@@ -12,7 +12,6 @@
 #include "platform/pulse.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/objects/patterns.hpp"
-#include "platform/sample.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -20,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
-constexpr std::size_t beat_bytes = 1 * MiB, sampled_max = 1 << 16;
+constexpr std::size_t beat_bytes = 1 * MiB;
 
 // Tools that copy a file with its time, such as tar, may keep only the whole seconds.
 bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
@@ -161,25 +160,12 @@ Result<> FileStore::check(const Object& pinned, int descriptor) {
 }
 
 Result<> FileStore::check_sample(const Object& pinned, std::uint32_t edition, int descriptor) {
-  if (!pinned.sample || edition == pinned.edition) return {};
-  const std::uint64_t key = XXH3_64bits_withSeed(pinned.path.data(), pinned.path.size(),
-                                                 std::uint64_t{edition} << 32 | *pinned.sample);
-  if (const std::lock_guard lock(mutex_); sampled_.contains(key)) return {};
-  const auto sample = sample_of(pinned.bytes, [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
+  return samples_.check(pinned, edition, [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
     const ssize_t got = ::pread(descriptor, to.data(), to.size(), static_cast<off_t>(offset));
     if (got != std::ssize(to)) return unreadable(pinned.path, got < 0 ? errno : EIO);
     Pulse::beat();
     return {};
   });
-  TW_TRY(sample);
-  if (*sample != *pinned.sample)
-    return failure(pinned.path +
-                   " has changed since the job was submitted, or is damaged (its bytes differ); submit again "
-                   "once the files are final");
-  const std::lock_guard lock(mutex_);
-  if (sampled_.size() == sampled_max) sampled_.clear();
-  sampled_.insert(key);
-  return {};
 }
 
 }  // namespace tidewright::platform

@@ -1,9 +1,8 @@
 // Objects that are files.
 #pragma once
 
-#include <unordered_set>
-
 #include "platform/real/objects/restorations.hpp"
+#include "platform/real/objects/samples.hpp"
 
 namespace tidewright::platform {
 
@@ -25,8 +24,7 @@ class FileStore final : public Objects {
   Result<> check_sample(const Object& pinned, std::uint32_t edition, int descriptor);
 
   Restorations restorations_;
-  std::mutex mutex_;
-  std::unordered_set<std::uint64_t> sampled_;  // hashes of the editions that have matched their pins
+  Samples samples_;
 };
 
 }  // namespace tidewright::platform

@@ -172,14 +172,22 @@ Result<std::uint64_t> vet(const HttpResponse& response, ByteView body, const Obj
   return *claim.first;
 }
 
+// It has too few digits for a hash or a time.
+bool may_be_count(const std::string& etag) {
+  return std::ranges::count_if(etag, [](unsigned char c) { return std::isxdigit(c) != 0 && c != '0'; }) < 6;
+}
+
 // An ETag tells apart only the states of one URL, and some servers just count those. So the time, and where a
 // redirect led, make the edition. They are no part of the pin, since mirrors differ in them.
 Object object_in(const HttpResponse& response, const std::string& path, bool is_astray) {
   const Claim claim(response);
-  Object object{path, *claim.object_bytes, claim.stamp()};
+  Object object{path, claim.object_bytes.value_or(0), claim.stamp()};
   if (is_in_bucket(path) && object.stamp != 0) return object;  // as a listing gives it
   object.edition = (claim.etag != 0 ? Object::by_etag : 0) | (is_astray ? Object::under_another_name : 0);
   const std::string place = response.final_url.substr(0, response.final_url.find('?'));
+  if (claim.etag != 0 && may_be_count(response.header("etag")) &&
+      percent_decoded(place) != percent_decoded(path.substr(0, path.find('?'))))
+    object.edition |= Object::by_count;
   object.set_edition(object.stamp == 0 ? std::random_device()()
                                        : static_cast<std::uint32_t>(
                                              XXH3_64bits_withSeed(place.data(), place.size(), claim.time)));
@@ -347,6 +355,13 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     };
     const auto response = attempt(object.path, *request, take, tries);
     TW_TRY(response);
+    if (object.sample && position && *position) {
+      const Object found = object_in(*response, object.path, !keeps_name(*request, *response));
+      const Object unsampled{object.path, object.bytes, object.stamp, object.edition};
+      TW_TRY(samples_.check(object, found.edition, [&](std::uint64_t at, std::span<std::byte> piece) {
+        return read(unsampled, at, piece);
+      }));
+    }
     if (is_overlong) {
       std::tie(offset, to) = asked;
       tries.note("the server's answer is longer than the range that it states",

@@ -6,6 +6,7 @@
 #include "platform/real/objects/clouds/aws.hpp"
 #include "platform/real/objects/clouds/google.hpp"
 #include "platform/real/objects/restorations.hpp"
+#include "platform/real/objects/samples.hpp"
 #include "platform/real/objects/tries.hpp"
 
 namespace tidewright::platform {
@@ -43,6 +44,7 @@ class WebStore final : public Objects {
   Http http_;
   Aws aws_{http_};
   Google google_{http_};
+  Samples samples_;
   Restorations restorations_;
   Throttles& throttles_ = http_.throttles();
 };
