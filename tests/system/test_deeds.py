@@ -15,6 +15,7 @@ import golden
 import numpy as np
 import pytest
 import tomli_w
+import stores
 import wind_files
 from harness import BINARY, GatedJob, Reference, command_line, tidewright, tracks, until, write_job
 from test_grids import smoke_job
@@ -171,10 +172,18 @@ def test_but_an_old_disk_does_not_bring_a_deleted_one_back(start_cluster, tmp_pa
         assert refused.returncode in (1, 2) and refused.stdout == ""
 
 
-def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cluster, tmp_path):
+@pytest.fixture
+def wind_server(tmp_path):
+    with stores.unreliable(tmp_path) as running:
+        yield running
+
+
+# A web server's file has no sample in its pin, so only the results show the change.
+@pytest.mark.parametrize(("where", "cause"), [("web", "differ from those that were confirmed"), ("disk", "has changed since")])
+def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cluster, tmp_path, wind_server, where, cause):
     winds, file = wind_files.globe_winds(), tmp_path / "a.nc"
     wind_files.write(file, winds)
-    job = wind_files.write_job(tmp_path, winds)
+    job = wind_files.write_job(tmp_path, winds, files=[f"{wind_server.url}/a.nc" if where == "web" else "a.nc"])
     cluster, truth = start_cluster(2), Reference(job)
     job_id = cluster.trace(job)
     cluster.down()
@@ -190,8 +199,8 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
     chunks = list(cluster.folder.glob("nodes/*/data/*.chunks"))
     for path in chunks:
         path.rename(path.with_suffix(".away"))
-    cluster.up()
-    until(lambda: "has changed since" in cluster.status(job_id)["reason"], "the repair is refused")
+    cluster.up(cache_disk=0)
+    until(lambda: cause in cluster.status(job_id)["reason"], "the repair is refused")
     status = cluster.status(job_id)
     assert (status["state"], status["digest"]) == ("repairing", truth.digest)
     assert not list(cluster.folder.glob("nodes/*/data/*.chunks"))
