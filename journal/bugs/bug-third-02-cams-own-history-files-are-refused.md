@@ -13,6 +13,7 @@ Promises: P318, P52.
 **Cause.** src/dataset/cf/times.cpp, centre_means(), leaves 0, 12, 36 ... hours, and Series::check() takes 12 hours for the step. It also moves each
 variable by itself.
 
-**Fix.** An empty first mean no longer sets the step. A mean wind with an instantaneous scalar is still refused, since their times differ; `time_coordinate = "time"` keeps the labels of both. Undoing the centring would bring back a wrong answer (reader-09).
+**Fix.** An empty first mean no longer sets the step. A mean wind with an instantaneous scalar is still refused, since their times differ and a field has one axis of time.
+The message says that, and offers `time_coordinate = "time"`, which gives 0.11.0's result. That result dates the wind half a period late (reader-09), so it cannot be the default.
 
-**Cost.** None.
+**Cost.** Such a job needs that line.

@@ -9,6 +9,6 @@
 
 **Cause.** Only a gap of 20 degrees on a sphere counted.
 
-**Fix.** One or two wide cells in an even spacing are refused, on axes and on meshes. Stretched and nested grids have no such place. A mesh leaves out such a cell if it is ten times as wide, so that regions on both sides of a fold stay legal.
+**Fix.** One or two wide cells in an even spacing are refused, on axes and on meshes. Stretched and nested grids have no such place, and on an axis that is uneven throughout only an isolated jump counts (wind-40). A mesh leaves out such a cell if it is ten times as wide, so that regions on both sides of a fold stay legal.
 
 **Cost.** Such a grid needs the new key `uneven_axes = true`. A lone last column beyond a jump still passes for a wide cell.

@@ -387,6 +387,12 @@ class Describer {
 
     const auto [ours, theirs] = std::ranges::mismatch(records, field_.times, {}, &Record::time);
     if (ours == records.end() && theirs == field_.times.end()) return {};
+    if (const std::string& its = firsts_[v]->times.centred, &winds = firsts_[dated_]->times.centred;
+        its.empty() != winds.empty())
+      return firsts_[v]->refuse(fmt::format(
+          R"(only one of it and "{}" is a mean, which stands for the middle of its period, so their times differ; )"
+          R"(write both in one way, or to date the means by their ends, set [field] time_coordinate = "{}")",
+          names_[dated_], its + winds));
     const auto lacks = [&](const std::string& where, const std::string& name, double time,
                            const std::string& has, const std::string& in) {
       return bad_input(fmt::format(

@@ -191,6 +191,9 @@ class Chooser {
       if (const Names doubtful = unexplained(*flow, true); !doubtful.empty())
         return ask_for_vertical(*flow, doubtful);
       choice.decision.evidence += "; nothing else on their levels may be a vertical wind";
+      for (const auto& [name, variable] : listing_.variables)
+        if (standard_name(variable) == "upward_ocean_mass_transport")
+          choice.decision.evidence += fmt::format(", and {} is left out as a transport of mass", name);
     }
     choice.decision.choice = fmt::format("{}", fmt::join(choice.names, ", "));
     return choice;

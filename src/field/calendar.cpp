@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <cstdint>
 #include <regex>
@@ -51,7 +51,12 @@ constexpr double julian_lag_seconds = 13 * day_seconds;  // in 1970
 }  // namespace
 
 std::optional<Calendar> calendar_named(std::string_view name) {
-  const std::string lower = boost::to_lower_copy(std::string(name));
+  // People also write "Gregorian calendar" and "360 days".
+  std::string lower = boost::to_lower_copy(std::string(name));
+  std::ranges::replace_if(lower, boost::is_any_of(" -"), '_');
+  boost::erase_last(lower, "_calendar");
+  boost::replace_last(lower, "_days", "_day");
+  boost::trim_if(lower, boost::is_any_of("_"));
   for (const auto& [known, calendar] : names)
     if (known == lower) return calendar;
   return std::nullopt;

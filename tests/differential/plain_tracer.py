@@ -47,7 +47,6 @@ class Case:
         field = (write_grib if for_grib else write_files)(random, truth, folder)
         field |= {"wind": [name for name in "uvw" if name in truth.values], "scalars": ["q"]}
         field["longest_interval"] = truth.times[-1] - truth.times[0]  # they may be uneven
-        field["uneven_axes"] = True  # and so may the axes, with lone wide cells
         field |= {"top_and_bottom": "leave"} if self.leaves_vertically else {}
         field |= {"radius": truth.radius} if truth.radius not in (0, 6_371_229) else {}
         (folder / "physics.cpp").write_text(self.physics.source())

@@ -12,11 +12,13 @@ import tomllib
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import closed_forms
 import model_levels
 import mountains
 import numpy as np
 import ocean_files
 import other_formats
+import plain_winds
 import ring_files
 import tomli_w
 import wind_files
@@ -169,6 +171,35 @@ def grib(edition):
     return make
 
 
+def grib_with(**keys):
+    def make(folder):
+        winds = [(name, 100, 50_000, hour, noise((11, 11), hour, 8)) for hour in (0, 2) for name in "uv"]
+        plain_winds.write_grib(folder / "air.grib", [plain_winds.grib_message(*wind, **keys) for wind in winds])
+        plain_winds.job_for(folder, "air.grib", seed=(2, 3, 500))
+
+    return make
+
+
+def turned_to_east():
+    data = ocean_files.a_grid(ocean_files.patch, 80, 70, False)
+    for name in "uv":
+        data[name].attrs["comment"] = "rotated from grid-relative"
+    return {"sea": data}
+
+
+def with_mass_transport(folder):
+    data = closed_forms.box(levels=("lev", *DEPTHS), uo=noise((41, 61), 0, 1), vo=noise((41, 61), 1, 1), wmo=1e6)
+    data.wmo.attrs = {"units": "kg s-1", "standard_name": "upward_ocean_mass_transport"}
+    write(folder, {"sea": data}, [(8.3, 17.2, 20), (11.6, 21.9, 60)])
+
+
+def c_grid_with_u_on_the_poles(folder):
+    lon = np.arange(0, 360, 5)
+    u = closed_forms.box(lon=lon + 2.5, lat=range(-90, 91, 4), u=noise((46, 72), 0, 8)).rename(lon="slon")
+    v = closed_forms.box(lon=lon, lat=range(-88, 89, 4), v=noise((45, 72), 1, 8)).rename(lat="slat")
+    write(folder, {"air": u.assign(v=v.v)}, [(x, y) for x in (0, 100) for y in (-80, 3, 50)])
+
+
 def zarr(version):
     def make(folder):
         winds = other_formats.exact_winds()
@@ -224,6 +255,16 @@ SOURCES = {
         "time level lat lon", AIR, PRESSURES, speed=8, lon=np.cumsum(np.r_[0, 4, 2, 1, [0.25] * 24, 0.5, 1, 2, 4, 8])
     ),
     "nested": on_axes("time level lat lon", AIR, PRESSURES, speed=8, lat=np.r_[0:15:3, 15:24:0.25, 24:40:3]),
+    "irregular": on_axes(
+        "time level lat lon", AIR, PRESSURES, speed=8, lon=np.cumsum([0, 2, 3, 1, 1, 3, 1, 2, 2, 3, 2, 1, 3])
+    ),
+    "calendar-in-words": on_axes("time level lat lon", AIR, PRESSURES, speed=8, calendar="Gregorian calendar"),
+    "grib-dating-255": grib_with(significanceOfReferenceTime=255),
+    "grib-source-255": grib_with(sourceOfGridDefinition=255),
+    "grib-derived-255": grib_with(productDefinitionTemplateNumber=2, derivedForecast=255),
+    "turned-to-east": curved(turned_to_east),
+    "CMIP-wmo": with_mass_transport,
+    "C-grid-poles": c_grid_with_u_on_the_poles,
     "NEMO": curved(nemo, {"grid_u": "depthu", "grid_v": "depthv"}, mesh="mesh.nc"),
     "ROMS": curved(roms),
     "POP": curved(pop, {"sea": "z_t"}),

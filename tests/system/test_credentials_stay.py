@@ -8,10 +8,13 @@ import time
 import archives
 import pytest
 import stores
+import xarray as xr
 from archives import KEYS, complaint, s3_error, trace
+from harness import tidewright, until
 
 bucket, job, server = archives.bucket, archives.job, archives.server
 WORD = "MadeUp42"
+AT_HOME = {"AWS_CONFIG_FILE": "", "AWS_SHARED_CREDENTIALS_FILE": ""}
 
 
 def logins(server, redirect=lambda _: False):
@@ -35,6 +38,7 @@ def logins(server, redirect=lambda _: False):
             for name in ("passwd", "authz", "hmac", "PWD", "client_secret", "pass%77ord", "hdnts=exp=1~hmac")
         ),
         f"http://HOST/wind/w.nc?t={WORD * 3}",
+        f"http://HOST/wind/w.nc?md5={WORD * 3}&expires=1999999999",
         f"http://HOST/wind/w.nc?from=http://HOST/a&jwt={WORD}",
         f"http://HOST/wind/w.nc;jsessionid={WORD}",
         f"http://HOST/wind/w.nc#access_token={WORD}",
@@ -55,7 +59,7 @@ def test_a_url_with_a_secret_is_refused_unsent_and_unrepeated(job, server, url):
     [
         "version=2",
         "sigma=0.995&author=me&overpass=3&code=131",
-        f"versionId={WORD * 4}",
+        *(f"{name}={WORD * 4}" for name in ("versionId", "md5", "hash", "run")),
         "file=MERRA2_400.inst3_3d.20200101.nc4&by=a@b.org",
     ],
 )
@@ -223,3 +227,32 @@ def test_s3_may_redirect_to_itself_but_not_to_another_server(job, server):
         server.intercept = lambda it: s3_error(it, 307, "TemporaryRedirect", Location=other.url + it.path)
         assert "another server" in complaint(job("s3://wind/w.nc"), server.env)
     assert not seen
+
+
+def test_a_stale_link_for_a_folder_of_settings_is_no_folder(job, server, tmp_path):
+    (tmp_path / ".aws").symlink_to("elsewhere/me/.aws")
+    assert trace(job("s3://wind/w.nc"), server.env | AT_HOME) == trace(job("wind/w.nc"))
+    (tmp_path / "elsewhere").mkdir()  # as a mount point is
+    assert "=/dev/null" in complaint(job("s3://wind/w.nc"), server.env | AT_HOME)
+
+
+def test_a_secret_that_is_not_recognised_reaches_no_reader_or_log(job, server, start_cluster, tmp_path):
+    cluster, reader = start_cluster(2), ["--cluster", tmp_path / "reader.toml"]
+    cluster("share", "-o", reader[1])
+    path = job(f"{server.url}/wind/w.nc?k={WORD}")
+    server.intercept = lambda request: archives.listing(request) if WORD in request.path else request.reply(403)
+    tidewright("export", job_id := cluster.trace(path), "-o", tmp_path / "out.nc", *reader)
+    said = str(xr.load_dataset(tmp_path / "out.nc").attrs)
+    assert "w.nc?..." in said and WORD not in said
+    assert cluster.read(job_id) == trace(path)
+
+    # A repair says which file it waits for.
+    cluster.down()
+    for chunks in cluster.folder.glob("nodes/*/data/*.chunks"):
+        chunks.unlink()
+    server.intercept = lambda request: request.reply(404)
+    cluster.up(cache_disk=0)
+    until(lambda: "w.nc?" in cluster.status(job_id)["reason"], "the repair waits for the wind")
+    assert WORD not in tidewright("status", job_id, *reader, expect=None).stdout
+    logs = list(cluster.folder.rglob("*log"))
+    assert logs and not any(WORD in log.read_text() for log in logs)

@@ -96,6 +96,15 @@ def test_columns_that_were_dropped(bench, dropped):
     assert bench.end(data, **key) == blown_east(10)
 
 
+@pytest.mark.parametrize(
+    "lon",
+    [np.delete(np.arange(61), np.r_[14:60:4]), np.r_[-64, -32, -16, -8, -4, -2, 0:14, 16:22, 23, 27, 35, 51, 83]],
+    ids=["many", "in a stretched grid"],
+)
+def test_other_columns_that_were_dropped(bench, lon):
+    bench.refusal("jumps from 13", box(lon=lon))
+
+
 def test_rows_that_were_dropped_from_a_mesh(bench):
     data = wrf()[[*AT_10_M, "XLONG", "XLAT", "XTIME"]].drop_isel(south_north=[20, 21])
     [key] = bench.refusal('jumps after index 19 along "south_north"', data, ON_MAP, wind=AT_10_M)

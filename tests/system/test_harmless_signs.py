@@ -51,3 +51,16 @@ def test_a_vertical_datum_is_no_map(bench):
     data = box().rename(lon="x", lat="y").assign_attrs(vertical_datum="EPSG:5703")
     data = data.assign_coords({name: (name, data[name].values * 1e5, {"units": "m"}) for name in "xy"})
     assert bench.end(data) == pytest.approx([10 + 10 * DAY, 20], abs=1)
+
+
+def means_with_an_instantaneous_scalar():
+    data = box(hours=24 * np.arange(1, 6), U=10, V=0, Q=0).assign_attrs(source="CAM")
+    data["time_bnds"] = ("time", "nbnd"), np.c_[data.time - 24, data.time]
+    data.time.attrs, data.Q.attrs = data.time.attrs | {"bounds": "time_bnds"}, {"units": "kg/kg"}
+    data.U.attrs["cell_methods"] = data.V.attrs["cell_methods"] = "time: mean"
+    return data
+
+
+def test_means_beside_an_instantaneous_scalar_are_refused_for_that(bench):
+    [key] = bench.refusal('only one of it and "U" is a mean', means_with_an_instantaneous_scalar(), scalars=["Q"])
+    assert bench.end(means_with_an_instantaneous_scalar(), scalars=["Q"], **key) == blown_east(10)

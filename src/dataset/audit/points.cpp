@@ -13,21 +13,35 @@ namespace {
 using field::maths::degree;
 
 // Where one or two wide cells interrupt an even spacing. A grid that is stretched or nested has no such
-// place.
+// place, and one that is uneven throughout has no spacing to interrupt.
 std::vector<std::size_t> find_holes(const std::vector<double>& widths) {
+  constexpr double smooth = 0.25, even = 0.03;
+  constexpr std::ptrdiff_t reach = 4;
   const auto width = [&](std::ptrdiff_t i) { return i < 0 || i >= std::ssize(widths) ? NAN : widths[i]; };
   const auto are_alike = [&](std::ptrdiff_t a, std::ptrdiff_t b, double slack) {
     return std::abs(width(a) - width(b)) < slack * width(a);
   };
-  std::vector<std::size_t> holes;
+  std::vector<std::size_t> jumps, isolated;
+  std::vector<bool> is_wide(widths.size());
   for (std::ptrdiff_t first = 1; first < std::ssize(widths); ++first)
     for (const std::ptrdiff_t last : {first, first + 1}) {
       const double wide = 1.8 * std::max(width(first - 1), width(last + 1));
-      if (width(first) > wide && width(last) > wide && are_alike(first - 1, last + 1, 0.25) &&
-          (are_alike(first - 1, first - 2, 0.03) || are_alike(last + 1, last + 2, 0.03)))
-        holes.push_back(first);
+      if (!(width(first) > wide && width(last) > wide && are_alike(first - 1, last + 1, smooth))) continue;
+      std::ptrdiff_t evens = 0;
+      for (std::ptrdiff_t n = 1; n < reach; ++n)
+        evens += (are_alike(first - n, first - n - 1, smooth) && are_alike(last + n, last + n + 1, smooth))
+                     ? 1
+                     : 0;
+      if (!are_alike(first - 1, first - 2, even) && !are_alike(last + 1, last + 2, even)) continue;
+      jumps.push_back(first);
+      if (evens == reach - 1) isolated.push_back(first);
+      is_wide[first] = is_wide[last] = true;
     }
-  return holes;
+  std::size_t smooths = 0, roughs = 0;  // of the other pairs of neighbours
+  for (std::ptrdiff_t i = 1; i < std::ssize(widths); ++i)
+    if (!is_wide[i - 1] && !is_wide[i] && width(i - 1) > 0 && width(i) > 0)
+      ++(are_alike(i - 1, i, smooth) ? smooths : roughs);
+  return smooths >= 4 * roughs ? jumps : isolated;
 }
 
 tl::unexpected<Error> refuse_hole(const cf::Survey& wind, int axis, const std::string& where) {

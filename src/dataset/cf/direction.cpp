@@ -253,11 +253,22 @@ std::string sign_of_another_grid(const Variable& variable, const std::string& to
                      tool != producers.end() ? tool->mark : fmt::format("\"{}\"", map->name));
 }
 
+// What is "rotated from grid-relative" is earth-relative, and the other way round.
+std::string as_it_is_now(std::string words) {
+  if (has_any_of(words, {" not ", " never ", " be ", " t ", " un "})) return words;
+  for (const char* verb : {"rotated", "turned", "converted", "transformed"})
+    for (const char* whose : {"", "the ", "model ", "native ", "the model ", "the native "})
+      for (const auto& [was, is] : {std::pair{"grid", "earth"}, {"earth", "grid"}})
+        boost::replace_all(words, fmt::format(" {} from {}{} ", verb, whose, was),
+                           fmt::format(" {} relative ", is));
+  return words;
+}
+
 // The description that goes against its lying along the grid, or against its not doing so. Models call
 // their own components zonal and meridional, so those words say nothing.
 std::string description_against(const Array& array, bool is_along_grid) {
   for (const char* attribute : descriptions) {
-    const std::string words = words_of(array.text(attribute));
+    const std::string words = as_it_is_now(words_of(array.text(attribute)));
     const bool says_turned = has_any_of(words, {" earth rotated ", " earth relative ", " earth coordinates ",
                                                 " to earth ", " to the earth ", " true east", " true north"});
     const bool says_east = has_any_of(words, {" eastward", " northward", " geographic"});

@@ -270,7 +270,9 @@ Result<Calendar> read_calendar(const Variable& variable, const Array& coordinate
           coordinate.name, attribute, name_of(*first), name_of(*second)));
   }
   const auto& of_file = variable.container().attributes();
-  if (name.empty() && of_file.contains("calendar")) name = of_file.at("calendar").text;
+  if (name.empty() && of_file.contains("calendar") &&
+      !is_any_of(of_file.at("calendar").text, {"none", "unknown", "n/a"}))
+    name = of_file.at("calendar").text;
   const auto calendar = name.empty() ? Calendar::standard : field::calendar_named(name);
   if (calendar && !(given.empty() && coordinate.has("month_lengths"))) return *calendar;
   return variable.refuse(fmt::format(
@@ -571,7 +573,8 @@ Result<Times> read_times(const Variable& variable) {
     }
     TW_TRY(add_means(variable, *reading.dates, *times));
   }
-  if (centre_means(variable, *times))
+  if (centre_means(variable, *times)) times->centred = reading.dates->name;
+  if (!times->centred.empty())
     variable.decide({"time of snapshots", "the middles of the bounds of " + reading.text(),
                      "its cell_methods, and a producer that dates a mean by its end"});
   else

@@ -15,6 +15,7 @@ struct Times {
   double rounding_s = 0;        // by how much they may be off, for being floats
   std::vector<Bounds> means;    // what each stands for, if the values are means with bounds
   bool are_named = false;       // by [field] time_coordinate
+  std::string centred;  // the coordinate that dates them by their ends, if they were moved to their middles
 };
 
 // The coordinate that gives the times, or else the forecast's start. Null if there is none.

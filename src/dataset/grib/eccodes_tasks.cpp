@@ -152,13 +152,16 @@ double step_of(const Message& message, bool is_edition_2) {
   }
 }
 
+constexpr int missing_code = 255;  // which a writer leaves where it has nothing to say
+
 // By the WMO's table 1.2.
 Label::Dated dating_of(const Message& message) {
   switch (static_cast<int>(message.find("significanceOfReferenceTime").value_or(-1))) {
     case 0:
     case 1:
     case 3:
-    case 5: return Label::Dated::by_start;
+    case 5:
+    case missing_code: return Label::Dated::by_start;
     case 2: return Label::Dated::when_valid;
     case 4: return Label::Dated::by_local_time;
     default: return Label::Dated::otherwise;
@@ -390,14 +393,15 @@ Bytes read_grid(ByteView question) {
   const Message message = open_header(header);
   const std::string kind = kind_of_grid(message);
   constexpr int offsets = 0x0e;
+  const double source = message.find("sourceOfGridDefinition").value_or(0);
+  const bool is_predefined = source != 0 && source != missing_code;
   if (message.number("edition") == 2 &&
-      ((static_cast<int>(message.find("scanningMode").value_or(0)) & offsets) != 0 ||
-       message.find("sourceOfGridDefinition").value_or(0) != 0))
-    return wire::encode(Grid{
-        .refusal = fmt::format(
-            "its grid ({}) is {}, which is not supported; correct its keys, as `grib_set` can, or "
-            "regrid it after turning any winds along it to east and north",
-            kind, message.find("sourceOfGridDefinition") > 0 ? "defined outside the file" : "staggered")});
+      ((static_cast<int>(message.find("scanningMode").value_or(0)) & offsets) != 0 || is_predefined))
+    return wire::encode(
+        Grid{.refusal = fmt::format(
+                 "its grid ({}) is {}, which is not supported; correct its keys, as `grib_set` can, or "
+                 "regrid it after turning any winds along it to east and north",
+                 kind, is_predefined ? "defined outside the file" : "staggered")});
   if (std::optional<Grid> rings =
           kind == "reduced_gg" ? reduced_gaussian_of(message) : healpix_grid_of(header)) {
     rings->coefficients = message.numbers("pv");

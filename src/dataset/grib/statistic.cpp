@@ -27,7 +27,7 @@ const std::vector<Codes>& tables() {
                                       13,  14,  15,  16,  17,  19,  22,  192, 193, 194,
                                       195, 196, 197, 198, 202, 203, 204, 205, 220, missing}},
       {"typeOfProcessedData", 2, {0, 1, 2, 3, 4, 5, 6, 7, 192, missing}},  // WMO 1.4
-      {"derivedForecast", 2, {0, 1, 6}},                                   // WMO 4.7: means
+      {"derivedForecast", 2, {0, 1, 6, missing}},                          // WMO 4.7: means
       {"statisticalProcess", 2, {0, missing}},                             // WMO 4.10, over an area
       // ECMWF's types: not spreads, errors, increments, perturbations, extremes or probabilities.
       {"marsType", 0, {0,  1,  2,  3,  4,  5,  6,  9,  10, 11, 14, 17, 20, 21, 22, 25, 26, 31,

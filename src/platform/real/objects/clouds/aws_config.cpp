@@ -17,7 +17,7 @@ Result<Sections> read_sections(const char* variable, const char* name_at_home) {
   std::string path = first_variable({variable});
   if (path.empty()) path = std::string("~/.aws/") + name_at_home;
   if (path.starts_with("~/")) path = first_variable({"HOME"}) + path.substr(1);
-  const Result<std::string> text = settings_in_file(path);
+  const Result<std::string> text = settings_in_file(path, !first_variable({variable}).empty());
   if (!text)
     return unavailable(
         fmt::format("{}; mend that, or set {}=/dev/null to do without it", text.error().message, variable));

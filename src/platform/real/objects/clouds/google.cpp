@@ -41,7 +41,7 @@ Result<std::string> read_credentials() {
   std::string path = first_variable({"CLOUDSDK_CONFIG"});
   if (path.empty()) path = first_variable({"HOME"}) + "/.config/gcloud";
   path += "/application_default_credentials.json";
-  return settings_in_file(path);
+  return settings_in_file(path, !first_variable({"CLOUDSDK_CONFIG"}).empty());
 }
 
 std::string base64url(const std::string& bytes) {

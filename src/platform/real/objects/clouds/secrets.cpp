@@ -8,7 +8,10 @@
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
+#include <filesystem>
+#include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "base/c_strings.hpp"
@@ -47,6 +50,19 @@ pid_t start(const std::vector<std::string>& command, const Descriptor& output) {
   return error == 0 ? child : 0;
 }
 
+// A home that was copied, or mounted in a container, keeps links to folders that this machine never had.
+// But one that leads into an empty folder is waiting for a mount.
+bool is_stale_link(std::filesystem::path folder) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  while (folder.has_relative_path() && !fs::exists(fs::symlink_status(folder, error)))
+    folder = folder.parent_path();
+  if (fs::exists(folder, error)) return false;
+  fs::path target = folder.parent_path() / fs::read_symlink(folder, error);
+  while (target.has_relative_path() && !fs::exists(target, error)) target = target.parent_path();
+  return !fs::is_empty(target, error) && !error;
+}
+
 }  // namespace
 
 std::string first_variable(std::initializer_list<const char*> names) {
@@ -69,9 +85,19 @@ Result<std::string> secret_in_file(const std::string& setting, const std::string
   return unavailable(setting + " names no file that can be read");
 }
 
-Result<std::string> settings_in_file(const std::string& path) {
-  if (struct stat status{}; ::stat(path.c_str(), &status) == 0) return read_text(path);
-  TW_TRY(check_absence(path));
+Result<std::string> settings_in_file(const std::string& path, bool is_named) {
+  static std::mutex mutex;
+  static std::set<std::string> seen;  // a process has three such paths
+  struct stat status {};
+  const bool is_there = ::stat(path.c_str(), &status) == 0;
+  const int error = errno;
+  std::unique_lock lock(mutex);
+  if (is_there) seen.insert(path);
+  const bool is_expected = is_named || seen.contains(path);
+  lock.unlock();
+  if (is_there) return read_text(path);
+  if (is_expected || error != ENOENT || !is_stale_link(std::filesystem::path(path).parent_path()))
+    TW_TRY(check_absence(path, error));
   return "";
 }
 

@@ -21,7 +21,7 @@ std::string text_in(const nlohmann::json& object, const char* member);
 // `setting` that has the path.
 Result<std::string> secret_in_file(const std::string& setting, const std::string& path);
 // Empty if it is certain that there is no such file.
-Result<std::string> settings_in_file(const std::string& path);
+Result<std::string> settings_in_file(const std::string& path, bool is_named);
 // What the command prints. `source` names it in errors.
 Result<std::string> secret_from_command(const std::string& source, const std::vector<std::string>& command);
 // The body of a good answer. It follows no redirect.
