@@ -116,6 +116,37 @@ def test_a_redirect_may_move_on_to_a_mirror_but_not_to_the_next_run(cluster, ser
         assert last_place(cluster.read(job)) == at_speed(10)
 
 
+@pytest.mark.parametrize("later", [10, 30])
+def test_a_weak_etag_does_not_vouch_for_bytes(cluster, server, tmp_path, later):
+    for u in (10, 30):
+        flat(u).to_netcdf(tmp_path / f"{u}.nc", format="NETCDF3_64BIT")
+
+    def rewritten(request):
+        u, year = (later, 2021) if "Authorization" in request.headers else (10, 2020)
+        stamps = {"ETag": 'W/"123456789abc"', "Last_Modified": f"Fri, 01 Jan {year} 00:00:00 GMT"}
+        return request.path == "/w.nc" and answer(request, tmp_path / f"{u}.nc", **stamps)
+
+    server.intercept = rewritten
+    done = cluster("wait", cluster.submit(job_for(tmp_path, f"{server.url}/w.nc")), expect=int(later != 10))
+    assert ("has changed" in done.stderr) == (later != 10)
+
+
+def test_mirrors_that_agree_give_one_fingerprint(cluster, server, tmp_path):
+    flat().to_netcdf(path := tmp_path / "wind.nc")
+    stamps = {"ETag": '"123456789abc"', "Last_Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}
+
+    def fingerprint(mirror):
+        def door(request):
+            if request.path == "/w.nc":
+                return request.reply(302, Location=mirror)
+            return request.path == mirror and answer(request, path, **stamps)
+
+        server.intercept = door
+        return cluster("fingerprint", job_for(tmp_path, f"{server.url}/w.nc")).stdout
+
+    assert fingerprint("/a/w.nc") == fingerprint("/b/w.nc")
+
+
 @pytest.mark.parametrize("odd", ["note", "note with an ETag", "no ETag"])
 def test_a_moment_of_odd_answers_is_no_change(server, tmp_path, odd):
     (tmp_path / "wind").mkdir()

@@ -58,17 +58,18 @@ const Dimension* levels_of(const Array& array, const Survey& like) {
   return levels;
 }
 
+bool is_from_the_ground(const Array& array) {
+  return array.text("standard_name") == "height" ||
+         !cf::description_with(array,
+                               {" ground", " agl ", " terrain ", " above surface ", " above the surface "})
+              .empty();
+}
+
 // It gives each point of the wind's levels a height or a depth, from the same surface as their labels.
 bool is_rival_of(const cf::Variable& other, const Array& level) {
   const Array& array = other.array();
   if (array.dimensions.size() < 3) return false;
   if (cf::is_any_of(array.name, {"gdept_0", "gdept"})) return true;
-  const auto is_from_the_ground = [](const Array& one) {
-    return one.text("standard_name") == "height" ||
-           !cf::description_with(one,
-                                 {" ground", " agl ", " terrain ", " above surface ", " above the surface "})
-                .empty();
-  };
   const std::string meaning = array.text("standard_name");
   const bool is_a_height = cf::is_any_of(meaning, {"altitude", "depth", "height"}) ||
                            meaning.starts_with("height_above_") || meaning.starts_with("depth_below_") ||
@@ -136,6 +137,86 @@ Result<> check_labels_of_levels(const Finished& it) {
   for (const std::string& name : files.names())
     if (const auto other = files.variable(name); level && other && is_rival_of(*other, level->array()))
       TW_TRY(check_labels_against(it, files, *other));
+  return {};
+}
+
+// Over a slope, an upward speed is not the rate at which the height above the ground changes.
+Result<> check_slopes(const Finished& it) {
+  constexpr double level_metres = 10;
+  const cf::Coordinate& axis = it.wind().axes[2];
+  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
+      it.field.rings || it.field.wind_components < 3 || !cf::conversion(axis.units, "m"))
+    return {};
+  SheetFiles files(it.objects, it.request, it.wind());
+  TW_TRY(files.open());
+  const auto level = files.variable(axis.name);
+  if (!level || !is_from_the_ground(level->array()) ||
+      !cf::description_with(level->array(), {" sea level", " msl ", " amsl ", " asl "}).empty())
+    return {};
+  for (const std::string& name : files.names()) {
+    const auto ground = files.variable(name);
+    if (!ground || (ground->array().text("standard_name") != "surface_altitude" &&
+                    !cf::is_any_of(name, {"orog", "orography", "hsurf", "terrain", "topography"})))
+      continue;
+    Result<Plane> plane = files.read_plane(*ground);
+    TW_TRY(plane);
+    std::erase_if(plane->values, looks_like_a_mark);
+    if (plane->values.empty()) continue;
+    const auto [low, high] = std::ranges::minmax(plane->values);
+    if ((high - low) * cf::conversion(ground->units_of(ground->array()), "m").value_or(1) > level_metres)
+      return it.surveys[2]->refuse(fmt::format(
+          R"("{0}" is measured from the ground, which slopes by "{1}", so an upward speed is not its rate; add "{0}" )"
+          R"(and "{1}", and name the sum in [field] level_heights, or if it is that rate, set [field] levels = "as labelled")",
+          axis.name, name));
+  }
+  return {};
+}
+
+// In metres, for a run of a ring grid's cells: the lower of its first and last levels.
+Result<std::vector<float>> lowest_of(const Finished& it, std::uint32_t v, const cf::Variable& variable,
+                                     double share) {
+  constexpr std::uint64_t cells_max = 1024;
+  const Shape shape = variable.array().shape();
+  const int cells = it.surveys[v]->dimensions[cf::x], levels = it.surveys[v]->dimensions[cf::z];
+  Shape start(shape.size()), count(shape.size(), 1);
+  count[cells] = std::min(shape[cells], cells_max);
+  start[cells] = static_cast<std::uint64_t>(share * static_cast<double>(shape[cells] - count[cells]));
+  Result<std::vector<float>> first = variable.box_of(variable.array(), start, count);
+  if (levels >= 0) start[levels] = shape[levels] - 1;
+  const Result<std::vector<float>> last = variable.box_of(variable.array(), start, count);
+  TW_TRY(first);
+  TW_TRY(last);
+  for (std::size_t n = 0; n < first->size(); ++n)
+    (*first)[n] = static_cast<float>(std::min((*first)[n], (*last)[n]) * it.field.variables[v].to_grid_units);
+  return first;
+}
+
+// measure_levels() does this for other grids. On rings, only the files keep two variables' cells in one
+// order.
+Result<> check_ground_on_rings(const Finished& it) {
+  constexpr float slack_metres = 30;
+  const std::optional<field::Heights>& heights = it.field.vertical.heights;
+  if (!it.may_have_witnesses() || !it.field.rings || !heights || !heights->terrain ||
+      heights->cross_the_ground || heights->terms.size() > 1)
+    return {};
+  const Survey &levels = *it.surveys[heights->terms[0]], &terrain = *it.surveys[*heights->terrain];
+  SheetFiles of_levels(it.objects, it.request, levels), of_terrain(it.objects, it.request, terrain);
+  TW_TRY(of_levels.open(false));
+  TW_TRY(of_terrain.open(false));
+  const auto above = of_levels.variable(levels.name), below = of_terrain.variable(terrain.name);
+  if (!above || !below) return {};
+  for (const double share : {0.0, 0.25, 0.5, 0.75, 1.0}) {
+    const auto level = lowest_of(it, heights->terms[0], *above, share),
+               ground = lowest_of(it, *heights->terrain, *below, share);
+    TW_TRY(level);
+    TW_TRY(ground);
+    for (std::size_t n = 0; n < std::min(level->size(), ground->size()); ++n)
+      if ((*level)[n] < (*ground)[n] - slack_metres)
+        return levels.refuse(fmt::format(
+            R"(its lowest level is at {:.0f} m where "{}" is at {:.0f} m; if it is a height above the ground, add the )"
+            "ground's to it",
+            (*level)[n], terrain.name, (*ground)[n]));
+  }
   return {};
 }
 
@@ -223,8 +304,9 @@ Result<> check_land(const Finished& it) {
 
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
                const field::Description& field) {
-  for (const auto check : {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels,
-                           check_lowest_half_level, check_full_levels, check_land})
+  for (const auto check :
+       {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels, check_lowest_half_level,
+        check_full_levels, check_slopes, check_ground_on_rings, check_land})
     TW_TRY(check({objects, request, surveys, field}));
   return {};
 }

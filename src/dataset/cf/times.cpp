@@ -511,12 +511,16 @@ std::vector<Times::Bounds> bounds_in(const std::string& units, const std::vector
   return all;
 }
 
+bool is_mean(const Variable& variable, const Array& dates) {
+  return has_any_of(variable.array().text("cell_methods"), {"time: mean", (dates.name + ": mean").c_str()});
+}
+
 // Nothing if they are no means, or their bounds make no sense.
 Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
   const Array* bounds = variable.container().find(dates.text("bounds"));
   if (bounds == nullptr || bounds->type == Type::other || !bounds->refusal.empty() ||
       values_in(bounds->shape()) != 2 * times.seconds.size() || bounds->dimensions.back().length != 2 ||
-      !has_any_of(variable.array().text("cell_methods"), {"time: mean", (dates.name + ": mean").c_str()}))
+      !is_mean(variable, dates))
     return {};
   const Result<std::vector<double>> values = variable.values_of(*bounds);
   if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
@@ -537,11 +541,17 @@ Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
 }
 
 // A mean stands for the middle of its period. Says whether it moved them there.
-bool centre_means(const Variable& variable, Times& times) {
-  if (times.means.empty() || times.are_named ||
-      std::ranges::none_of(producers_of(variable.container(), variable.array()),
-                           [](const Recognised& one) { return one->dates_means_by_their_end; }))
-    return false;
+Result<bool> centre_means(const Variable& variable, const Array& dates, Times& times) {
+  const std::vector<Recognised> producers = producers_of(variable.container(), variable.array());
+  const auto model = std::ranges::find_if(producers, [](auto& one) { return one->dates_means_by_their_end; });
+  if (times.are_named || model == producers.end() || !is_mean(variable, dates)) return false;
+  const auto refuse = [&](const char* doubt, const char* remedy) {
+    return variable.refuse(fmt::format(
+        R"(it is a mean, which {} dates by its end, but {}; {}, or once "{}" holds the middles of the periods, set {})",
+        (*model)->name, doubt, remedy, dates.name, Reading{&dates}.line()));
+  };
+  if (dates.has("bounds") && !variable.container().find(dates.text("bounds")))
+    return refuse("the bounds of its times were dropped", "keep them");
   bool has_moved = false;
   for (std::size_t t = 0; t < times.means.size(); ++t) {
     const auto [begin, end] = times.means[t];
@@ -549,6 +559,10 @@ bool centre_means(const Variable& variable, Times& times) {
     times.seconds[t] = std::round((begin + end) / 2);
     has_moved = true;
   }
+  if (has_moved &&
+      boost::contains(Array{.attributes = variable.container().attributes()}.text("history"), "shifttime"))
+    return refuse("the history has `cdo shifttime`, which may have corrected that",
+                  "give the model's own file");
   return has_moved;
 }
 
@@ -573,7 +587,9 @@ Result<Times> read_times(const Variable& variable) {
     }
     TW_TRY(add_means(variable, *reading.dates, *times));
   }
-  if (centre_means(variable, *times)) times->centred = reading.dates->name;
+  const Result<bool> has_moved = centre_means(variable, *reading.dates, *times);
+  TW_TRY(has_moved);
+  if (*has_moved) times->centred = reading.dates->name;
   if (!times->centred.empty())
     variable.decide({"time of snapshots", "the middles of the bounds of " + reading.text(),
                      "its cell_methods, and a producer that dates a mean by its end"});

@@ -454,6 +454,15 @@ Bytes decode_field(ByteView bytes) {
   Message message(bytes, true);
   message.set("missingValue", missing_from);
   const std::vector<double> values = message.numbers("values");
+  // The WMO scales a constant as any other value. ecCodes does not, and writers follow either.
+  const double constant = message.find("bitsPerValue") == 0 ? message.find("referenceValue").value_or(0) : 0;
+  if (constant != 0 && message.find("decimalScaleFactor").value_or(0) != 0 &&
+      std::ranges::count(values, constant) > 0 && std::ranges::all_of(values, [&](double value) {
+        return value == constant || std::abs(value) >= missing_from;
+      }))
+    throw std::runtime_error(
+        "a constant field has a decimalScaleFactor, which only some programs apply; write it with a factor "
+        "of 0");
   Bytes floats(values.size() * sizeof(float));
   for (std::size_t i = 0; i < values.size(); ++i) {
     const float value = std::abs(values[i]) < missing_from ? static_cast<float>(values[i]) : NAN;

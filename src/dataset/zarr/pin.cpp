@@ -17,7 +17,7 @@ using Found = Pin::Found;
 
 constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, sample_bytes = 6, group_bytes = 11;  // as stored
 constexpr std::uint64_t objects_max = 1 << 25, few_objects = 4096, objects_at_once = 32'768;
-constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max;
+constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max, fractions_mask = 0xfffff000;
 // A listing gives about this many objects for the price of asking about one.
 constexpr double listed_per_request = 25;
 constexpr std::uint64_t threads_max = 32;
@@ -28,15 +28,26 @@ std::uint64_t hash_of(std::uint64_t bytes, std::int64_t stamp, std::uint64_t see
   return XXH3_64bits_withSeed(both, sizeof both, seed);
 }
 
-// Copies of a file may keep only the whole seconds of its time.
+// Copies of a file may keep only the whole seconds of its time. So the fractions have bits of their own,
+// which are 0 unless every file has one.
 std::uint64_t summary_of(std::span<const Found> group, bool is_url) {
-  std::uint64_t hash = 0, absent = 0;
+  std::uint64_t hash = 0, fractions = 0, absent = 0;
+  bool has_fractions = !is_url;
   for (const Found& found : group) {
     hash = found ? hash_of(found->bytes, found->stamp / (is_url ? 1 : second_ns), hash)
                  : hash_of(UINT64_MAX, 0, hash);
     absent += found ? 0 : 1;
+    if (!found) continue;
+    fractions = hash_of(0, found->stamp / (second_ns / 1000), fractions);
+    has_fractions &= found->stamp % second_ns != 0;
   }
-  return (hash & ~absent_mask) | absent;
+  fractions = has_fractions ? std::max(fractions & fractions_mask, absent_mask + 1) : 0;
+  return (hash & ~(fractions_mask | absent_mask)) | fractions | absent;
+}
+
+bool agree(std::uint64_t summary, std::uint64_t other) {
+  const bool have_fractions = (summary & fractions_mask) != 0 && (other & fractions_mask) != 0;
+  return have_fractions ? summary == other : (summary | fractions_mask) == (other | fractions_mask);
 }
 
 // Keys that differ only in their last few indices can be listed together. Of the ways to cover these paths
@@ -139,7 +150,8 @@ Result<Pin::Group> Pin::look_up(platform::Objects& objects, const ObjectGrid& gr
   Group all(count);
   if (const std::vector<std::string> prefixes = prefixes_to_list(grid, paths); !prefixes.empty()) {
     Result<Group> listed = find_by_listing(objects, prefixes, paths);
-    if (listed ? summary_of(*listed, is_url) == expected : listed.error().kind != Error::Kind::bad_input)
+    if (listed ? expected && agree(summary_of(*listed, is_url), *expected)
+               : listed.error().kind != Error::Kind::bad_input)
       return listed;
     if (listed) all = std::move(*listed);
   }
@@ -237,7 +249,7 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
   Result<Group> group = look_up(objects, grid, first, size, groups_[index]);
   TW_TRY(group);
   const std::uint64_t summary = summary_of(*group, is_url), pinned = groups_[index];
-  if (summary == pinned) return std::make_shared<const Group>(std::move(*group));
+  if (agree(summary, pinned)) return std::make_shared<const Group>(std::move(*group));
 
   const auto one_from = [&](std::uint64_t number) {
     return number + 1 == first + size ? path_of(grid, number)

@@ -9,8 +9,9 @@ namespace {
 constexpr auto watch_period = std::chrono::milliseconds(100);
 
 CachedRanges::Hash hash_of(const Object& object) {
-  const std::string text =
-      fmt::format("{} {} {} {}", object.bytes, object.stamp, object.edition, object.path);
+  // Another version may have vetted its ranges less well.
+  const std::string text = fmt::format("{} {} {} {} {}", TIDEWRIGHT_VERSION, object.bytes, object.stamp,
+                                       object.edition, object.path);
   const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
   return {hash.low64, hash.high64};
 }

@@ -184,10 +184,13 @@ Object object_in(const HttpResponse& response, const std::string& path, bool is_
   Object object{path, claim.object_bytes.value_or(0), claim.stamp()};
   if (is_in_bucket(path) && object.stamp != 0) return object;  // as a listing gives it
   object.edition = (claim.etag != 0 ? Object::by_etag : 0) | (is_astray ? Object::under_another_name : 0);
-  const std::string place = response.final_url.substr(0, response.final_url.find('?'));
-  if (claim.etag != 0 && may_be_count(response.header("etag")) &&
-      percent_decoded(place) != percent_decoded(path.substr(0, path.find('?'))))
+  std::string place = response.final_url.substr(0, response.final_url.find('?'));
+  const std::string etag = response.header("etag");
+  const bool is_redirected = percent_decoded(place) != percent_decoded(path.substr(0, path.find('?')));
+  if (etag.starts_with("W/") || (claim.etag != 0 && may_be_count(etag) && is_redirected))
     object.edition |= Object::by_count;
+  else if (!may_be_count(etag) && claim.time != 0)
+    place.clear();  // mirrors that agree on both have one edition
   object.set_edition(object.stamp == 0 ? std::random_device()()
                                        : static_cast<std::uint32_t>(
                                              XXH3_64bits_withSeed(place.data(), place.size(), claim.time)));

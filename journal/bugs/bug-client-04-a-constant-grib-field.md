@@ -1,0 +1,14 @@
+# client-04: a constant GRIB field loses its decimal scale
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_doubtful_winds.py::test_a_constant_grib_field_with_a_decimal_scale`
+- Found by: an independent test (client)
+
+**How it showed.** 5 m/s was traced as 50.
+
+**Cause.** ecCodes ignores the decimal scale of a field of no bits, against the WMO's formula.
+
+**Fix.** Writers follow either reading, so it is refused, unless the constant is 0.
+
+**Cost.** Such a message must be written with a `decimalScaleFactor` of 0.

@@ -1,0 +1,91 @@
+"""Winds that could be read in two ways are refused, and their remedies give the right paths."""
+
+import os
+
+import closed_forms
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from closed_forms import DEGREE, HOURS, SPEED, blown_east, box
+from harness import until
+from plain_winds import end_of, flat, grib_message, job_for, write_grib
+from test_grib_codes import moved_at, with_octets
+
+bench = closed_forms.bench
+
+
+def test_means_whose_dating_is_in_doubt(bench):
+    data = box(hours=24 * np.arange(1, 7), U=lambda d: d.time / 12 - 1, V=0).assign_attrs(source="CAM")
+    data["time_bnds"] = ("time", "nbnd"), np.c_[data.time - 24, data.time]
+    data.time.attrs = HOURS | {"bounds": "time_bnds"}
+    data.U.attrs["cell_methods"] = data.V.attrs["cell_methods"] = "time: mean"
+    assert bench.end(data, start="2020-01-03") == blown_east(5)
+    bench.refusal("bounds of its times were dropped", data[["U", "V"]])
+    [key] = bench.refusal("shifttime", shifted := bench.tool("cdo -s shifttime,-12hour", data))
+    assert bench.end(shifted, start="2020-01-03", **key) == blown_east(5)
+
+
+def test_an_upward_wind_on_heights_above_sloping_ground(bench):
+    levels = "height", [10.0, 500, 1000, 4000], {"units": "m", "standard_name": "height", "positive": "up"}
+    data = box(levels=levels, lon=range(9, 20), lat=range(-2, 3), u=10, v=0, w=0.01)
+    data.w.attrs["standard_name"] = "upward_air_velocity"
+    ground = np.tile((data.lon.values - 10) * DEGREE / 1000, (5, 1))
+    data["orog"] = ("lat", "lon"), ground, {"units": "m", "standard_name": "surface_altitude"}
+    bench.refusal('slopes by "orog"', data, (10, 0, 500))
+    assert bench.end(data, (10, 0, 500), wind=["u", "v"]) == blown_east(10, (10, 0, 500))
+    data["total"] = ("height", "lat", "lon"), data.height.values[:, None, None] + ground, {"units": "m"}
+    assert bench.end(data, (10, 0, 500), level_heights="total") == blown_east(10, (10, 0, 1364))
+
+
+def test_levels_under_the_ground_of_a_ring_grid(bench):
+    heights = np.outer([10.0, 500, 1000, 2000, 4000], np.ones(768))
+    data = xr.Dataset(coords={"time": ("time", [0.0, 24], HOURS), "lev": np.arange(1, 6)})
+    for name, wind in ("u", heights / 200), ("v", 0 * heights):
+        data[name] = ("time", "lev", "cell"), [wind] * 2, SPEED
+    data["orog"] = "cell", np.full(768, 1000.0), {"units": "m"}
+    keys = {"level_heights": "h", "ground_height": "orog", "healpix_order": "ring"}
+    data["h"] = ("lev", "cell"), heights, {"units": "m"}
+    bench.refusal("lowest level is at 10 m", data, (10, 0, 2000), **keys)
+    data.h.values += 1000
+    assert bench.end(data, (10, 0, 2000), **keys) == blown_east(5, (10, 0, 2000))
+
+
+@pytest.mark.parametrize("scale", [0, 1])
+def test_a_constant_grib_field_with_a_decimal_scale(tmp_path, scale):
+    winds = [("u", 50, scale), ("v", 0, 1)]
+    messages = [(grib_message(name, 100, 50_000, hour, speed), its) for hour in (0, 2) for name, speed, its in winds]
+    write_grib(tmp_path / "w.grib", [with_octets(each, 5, 18, bytes([0, its])) for each, its in messages])
+    assert end_of(job_for(tmp_path, "w.grib", seed=(2, 0, 500)), may_fail=True) == (None if scale else moved_at(50))
+
+
+def test_groups_of_chunks_tell_fractions_of_a_second(start_cluster, tmp_path):
+    winds, store = flat(points=320), tmp_path / "w.zarr"
+    winds.drop_vars(["u", "v"]).to_zarr(store, zarr_format=2, consolidated=False)
+    said = {"units": "m/s", "_ARRAY_DIMENSIONS": ["time", "y", "x"]}
+    form = {"dtype": "f4", "chunks": (1, 2, 2), "compressors": None, "fill_value": np.nan, "zarr_format": 2}
+    for name in "uv":
+        zarr.create_array(store / name, shape=winds.u.shape, attributes=said, **form)
+
+    def write(speed, time):
+        for chunk in (store / f"{name}/{hour}.0.0" for name in "uv" for hour in range(3)):
+            (new := tmp_path / "new").write_bytes(np.full(4, speed, "f4").tobytes())
+            os.utime(new, (time, time))
+            new.rename(chunk)
+
+    write(0.01, 1e9 + 0.25)
+    cluster = start_cluster(2)
+    records = cluster.read(job := cluster.trace(job_for(tmp_path, "w.zarr", seed=(100, 100, 0))))
+
+    def repair_with(speed, time):
+        cluster.down()
+        write(speed, time)
+        for path in cluster.folder.glob("nodes/*/data/*.chunks"):
+            path.unlink()
+        cluster.up()
+
+    repair_with(0.02, 1e9 + 0.5)
+    until(lambda: "has changed since" in cluster.status(job)["reason"], "the other store is noticed")
+    repair_with(0.01, 1e9)  # as tar restores it
+    cluster.wait(job)
+    assert cluster.read(job) == records
