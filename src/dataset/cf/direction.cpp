@@ -8,6 +8,7 @@
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/cf/verdict.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -57,13 +58,13 @@ const std::vector<Phrase>& phrases() {
 
 // What the attributes of a vertical wind say.
 struct Statements {
-  std::string up, down;  // the first attribute that says so
-  std::string unknown;   // the first that may say either
+  Verdict<Said> verdict;
+  std::string unknown;  // the first attribute that may say either
 
   explicit Statements(const Array& array) {
     const auto note = [&](const std::string& attribute, Said said) {
-      std::string& first = said == Said::up ? up : said == Said::down ? down : unknown;
-      if (said != Said::nothing && first.empty()) first = attribute;
+      if (said == Said::up || said == Said::down) verdict.hear_evidence(said, "its " + attribute);
+      if (said == Said::unknown && unknown.empty()) unknown = attribute;
     };
     if (const std::string way = array.text("positive"); !way.empty())
       note("`positive`", said_in("positive " + way));
@@ -94,27 +95,27 @@ bool writes_upward(const Producer& producer, const std::string& name) {
 Direction of_vertical_speed(const Variable& variable, const Survey& found, const Producers& producers) {
   const Coordinate& level = found.axes[z];
   const Array& array = variable.array();
-  const Statements stated(array);
+  Statements stated(array);
+  const auto own = stated.verdict.answer();
   const auto model =
       std::ranges::find_if(producers, [&](auto& one) { return writes_upward(*one.producer, array.name); });
-  if (!stated.up.empty() && !stated.down.empty())
-    return {.doubt = fmt::format("its {} says that it is upward, but its {} that it is downward", stated.up,
-                                 stated.down)};
+  const auto way = [](Said said) { return said == Said::up ? "up" : "down"; };
   // xarray's arithmetic hands the `positive` of the depths on to whatever is computed with them.
-  if (!stated.down.empty() && model != producers.end())
-    return {.toward = "down",
-            .doubt = fmt::format("its {} says that it is downward, but {} writes it upward", stated.down,
-                                 (*model)->name)};
-  if (!stated.up.empty() || !stated.down.empty()) {
-    const std::string attribute = stated.up + stated.down;
-    // CF's attributes stand by themselves. A phrase may be taken back by the rest of the description.
-    if (is_any_of(attribute, {"`positive`", "standard_name"}) || stated.unknown.empty())
-      return {stated.up.empty() ? "down" : "up", "its " + attribute};
-  }
+  if (model != producers.end())
+    stated.verdict.hear_evidence(Said::up, fmt::format("the convention of {}", (*model)->name));
+  if (const auto conflict = stated.verdict.conflict())
+    return {
+        .toward = own ? way(own->value) : "",
+        .doubt = fmt::format("{} says that it is {}ward, but {} that it is {}ward", conflict->first.source,
+                             way(conflict->first.value), conflict->other.source, way(conflict->other.value))};
+  // CF's attributes stand by themselves. Anything else may be taken back by the rest of the description.
+  if (const auto answer = stated.verdict.answer();
+      answer &&
+      (stated.unknown.empty() || is_any_of(answer->source, {"its `positive`", "its standard_name"})))
+    return {way(answer->value), answer->source};
   if (!stated.unknown.empty())
     return {.doubt = fmt::format("it has no `positive`, and its {} is not a phrase that is known",
                                  stated.unknown)};
-  if (model != producers.end()) return {"up", fmt::format("the convention of {}", (*model)->name)};
   if (variable.request().staggering == Staggering::nemo) return {"up", "the convention of NEMO"};
   if (found.needs_heights) return {.doubt = "it may be upward or downward"};
   const auto means_upward = [&](const Producer& any) { return writes_upward(any, array.name); };
@@ -264,9 +265,8 @@ std::string as_it_is_now(std::string words) {
   return words;
 }
 
-// The description that goes against its lying along the grid, or against its not doing so. Models call
-// their own components zonal and meridional, so those words say nothing.
-std::string description_against(const Array& array, bool is_along_grid) {
+// Models call their own components zonal and meridional, so those words say nothing.
+void hear_descriptions(const Array& array, Verdict<bool>& is_along_grid) {
   for (const char* attribute : descriptions) {
     const std::string words = as_it_is_now(words_of(array.text(attribute)));
     const bool says_turned = has_any_of(words, {" earth rotated ", " earth relative ", " earth coordinates ",
@@ -276,11 +276,9 @@ std::string description_against(const Array& array, bool is_along_grid) {
                                               " relative to the grid ", " along the grid ", " along grid ",
                                               " grid x ", " grid y ", " grid eastward", " grid northward"});
     const bool names_an_axis = has_any_of(words, {" x ", " y ", " +x ", " +y "});
-    if (is_along_grid ? says_turned || (says_east && !says_grid && !names_an_axis)
-                      : says_grid && !says_turned)
-      return attribute;
+    if (says_turned || says_grid || (says_east && !names_an_axis))
+      is_along_grid.hear_hint(says_grid && !says_turned, fmt::format("its {}", attribute));
   }
-  return {};
 }
 
 Direction of_horizontal(const Variable& variable, const Survey& found, const Producers& producers) {
@@ -297,16 +295,15 @@ Direction of_horizontal(const Variable& variable, const Survey& found, const Pro
   // A model's convention holds on its own grid, which a tool may have left.
   const Direction usual =
       found.curved && tool == producers.end() ? by_convention(array, producers) : Direction{};
+  Verdict<bool> is_along_grid;
+  for (const Direction& said : {direction, usual})
+    if (!said.toward.empty()) is_along_grid.hear_evidence(is_any_of(said.toward, {"x", "y"}), said.evidence);
   if (direction.toward.empty()) direction = usual;
-  if (!usual.toward.empty() && is_any_of(usual.toward, {"x", "y"}) != is_any_of(direction.toward, {"x", "y"}))
+  if (found.curved && !direction.toward.empty()) hear_descriptions(array, is_along_grid);
+  if (const auto conflict = is_along_grid.conflict())
     return {.toward = direction.toward,
-            .doubt = fmt::format("its standard_name goes against {} on whether it lies along the grid",
-                                 usual.evidence)};
-  if (const std::string against = description_against(array, is_any_of(direction.toward, {"x", "y"}));
-      found.curved && !direction.toward.empty() && !against.empty())
-    return {.toward = direction.toward,
-            .doubt = fmt::format("its {} goes against {} on whether it lies along the grid", against,
-                                 direction.evidence)};
+            .doubt = fmt::format("{} goes against {} on whether it lies along the grid",
+                                 conflict->other.source, conflict->first.source)};
   if (!found.curved && has_any_of(found.axes[x].units, {"deg"}))
     if (const std::string sign = sign_of_another_grid(variable, direction.toward, producers); !sign.empty())
       return {.toward = direction.toward, .doubt = sign, .is_regridded = true};

@@ -8,6 +8,7 @@
 
 #include "dataset/cf/producers.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/cf/verdict.hpp"
 #include "field/description.hpp"
 
 namespace tidewright::dataset::cf {
@@ -217,15 +218,15 @@ class Finder {
   }
 
   // Where each of the file's tables begins, and why any of them may no longer begin at level 1.
-  void add_signs_of_tables(std::vector<Sign>& signs, std::string& doubt) const {
+  void add_signs_of_tables(Verdict<End>& verdict, std::string& doubt) const {
     if (const Values pv = grib_pv(); pv.size() >= 4 && are_numbers_up_to(pv.size() / 2 - 1))
-      signs.push_back({start_of(table_of(pv)), "the order of its pv"});
+      verdict.hear_hint(start_of(table_of(pv)), "the order of its pv");
     for (const std::string& name : names_of_b()) {
       const Array* array = container_.find(name);
       if (!array || spans(*array, variable_.dimension(z))) continue;
       const Values b = shares_in(name);
       if (!are_numbers_up_to(b.size())) continue;
-      signs.push_back({start_of({b, b}), fmt::format("the order of \"{}\"", name)});
+      verdict.hear_hint(start_of({b, b}), fmt::format("the order of \"{}\"", name));
       if (has_falling_numbers(*array))
         doubt = fmt::format("the numbers of \"{}\" fall", array->dimensions.back().name);
     }
@@ -239,33 +240,31 @@ class Finder {
       return sign.first;
     };
     if (const std::optional<End> key = level_one_of_the_job()) return decide({*key, "[field] level_one"});
-    std::vector<Sign> signs;
+    Verdict<End> verdict;
     const std::optional<Sign> own = sign_along_levels();
-    if (own) signs.push_back(*own);
+    if (own) verdict.hear_evidence(own->first, own->what);
     for (const Recognised& one : producers_of(container_, variable_.array()))
-      if (one->level_one != End::unknown) signs.push_back({one->level_one, one.evidence});
-    const bool has_evidence = !signs.empty();
+      if (one->level_one != End::unknown) verdict.hear_evidence(one->level_one, one.evidence);
     std::string doubt;
-    add_signs_of_tables(signs, doubt);
+    add_signs_of_tables(verdict, doubt);
     if (!own) {
-      signs.push_back({start, "the order of the table"});
+      verdict.hear_hint(start, "the order of the table");
       // CDO and cfgrib call all hybrid levels "down", so that says nothing.
-      if (has_any_of(level_.text("positive"), {"up"})) signs.push_back({End::ground, "their `positive`"});
+      if (has_any_of(level_.text("positive"), {"up"})) verdict.hear_hint(End::ground, "their `positive`");
     }
     if (const auto history = container_.attributes().find("history");
         history != container_.attributes().end() && boost::contains(history->second.text, "invertlev"))
       doubt = "the history has `cdo invertlev`, which turns the table and not the numbers";
-    for (const Sign& sign : signs)
-      if (sign.first != signs[0].first)
-        doubt = fmt::format("level 1 is at the {} by {}, but at the {} by {}", word_for(signs[0].first),
-                            signs[0].what, word_for(sign.first), sign.what);
+    if (const auto conflict = verdict.conflict())
+      doubt = fmt::format("level 1 is at the {} by {}, but at the {} by {}", word_for(conflict->first.value),
+                          conflict->first.source, word_for(conflict->other.value), conflict->other.source);
     const auto ask = [&](const std::string& why) {
       return fmt::format(R"("{}" numbers model levels, and {}; if level 1 is the highest, set [field] )"
                          R"(level_one = "top"; if it is the lowest, set [field] level_one = "ground")",
                          level_.name, why);
     };
     if (!doubt.empty()) throw variable_.refuse(ask(doubt)).value();
-    if (has_evidence) return decide(signs[0]);
+    if (const auto answer = verdict.answer()) return decide({answer->value, answer->source});
     unproven_ = ask("neither a coefficient along them nor a known producer says from which end");
     return start;
   }

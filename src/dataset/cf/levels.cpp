@@ -10,6 +10,7 @@
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/survey.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/cf/verdict.hpp"
 #include "field/ruler.hpp"
 
 namespace tidewright::dataset::cf {
@@ -179,22 +180,24 @@ void find_direction(const Variable& variable, Survey& found) {
     return is_down == has_any_of(text, {"height", "altitude", "elevation"}) ? "" : is_down ? "down" : "up";
   };
   const std::string& key = variable.request().z_positive;
-  if (!key.empty() && !is_pressure(axis.units)) return decide(key, "[field] z_positive");
   // Heights below the sea's surface are often called depths. Their sign shows that.
   const bool is_below_zero = std::ranges::max(axis.points) <= 0 && std::ranges::min(axis.points) < 0;
-  if (has_any_of(attribute, {"up", "down"})) {
-    decide(has_any_of(attribute, {"up"}) ? "up" : "down", "its `positive`");
-    if (is_length(axis.units) && !is_below_zero && !way_of(meaning).empty() &&
-        way_of(meaning) != axis.positive)
-      doubt(fmt::format("is positive {}, but has the standard_name \"{}\"", axis.positive, meaning));
-    return;
+  const bool is_stated = has_any_of(attribute, {"up", "down"});
+  Verdict<std::string> verdict;
+  if (!key.empty() && !is_pressure(axis.units)) verdict.hear_key(key, "[field] z_positive");
+  if (is_stated) verdict.hear_evidence(has_any_of(attribute, {"up"}) ? "up" : "down", "its `positive`");
+  if (is_length(axis.units) && !way_of(meaning).empty() && !(is_stated && is_below_zero))
+    verdict.hear_evidence(way_of(meaning), "its standard_name");
+  if (const auto answer = verdict.answer()) return decide(answer->value, answer->source);
+  if (const auto conflict = verdict.conflict()) {
+    decide(conflict->first.value, conflict->first.source);
+    return doubt(fmt::format("is positive {}, but has the standard_name \"{}\"", axis.positive, meaning));
   }
   if (is_pressure(axis.units)) return decide("down", "its units");
   if (!is_length(axis.units)) {
     if (way_of(axis.name + meaning + level.text("long_name")) == "down") axis.positive = "down";
     return;
   }
-  if (!way_of(meaning).empty()) return decide(way_of(meaning), "its standard_name");
   const std::string names = axis.name + " " + level.text("long_name");
   if (!way_of(names).empty()) return decide(way_of(names), "its name");
   if (is_below_zero) return decide("up", "its values, which are below 0");

@@ -9,6 +9,7 @@
 
 #include "dataset/cf/producers.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/cf/verdict.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -260,15 +261,23 @@ Calendar counted(Calendar c) { return c == Calendar::proleptic_gregorian ? Calen
 Result<Calendar> read_calendar(const Variable& variable, const Array& coordinate) {
   const std::string& given = variable.request().calendar;
   std::string name = given.empty() ? coordinate.text("calendar") : given;
+  Verdict<Calendar> verdict;
+  if (!given.empty())
+    verdict.hear_key(field::calendar_named(given).value_or(Calendar::standard), "[field] calendar");
   for (const auto& [attribute, other] : coordinate.attributes) {
-    if (!given.empty() || !is_any_of(attribute, {"calendar", "calendar_type", "time_calendar"})) continue;
+    if (!is_any_of(attribute, {"calendar", "calendar_type", "time_calendar"})) continue;
     if (name.empty()) name = other.text;
-    const auto first = field::calendar_named(name), second = field::calendar_named(other.text);
-    if (first && second && counted(*first) != counted(*second))
-      return variable.refuse(fmt::format(
-          R"("{}" has two calendars, one of them in its {}; set [field] calendar = "{}" or [field] calendar = "{}")",
-          coordinate.name, attribute, name_of(*first), name_of(*second)));
+    if (const auto named = field::calendar_named(other.text))
+      verdict.hear_evidence(counted(*named), attribute);
   }
+  const auto name_in = [&](const std::string& attribute) {
+    return name_of(field::calendar_named(coordinate.text(attribute)).value_or(Calendar::standard));
+  };
+  if (const auto conflict = verdict.conflict())
+    return variable.refuse(fmt::format(
+        R"("{}" has two calendars, one of them in its {}; set [field] calendar = "{}" or [field] calendar = "{}")",
+        coordinate.name, conflict->other.source, name_in(conflict->first.source),
+        name_in(conflict->other.source)));
   const auto& of_file = variable.container().attributes();
   if (name.empty() && of_file.contains("calendar") &&
       !is_any_of(of_file.at("calendar").text, {"none", "unknown", "n/a"}))
@@ -450,21 +459,20 @@ Result<> check_written_dates(const Variable& variable, const Array& valid, const
       Reading{&valid}.line()));
 }
 
-struct Verdict {
+struct Choice {
   Reading reading;
   std::string evidence;
 };
 
-Result<Verdict> judge(const Variable& variable, const Candidates& found) {
-  if (const std::optional<Reading> chosen = found.chosen())
-    return Verdict{*chosen, "the key time_coordinate"};
+Result<Choice> judge(const Variable& variable, const Candidates& found) {
+  if (const std::optional<Reading> chosen = found.chosen()) return Choice{*chosen, "the key time_coordinate"};
   const std::vector<const Array*> claims = found.claims();
   const Array *start = found.start(), *period = found.period();
   if (claims.empty()) {
     if (start != nullptr && period != nullptr && (found.is_full(start) || found.is_full(period)))
-      return Verdict{{start, period}, "the forecast's start and step"};
+      return Choice{{start, period}, "the forecast's start and step"};
     if (found.is_full(start) && !says_forecast(variable.array()))
-      return Verdict{{start}, "its being the only time, with no step"};
+      return Choice{{start}, "its being the only time, with no step"};
     TW_TRY(read_dates(variable, *found.any()));
     return variable.refuse(fmt::format(
         "\"{}\" may be a forecast's start, and nothing gives the time of each snapshot; add a coordinate of "
@@ -475,18 +483,18 @@ Result<Verdict> judge(const Variable& variable, const Candidates& found) {
   }
   const Array& valid = *claims[0];
   if (is_surely_valid_time(valid))
-    return Verdict{{&valid}, valid.text("standard_name") == "time" ? "its standard_name" : "its name"};
+    return Choice{{&valid}, valid.text("standard_name") == "time" ? "its standard_name" : "its name"};
   if (const Array* duration = found.unmarked_duration(); period == nullptr && duration != &valid)
     period = duration;
   if (start != nullptr || period == nullptr)
-    return Verdict{{&valid}, "its units, with no other time against it"};
+    return Choice{{&valid}, "its units, with no other time against it"};
   const bool is_period_a_dimension = std::ranges::any_of(
       variable.array().dimensions, [&](const Dimension& dimension) { return spans(*period, &dimension); });
   if (is_period_a_dimension && valid.dimensions != period->dimensions)
-    return Verdict{{&valid, period}, "the step's being a dimension"};
+    return Choice{{&valid, period}, "the step's being a dimension"};
   const Result<std::vector<double>> periods = read_periods(variable, *period);
   TW_TRY(periods);
-  if (std::ranges::none_of(*periods, std::identity{})) return Verdict{{&valid}, "its units, and a step of 0"};
+  if (std::ranges::none_of(*periods, std::identity{})) return Choice{{&valid}, "its units, and a step of 0"};
   return variable.refuse(
       fmt::format("it may be a forecast, and \"{}\" its starts or its valid times; for the first set {}, "
                   "and for the second {}",
@@ -572,9 +580,9 @@ const Array* time_coordinate(const Variable& variable) { return Candidates(varia
 
 Result<Times> read_times(const Variable& variable) {
   const Candidates found(variable);
-  const Result<Verdict> verdict = judge(variable, found);
-  TW_TRY(verdict);
-  const auto& [reading, evidence] = *verdict;
+  const Result<Choice> choice = judge(variable, found);
+  TW_TRY(choice);
+  const auto& [reading, evidence] = *choice;
   Result<Times> times = read(variable, reading);
   TW_TRY(times);
   times->are_named = found.chosen().has_value();
