@@ -56,7 +56,8 @@ def test_a_constant_grib_field_with_a_decimal_scale(tmp_path, scale):
     winds = [("u", 50, scale), ("v", 0, 1)]
     messages = [(grib_message(name, 100, 50_000, hour, speed), its) for hour in (0, 2) for name, speed, its in winds]
     write_grib(tmp_path / "w.grib", [with_octets(each, 5, 18, bytes([0, its])) for each, its in messages])
-    assert end_of(job_for(tmp_path, "w.grib", seed=(2, 0, 500)), may_fail=True) == (None if scale else moved_at(50))
+    end = end_of(job_for(tmp_path, "w.grib", seed=(2, 0, 500)), may_fail=True)
+    assert end is None if scale else end[0] == moved_at(50)
 
 
 def test_groups_of_chunks_tell_fractions_of_a_second(start_cluster, tmp_path):
