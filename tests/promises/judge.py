@@ -373,6 +373,21 @@ class Judge:
         zones = [len({self.hosts[node] for node in leg["on"]}) if leg else 0 for shard in shards for leg in shard["legs"]]
         return min(zones, default=0) >= min(job.copies, len(set(self.hosts)))
 
+    def on_restored(self, event, job):
+        self.check_records(event, job, True, [186])
+
+    def on_papers(self, event, job):
+        """Of a done job, on the nodes that stay after a drain, or in a back-up."""
+        if job.delete_tried < NEVER or self.rot_at > job.born:
+            return
+        promise, deeds, seeds = (173, job.copies, job.copies) if event["after"] == "drain" else (186, 1, 1)
+        self.counts[f"deeds and seeds counted for P{promise}"] += 1
+        event["counted_for"] = promise  # for plant.py
+        if len(event["deeds"]) < deeds:
+            self.complain([27, promise], f"after {event['after']}, the deed is only on {event['deeds']}", event)
+        if any(len(holders) < seeds for holders in event["seeds"]) or (job.kind in ("listed", "throng") and not event["seeds"]):
+            self.complain([183, promise], f"after {event['after']}, the seeds are only on {event['seeds'][:8]}", event)
+
     def on_census(self, event, job):
         """`after` is "power", with all machines off, or "verify", "drain" or a calm "wait", which has just succeeded."""
         answer, shards = self.answers[job.kind], event["shards"]

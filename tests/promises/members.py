@@ -1,4 +1,4 @@
-"""What befalls the folders of etcd's members, which lie in DATA/etcd."""
+"""What befalls the folders of etcd's members, which lie in DATA/etcd, or after a move in DATA/generation-*/etcd."""
 
 import base64
 import contextlib
@@ -11,14 +11,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab import PORT, shell
 
-DATABASE = "etcd/data/member/snap/db"
+DATABASE = "data/member/snap/db"
+
+
+def folder(node):
+    return max(node.data.glob("generation-*"), key=lambda mark: int(mark.name.split("-")[2]), default=node.data) / "etcd"
 
 
 def caller(node):
     """A way to call the member, with the certificate that its node gave it."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.load_cert_chain(node.data / "etcd/certificate.pem", node.data / "etcd/key.pem")
+    context.load_cert_chain(folder(node) / "certificate.pem", folder(node) / "key.pem")
     connection = http.client.HTTPSConnection(node.ip, PORT + 1000, context=context, timeout=10)
 
     def call(path, **body):
@@ -51,14 +55,14 @@ def age(node):
 
 def save(node, copy):
     shutil.rmtree(copy, ignore_errors=True)
-    shell(f"cp -a --sparse=always {node.data}/etcd {copy}")
+    shell(f"cp -a --sparse=always {folder(node)} {copy}")
 
 
 def replace(node, copy=None):
     """With a copy that was saved, or with nothing."""
-    shutil.rmtree(node.data / "etcd", ignore_errors=True)
+    shutil.rmtree(folder(node), ignore_errors=True)
     if copy:
-        shell(f"cp -a --sparse=always {copy} {node.data}/etcd")
+        shell(f"cp -a --sparse=always {copy} {folder(node)}")
 
 
 def flip(file, places, dice):
@@ -70,14 +74,14 @@ def flip(file, places, dice):
 
 def damage(node, way, job, dice):
     """`key` and `value` hit that job's record, wherever the database has it. The other ways hit anything."""
-    database, key = node.data / DATABASE, f"jobs/{job}".encode()
+    database, key = folder(node) / DATABASE, f"jobs/{job}".encode()
     if way in ("key", "value"):
         data, at, found = database.read_bytes(), -1, []
         while (at := data.find(key, at + 1)) >= 0:
             found.append(at)
         beyond = dice.randrange(len(key)) if way == "key" else len(key) + dice.randint(16, 50)
         return flip(database, [at + beyond for at in found], dice)
-    files = sorted(file for file in (node.data / "etcd/data").rglob("*") if file.is_file() and file.suffix != ".tmp")
+    files = sorted(file for file in (folder(node) / "data").rglob("*") if file.is_file() and file.suffix != ".tmp")
     file = dice.choice({"database": [database], "log": [file for file in files if file.suffix == ".wal"]}.get(way, files))
     used = len(file.read_bytes().rstrip(b"\0"))
     if way == "remove":

@@ -27,6 +27,10 @@ STORIES = {
     "cancelled_and_kept": (0.5, ["members", MEMBER]),
     "retired": (1.5, [PLAIN_NODE]),
     "zone_lost": (3, ["archived", ZONE]),
+    "drained_apart": (1.5, [PLAIN_NODE]),
+    "asked_apart": (1, []),
+    "moved": (1, []),
+    "backed_up": (0.7, []),
 }
 
 
@@ -120,7 +124,7 @@ class Stories:
         for node in victims:
             members.save(node, node.image.with_suffix(".true"))
             members.replace(node, way != "empty" and node.image.with_suffix("." + way))
-            node.may_refuse = way == "cluster"
+            node.may_refuse = way == "cluster" or (way == "founding" and lab.has_moved)  # a move changes the keys
         for node in stopped:
             node.start()
         if way in ("cluster", "founding"):
