@@ -10,7 +10,6 @@ namespace tidewright::physics {
 namespace {
 
 constexpr std::uint64_t sample_size = 512;
-constexpr double seconds_max = 0.25;
 // The sample's bounding box is divided into these parts, and counts as filled if half of them are hit.
 constexpr field::Index parts{8, 8, 2};
 
@@ -18,14 +17,14 @@ struct NoBricks final : field::BrickProvider {
   Result<field::BrickValues> get(field::BrickKey) override { return failure("the sample reads no wind"); }
 };
 
-Result<Bytes> seed_sample(const job::Submission& submission) {
+Result<Bytes> seed_sample(const job::Submission& submission, double seconds_max) {
   auto job = std::make_shared<job::Job>(submission.job);
   job->plan.bricks = probe_bricks;
-  job->physics.step_seconds_max = std::min(job->physics.step_seconds_max, seconds_max);
+  job->physics.step_seconds_max = std::min(job->physics.step_seconds_max, seconds_max / 4);
   const auto program = Program::load(job);
   TW_TRY(program);
   const std::unique_ptr<Stepper> stepper = (*program)->stepper();
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(4 * seconds_max);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(seconds_max);
   NoBricks bricks;
   Bytes particles;
   for (std::uint64_t i = 0; i < sample_size; ++i) {
@@ -40,11 +39,11 @@ Result<Bytes> seed_sample(const job::Submission& submission) {
 
 }  // namespace
 
-std::optional<field::Index> find_filled_cells(const job::Submission& submission) {
+std::optional<field::Index> find_filled_cells(const job::Submission& submission, double seconds_max) {
   const job::Job& job = submission.job;
   if (job.field.flow != field::Flow::files || job.field.mesh || job.seeding.count < sample_size)
     return std::nullopt;
-  const Result<Bytes> particles = seed_sample(submission);
+  const Result<Bytes> particles = seed_sample(submission, seconds_max);
   if (!particles) return std::nullopt;
 
   const field::Bricks bricks(job.field, probe_bricks);

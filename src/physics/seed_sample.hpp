@@ -6,7 +6,7 @@
 namespace tidewright::physics {
 
 // As Seeding::filled_cells, for a prepared job. It reads no wind, and gives nothing if seeding would.
-// Nor does it if the physics fails or is slow: the job itself will show that.
-std::optional<field::Index> find_filled_cells(const job::Submission& submission);
+// Nor does it if the physics fails or needs over `seconds_max`: the job itself will show that.
+std::optional<field::Index> find_filled_cells(const job::Submission& submission, double seconds_max = 1);
 
 }  // namespace tidewright::physics

@@ -17,7 +17,7 @@ std::optional<field::Index> filled_cells(const std::string& seed_body) {
                    "} void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}");
   EXPECT_TRUE(prepare(test.submission));
   test.job().field.flow = field::Flow::files;
-  return find_filled_cells(test.submission);
+  return find_filled_cells(test.submission, 240);  // a busy machine must not pass for a slow physics
 }
 
 TEST(SeedSample, TellsAFilledBoxFromClumps) {
