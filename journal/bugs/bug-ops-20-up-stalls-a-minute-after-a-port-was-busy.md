@@ -1,8 +1,8 @@
 # ops-20: `up` stalls for a minute after a port was busy
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_busy_port.py`, `test_up_blames_a_busy_port_and_not_etcd`
 - Found by: an independent test (ops)
 
 **How it showed.** If another program has a node's port as `up` begins, `up` starts no node for 60 s, and then blames a sound etcd.
@@ -12,8 +12,8 @@ though all three vote. The control, with the port free, takes about two seconds.
 
 Promise: P201, P51, P50 (the truth about members with no vote).
 
-**Cause.** after check_no_twin (deploy/local_cluster.cpp) has tried a handshake with the other program, Warden::tend fails with a
-TLS error until the deadline of start_local_etcd (deploy/etcd/warden.cpp). Probably the failed handshake leaves state behind in
-OpenSSL, such as an entry in the thread's queue of errors; that was not confirmed.
+**Cause.** To ask who had the port, `up` opened a client's connection. That starts OpenSSL without its table of digests, to save time, and etcd's certificate then failed its check for the rest of the process. The first guess, an error left in OpenSSL's queue, was wrong.
 
-**Fix.** None yet. The plan is to confirm the cause, and then clear the failed handshake.
+**Fix.** The table of digests is loaded.
+
+**Cost.** Each command fills that table once.

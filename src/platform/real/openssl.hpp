@@ -6,7 +6,7 @@
 namespace tidewright::platform {
 
 // For a process that may live only milliseconds. OpenSSL then does without the texts of its errors, its old
-// tables of names, tidying up at exit, and the machine's openssl.cnf: our connections set their own terms.
+// table of ciphers, tidying up at exit, and the machine's openssl.cnf: our connections set their own terms.
 // It has no effect once OpenSSL has been used.
 void start_openssl_lightly();
 
