@@ -1,8 +1,8 @@
 # second-02: a hung disk on another node holds it up for minutes
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/second-02-a-bystanders-hung-disk-holds-up-drain.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/bystanders_test.cpp`, `Bystanders.ADrainEndsOnceAnotherNodesHungDiskHasBeenReplaced`
 - Found by: an independent test (second)
 
 **How it showed.** `drain` goes on waiting for another node's hung disk, long after the cluster has replaced that disk's copies.
@@ -12,7 +12,8 @@ again. A `drain` that is begun then exits 0 at once, but the first one still wai
 
 Promises: P226, P228 (drain waits until the others hold enough copies, and says why); a hung disk counts as dead (operating).
 
-**Cause.** is_held_elsewhere (src/client/audit.cpp) keeps its first list of holders until the Verifier ends, and that waits for a
-holder that is busy (busy_ticks_max, src/client/verifier.cpp).
+**Cause.** The rereading kept its first list of holders until each had answered, and a hung one says for five minutes that it is busy.
 
-**Fix.** None yet. The plan is to locate the holders again while rereading.
+**Fix.** While it waits, it asks every 3 s where the copies are, and has each node that has gained some reread. Beginning again instead would never end for a large job.
+
+**Cost.** A node that gains copies during a long rereading reads its part of that job again.

@@ -3,6 +3,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "deploy/etcd/hand_over.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -106,11 +107,16 @@ Result<> drain(client::Client& client, const Addresses& addresses, const Options
       return members_among(addresses, client.connection().cluster(), cluster);
     });
   };
-  TW_TRY(check_etcd({}));
+  const auto check_etcd_now = [&] {
+    const Result<Addresses> members = check_etcd({});
+    return members && !members->empty() ? call_roll(client.connection()).and_then(check_etcd) : members;
+  };
+  TW_TRY(check_etcd_now());
   TW_TRY(client.set_service(addresses, Service::draining));
   TW_TRY(await_drained(client, addresses, options.timeout_s));
-  Result<Addresses> members = check_etcd({});  // another may have gone meanwhile
-  if (members && !members->empty()) members = call_roll(client.connection()).and_then(check_etcd);
+  Result<Addresses> members = check_etcd_now();  // another may have gone meanwhile
+  if (members && !members->empty())
+    members = deploy::hand_over_etcd(client.connection().cluster(), *members).map([&] { return *members; });
   if (!members)
     return failure("not safe to stop, and the drain goes on until `drain --undo`: " +
                    members.error().message);

@@ -10,6 +10,7 @@ using control::Locations;
 using Holders = std::map<NodeId, membership::Member>;
 
 constexpr std::uint32_t shards_located_at_once = 4096;
+constexpr std::uint32_t seconds_between_locating = 3;
 
 struct Part {
   Verifier::Subject subject;
@@ -73,15 +74,30 @@ std::optional<std::uint32_t> fewest_copies(const Verification& found) {
                                                                            : 1;
 }
 
-bool is_held_elsewhere(Connection& connection, const Part& part, const std::vector<std::string>& addresses,
-                       const std::function<bool()>& go_on) {
+// Of the copies that count.
+std::map<NodeId, std::uint64_t> legs_by_holder(const Locations& claims) {
+  std::map<NodeId, std::uint64_t> legs;
+  for (const Locations::Copy& copy : claims.copies)
+    legs[copy.node] += copy.synced ? copy.end_leg - copy.first_leg : 0;
+  return legs;
+}
+
+// While one holder hangs, the cluster makes its copies again elsewhere. So it keeps asking where they are.
+bool is_held_elsewhere(Client& client, const control::Estate& estate, const Parts& parts, Part Parts::*which,
+                       const std::vector<std::string>& addresses, const std::function<bool()>& go_on) {
+  Connection& connection = client.connection();
+  const Part& part = parts.*which;
+  const auto leaves = [&](const membership::Member& member) {
+    return std::ranges::count(addresses, member.address) > 0;
+  };
+  const auto stays = [&](const membership::Member& member) {
+    return !leaves(member) && member.service == membership::Service::serving;
+  };
   std::set<NodeId> leaving;
   Holders staying;
   for (const auto& [node, member] : part.claims.nodes) {
-    if (std::ranges::count(addresses, member.address) > 0)
-      leaving.insert(node);
-    else if (member.service == membership::Service::serving)
-      staying.emplace(node, member);
+    if (leaves(member)) leaving.insert(node);
+    if (stays(member)) staying.emplace(node, member);
   }
   std::vector<Locations::Copy> unproven = part.claims.copies;
   std::erase_if(unproven, [&](const Locations::Copy& copy) {
@@ -91,7 +107,18 @@ bool is_held_elsewhere(Connection& connection, const Part& part, const std::vect
   if (unproven.empty()) return true;
 
   Verifier verifier(connection.clock(), connection.network(), part.subject, staying, part.claims.spread);
+  std::map<NodeId, std::uint64_t> legs = legs_by_holder(part.claims);
+  const auto ask_those_with_more = [&] {
+    const Result<Parts> latest = locate_parts(client, estate, {});
+    if (!latest) return;
+    const Locations& claims = ((*latest).*which).claims;
+    auto before = std::exchange(legs, legs_by_holder(claims));
+    for (const auto& [node, member] : claims.nodes)
+      if (stays(member) && legs[node] > before[node]) verifier.ask_again(node, member);
+  };
+  std::uint32_t seconds = 0;
   for (bool finished = false; !finished && !unproven.empty() && go_on();) {
+    if (++seconds % seconds_between_locating == 0) ask_those_with_more();
     finished = connection.run_until([&] { return verifier.finished(); }, 1s);
     std::erase_if(unproven, [&](const Locations::Copy& copy) {
       for (std::uint32_t leg = copy.first_leg; leg < copy.end_leg; ++leg)
@@ -130,8 +157,8 @@ Result<bool> can_do_without(Client& client, const control::Estate& estate,
   // Without a coordinator's word, a node that leaves may have more than has been told.
   if (parts->chunks.claims.is_hearsay || parts->seeds.claims.is_hearsay) return false;
   bool can = true;
-  for (const Part* part : {&parts->deed, &parts->chunks, &parts->seeds})
-    can &= is_held_elsewhere(client.connection(), *part, addresses, go_on);
+  for (const auto which : {&Parts::deed, &Parts::chunks, &Parts::seeds})
+    can &= is_held_elsewhere(client, estate, *parts, which, addresses, go_on);
   return can;
 }
 

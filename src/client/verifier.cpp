@@ -22,12 +22,14 @@ Verifier::Verifier(platform::Clock& clock, platform::Network& network, Subject s
       spread_(spread),
       chunks_(std::size_t{subject_.shards} * subject_.legs),
       alarm_(clock.alarm([this] { tick(); })) {
-  for (const auto& [node, member] : holders) {
-    unasked_[node] = member.address;
-    if (places_.try_emplace(member.disk, holders_.members.size()).second) holders_.members.push_back(member);
-  }
-  ask_more();
+  for (const auto& [node, member] : holders) ask_again(node, member);
   alarm_->set(tick_interval);
+}
+
+void Verifier::ask_again(NodeId node, const membership::Member& holder) {
+  unasked_[node] = holder.address;
+  if (places_.try_emplace(holder.disk, holders_.members.size()).second) holders_.members.push_back(holder);
+  ask_more();
 }
 
 Verification Verifier::result() const {
@@ -92,9 +94,10 @@ void Verifier::ask(std::uint64_t id, const Call& call) {
 }
 
 void Verifier::ask_more() {
-  while (!unasked_.empty() && calls_.size() < calls_max) {
-    const auto holder = unasked_.extract(unasked_.begin());
-    begin({holder.mapped(), {subject_.id}});
+  for (auto next = unasked_.begin(); next != unasked_.end() && calls_.size() < calls_max;) {
+    const auto holder = next++;
+    if (std::ranges::none_of(calls_, [&](const auto& call) { return call.second.address == holder->second; }))
+      begin({unasked_.extract(holder).mapped(), {subject_.id}});
   }
 }
 

@@ -36,6 +36,10 @@ class Verifier : private StoreChannel {
   Verifier(platform::Clock& clock, platform::Network& network, Subject subject,
            const std::map<NodeId, membership::Member>& holders, store::Spread spread = {});
 
+  // For a holder that has got more since it was asked, or is new. One that is still at work is asked after
+  // that.
+  void ask_again(NodeId node, const membership::Member& holder);
+
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
   std::uint32_t copies(std::uint32_t shard, std::uint32_t leg) const;  // found so far

@@ -30,7 +30,7 @@ set(count_copies _ZN10tidewright5store12count_copiesERKNS_10membership4ViewESt4s
 set(add_record _ZN10tidewright5store12ChunkBuilder3addEmSt4spanIKjLm18446744073709551615EES2_IKSt4byteLm18446744073709551615EE)
 add_executable(sim_stories stories/blocked_test.cpp stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
                            stories/departures_test.cpp stories/headway_test.cpp stories/moving_test.cpp
-                           stories/regression_test.cpp stories/rereading_test.cpp stories/restart_test.cpp
+                           stories/regression_test.cpp stories/rereading_test.cpp stories/bystanders_test.cpp stories/restart_test.cpp
                            stories/cut_off_test.cpp stories/health_test.cpp stories/submission_test.cpp
                            stories/rounds_test.cpp stories/sweeping_test.cpp stories/useless_disks_test.cpp)
 target_compile_definitions(sim_stories PRIVATE COUNT_COPIES="${count_copies}" ADD_RECORD="${add_record}")
