@@ -1,8 +1,8 @@
 # store-16: a host with several disks gets no spares
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/store-16-no-spares-on-a-host-with-several-disks.py`, expected to fail
+- State: fixed
+- Test: `tests/unit/control/spares_test.cpp`, `Spares.AreWeighedAgainstWhatTheSameFileSystemHolds`
 - Found by: an independent test (store)
 
 **How it showed.** On a machine with several nodes, each with a disk of its own, no spare copy is made though every disk is three quarters empty.
@@ -11,7 +11,8 @@ With n such nodes, spares stop when the disks are 1/(n+1) full. In the control e
 
 Promises: P223 (a spare third copy "until disks are half full"), P32.
 
-**Cause.** Copies::add_spares (src/control/coordinator/copies.cpp) compares one disk's free bytes with what the whole host holds.
-DiskHealth::volume tells which nodes share a file system, but only room_for() uses it.
+**Cause.** One disk's free bytes were compared with what its whole host held.
 
-**Fix.** None yet. The plan is to weigh each disk by itself.
+**Fix.** Spares and the check of room at `submit` now share one rule for which nodes have the same file system.
+
+**Cost.** Such hosts now fill their disks with spares up to half, as documented.

@@ -1,8 +1,8 @@
 # store-17: scattered damage in a long job stalls the cluster
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/store-17-scattered-damage-stalls-the-cluster.py`, expected to fail
+- State: fixed
+- Test: `tests/unit/control/catalog_test.cpp`, `CatalogTest.AHundredThousandHolesInOneCopyTakeLittleWork`
 - Found by: an independent test (store)
 
 **How it showed.** Scattered damage in ONE copy of a job with many legs is never mended, and coordinators keep deposing each other.
@@ -13,8 +13,8 @@ other jobs were refused for "too few nodes". In the control as many chunks are d
 
 Promises: P12, P32, P33, P15.
 
-**Cause.** the holes split the shard into thousands of holdings. Catalog::replace compares each with all others, and Catalog::advance
-(src/control/coordinator/catalog.cpp) walks all of them for each stretch, in refresh() and in stretches(), on the coordinator's loop.
-Each chunk that is mended has the whole shard reported again.
+**Cause.** Holes split a shard into thousands of holdings. The coordinator compared each with all the others, and walked them all for each stretch of legs.
 
-**Fix.** None yet. The plan is to make the catalog's update linear in a shard's holdings.
+**Fix.** It sorts them, compares only those that meet at a leg, and sweeps over them once.
+
+**Cost.** None.

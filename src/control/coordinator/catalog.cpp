@@ -1,6 +1,7 @@
 #include "control/coordinator/catalog.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "store/holders.hpp"
 
@@ -26,14 +27,11 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
   if (!holdings.empty()) copies.reserve(std::max<std::size_t>(others + holdings.size(), wanted_));
   for (const store::Holding& holding : holdings) {
     if (holding.first_leg >= holding.end_leg || holding.end_leg > legs_) continue;
-    const Copy added{node, holding.first_leg, holding.end_leg, holding.synced,
-                     {},   holding.tally,     holding.before};
-    for (const Copy& copy : copies) {
-      if (contradicts(shard, copy, added)) conflict_ = {shard, std::min(copy.end_leg, added.end_leg) - 1};
-    }
-    copies.push_back(added);
+    copies.push_back(
+        {node, holding.first_leg, holding.end_leg, holding.synced, false, {}, holding.tally, holding.before});
   }
   judge(shard);
+  find_contradictions(shard, node);
   // What is left of a false run may have a true source only now.
   for (const Copy& copy : copies)
     if (copy.is_true == false) compared_.erase({shard, copy.node});
@@ -72,7 +70,10 @@ void Catalog::set_done() {
 void Catalog::confirm(ByteView outcomes) {
   confirmed_ = store::Outcomes(outcomes, shards_.size());
   if (confirmed_.empty()) return;
-  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) judge(shard);
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    judge(shard);
+    find_contradictions(shard, no_node);
+  }
   on_hosts_change();
 }
 
@@ -94,6 +95,26 @@ bool Catalog::contradicts(std::uint32_t shard, const Copy& one, const Copy& othe
   };
   return (one.end_leg == other.end_leg && one.tally != other.tally) || breaks_off(one, other) ||
          breaks_off(other, one);
+}
+
+// Only copies that end together, or of which one begins where the other ends, can be compared.
+void Catalog::find_contradictions(std::uint32_t shard, NodeId reporter) {
+  if (shards_[shard].copies.empty()) return;
+  boost::container::small_vector<Copy*, 8> by_end;
+  for (Copy& copy : shards_.edit(shard).copies) by_end.emplace_back(&copy)->is_contradicted = false;
+  const std::span all(by_end.data(), by_end.size());
+  std::ranges::sort(all, {}, [](const Copy* copy) { return std::pair(copy->end_leg, copy); });
+  for (Copy* one : all) {
+    for (const std::uint32_t leg : {one->first_leg, one->end_leg}) {
+      for (Copy* other : std::ranges::equal_range(all, leg, {}, &Copy::end_leg)) {
+        if (other == one) break;
+        if (!contradicts(shard, *one, *other)) continue;
+        if (one->node == reporter || other->node == reporter) conflict_ = {shard, leg - 1};
+        one->is_contradicted |= other->is_true != false;
+        other->is_contradicted |= one->is_true != false;
+      }
+    }
+  }
 }
 
 // Backwards from the confirmed end: a true copy tells the outcome at which the true legs before it end.
@@ -119,12 +140,10 @@ bool Catalog::is_proven(NodeId node, std::uint32_t shard, std::uint32_t leg) con
   });
 }
 
-bool Catalog::counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const {
+bool Catalog::counts(const Copy& copy, const membership::View& view) const {
   if (!view.alive(copy.node)) return false;
   if (copy.is_true) return *copy.is_true;
-  return !done_ || !conflict_ || std::ranges::none_of(shards_[shard].copies, [&](const Copy& other) {
-    return other.is_true != false && contradicts(shard, copy, other);
-  });
+  return !done_ || !copy.is_contradicted;
 }
 
 std::vector<NodeId> Catalog::holders() const {
@@ -161,12 +180,13 @@ void Catalog::count(const Cover& cover, int sign) {
 bool Catalog::refresh(const membership::View& view, store::Spread spread) {
   const bool was_stale = !stale_.empty();
   Stretch stretch;
+  Sweep sweep;
   for (const std::uint32_t index : std::exchange(stale_, {})) {
     Shard& shard = shards_.edit(index);
     std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
     Cover cover{.first_thin = legs_};
     for (stretch.end_leg = 0; stretch.end_leg < legs_;) {
-      advance(stretch, index, view, spread);
+      advance(stretch, sweep, index, view, spread);
       first_with[stretch.copies] = std::min(first_with[stretch.copies], stretch.first_leg);
       if (is_thin(stretch)) cover.first_thin = std::min(cover.first_thin, stretch.first_leg);
       if (stretch.copies == 0) continue;
@@ -177,7 +197,7 @@ bool Catalog::refresh(const membership::View& view, store::Spread spread) {
         std::tie(first_with[0], first_with[1], first_with[2]);
     for (const Copy& copy : shard.copies) {
       if (done_ && (copy.end_leg < legs_ || copy.is_true == false)) uneven_.insert(index);
-      if (!counts(index, copy, view) || copy.end_leg <= cover.reached) continue;
+      if (!counts(copy, view) || copy.end_leg <= cover.reached) continue;
       cover.reached = copy.end_leg;
       cover.tally = copy.tally;
     }
@@ -189,17 +209,26 @@ bool Catalog::refresh(const membership::View& view, store::Spread spread) {
   return was_stale;
 }
 
-void Catalog::advance(Stretch& stretch, std::uint32_t shard, const membership::View& view,
+void Catalog::advance(Stretch& stretch, Sweep& sweep, std::uint32_t shard, const membership::View& view,
                       store::Spread spread) const {
   const std::uint32_t leg = stretch.first_leg = std::exchange(stretch.end_leg, legs_);
   stretch.holders.clear();
   stretch.keepers.clear();
-  for (const Copy& copy : shards_[shard].copies) {
-    if (copy.end_leg <= leg || !counts(shard, copy, view)) continue;
-    const bool holds = copy.first_leg <= leg;
-    if (holds) stretch.holders.push_back(copy.node);
-    if (holds && copy.synced) stretch.keepers.push_back(copy.node);
-    stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
+  if (leg == 0) {
+    sweep.met.clear();
+    for (const Copy& copy : shards_[shard].copies)
+      if (counts(copy, view)) sweep.ahead.push_back(&copy);
+    std::ranges::sort(sweep.ahead, std::greater(),
+                      [](const Copy* copy) { return std::pair(copy->first_leg, copy); });
+  }
+  std::erase_if(sweep.met, [leg](const Copy* copy) { return copy->end_leg <= leg; });
+  for (; !sweep.ahead.empty() && sweep.ahead.back()->first_leg <= leg; sweep.ahead.pop_back())
+    sweep.met.push_back(sweep.ahead.back());
+  if (!sweep.ahead.empty()) stretch.end_leg = sweep.ahead.back()->first_leg;
+  for (const Copy* copy : sweep.met) {
+    stretch.holders.push_back(copy->node);
+    if (copy->synced) stretch.keepers.push_back(copy->node);
+    stretch.end_leg = std::min(stretch.end_leg, copy->end_leg);
   }
   std::ranges::sort(stretch.holders);
   stretch.lasting = store::count_copies(view, stretch.keepers, spread);
@@ -212,8 +241,9 @@ void Catalog::advance(Stretch& stretch, std::uint32_t shard, const membership::V
 std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const membership::View& view,
                                                  store::Spread spread) const {
   std::vector<Stretch> stretches;
+  Sweep sweep;
   for (Stretch stretch; stretch.end_leg < legs_; stretches.push_back(stretch))
-    advance(stretch, shard, view, spread);
+    advance(stretch, sweep, shard, view, spread);
   return stretches;
 }
 
@@ -243,7 +273,7 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
         continue;
       const Copy* longest = nullptr;
       for (const Copy& source : shard.copies) {
-        if (source.is_true.value_or(source.end_leg == legs_) && counts(index, source, view) &&
+        if (source.is_true.value_or(source.end_leg == legs_) && counts(source, view) &&
             source.first_leg < copy.end_leg && copy.end_leg <= source.end_leg &&
             (!longest || source.first_leg < longest->first_leg))
           longest = &source;
@@ -276,7 +306,7 @@ Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
   Locations locations{.spread = store::Spread::of(view)};
   for (std::uint32_t shard = first_shard; shard < std::min<std::size_t>(end_shard, shards_.size()); ++shard) {
     for (const Copy& copy : shards_[shard].copies) {
-      if (!counts(shard, copy, view)) continue;
+      if (!counts(copy, view)) continue;
       locations.copies.push_back({shard, copy.first_leg, copy.end_leg, copy.node, copy.synced});
       locations.nodes.try_emplace(copy.node, view.members[copy.node]);
     }

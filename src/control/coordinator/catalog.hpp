@@ -106,8 +106,8 @@ class Catalog {
   struct Copy {
     NodeId node;
     std::uint32_t first_leg, end_leg;
-    bool synced;
-    std::optional<bool> is_true;  // whether it leads to what was confirmed, if that can be told
+    bool synced, is_contradicted;  // the latter by one that is not known to be false
+    std::optional<bool> is_true;   // whether it leads to what was confirmed, if that can be told
     store::Tally tally;
     std::uint64_t before;
   };
@@ -116,11 +116,16 @@ class Catalog {
     Cover cover;
     bool stale = false;
   };
-  // Makes `stretch` the one that begins at its end. It allocates nothing once its lists have room.
-  void advance(Stretch& stretch, std::uint32_t shard, const membership::View& view,
+  // Of a shard's copies that count, as a walk over its legs meets them. Damage may leave thousands.
+  struct Sweep {
+    std::vector<const Copy*> ahead, met;  // the former with the nearest last
+  };
+  // Makes `stretch` the one that begins at its end. It allocates nothing once the lists have room.
+  void advance(Stretch& stretch, Sweep& sweep, std::uint32_t shard, const membership::View& view,
                store::Spread spread) const;
-  bool counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const;
+  bool counts(const Copy& copy, const membership::View& view) const;
   static bool contradicts(std::uint32_t shard, const Copy& one, const Copy& other);
+  void find_contradictions(std::uint32_t shard, NodeId reporter);
   void judge(std::uint32_t shard);
   void touch(std::uint32_t shard);
   void count(const Cover& cover, int sign);

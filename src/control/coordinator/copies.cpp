@@ -1,6 +1,7 @@
 #include "control/coordinator/copies.hpp"
 
 #include <algorithm>
+#include "control/coordinator/volumes.hpp"
 
 #include "store/holders.hpp"
 
@@ -179,13 +180,13 @@ void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNo
 
   // Nodes of one host may share a disk. Spares never take it past half full.
   const membership::View& view = census.view;
-  std::map<std::string_view, std::uint64_t> held_bytes;
+  std::map<VolumeKey, std::uint64_t> held_bytes;
   for (NodeId node = 0; node < view.members.size(); ++node) {
-    held_bytes[view.members[node].host] += census.nodes[node].status.disk.held_bytes;
+    held_bytes[volume_of(node, census)] += census.nodes[node].status.disk.held_bytes;
   }
   const auto has_room = [&](NodeId node) {
     const store::DiskHealth& disk = census.nodes[node].status.disk;
-    return disk.fault.empty() && disk.free_bytes > held_bytes[view.members[node].host];
+    return disk.fault.empty() && disk.free_bytes > held_bytes[volume_of(node, census)];
   };
 
   std::vector<bool> asked(view.members.size());

@@ -1,5 +1,7 @@
 #include "control/coordinator/disk_room.hpp"
 
+#include "control/coordinator/volumes.hpp"
+
 namespace tidewright::control {
 namespace {
 
@@ -12,7 +14,7 @@ struct Volume {
 
 // Empty if no node has told of its disk.
 std::vector<Volume> volumes_of(const Census& census) {
-  std::map<std::tuple<std::string_view, std::uint64_t, NodeId>, Volume> known;
+  std::map<VolumeKey, Volume> known;
   double unknown = 0;
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const membership::Member& member = census.view.members[node];
@@ -22,7 +24,7 @@ std::vector<Volume> volumes_of(const Census& census) {
       ++unknown;
       continue;
     }
-    Volume& volume = known[{member.host, disk.volume.id, disk.volume.id == 0 ? node : no_node}];
+    Volume& volume = known[volume_of(node, census)];
     if (volume.nodes++ == 0)
       volume.bytes = static_cast<double>(disk.free_bytes - std::min(disk.free_bytes, disk.reserve_bytes));
     volume.bytes += static_cast<double>(disk.volume.cache_bytes);

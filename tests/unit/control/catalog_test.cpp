@@ -47,6 +47,25 @@ TEST_F(CatalogTest, FindsGapsAndSingleCopiesAmongOverlappingHoldings) {
   EXPECT_EQ(catalog.shortfall(), (Catalog::Shortfall{0, 0, 1}));
 }
 
+// Comparing each holding with every other takes minutes.
+TEST_F(CatalogTest, AHundredThousandHolesInOneCopyTakeLittleWork) {
+  constexpr std::uint32_t legs = 200'000;
+  catalog = Catalog(1, legs);
+  catalog.set_done();
+  hold(0, 0, legs);
+  std::vector<store::Holding> holdings;
+  for (std::uint32_t leg = 0; leg < legs; leg += 2)
+    holdings.push_back({1, 0, leg, leg + 1, {.steps = leg + 1}});
+  const std::clock_t began = std::clock();
+  catalog.replace(1, 0, holdings);
+  EXPECT_EQ(cover().legs_short, legs / 2);
+  const auto stretches = catalog.stretches(0, view, {});
+  EXPECT_LT(std::clock() - began, 10 * CLOCKS_PER_SEC);
+  ASSERT_EQ(stretches.size(), legs);
+  EXPECT_EQ(stretches[legs - 2].holders, (std::vector<NodeId>{0, 1}));
+  EXPECT_EQ(stretches[legs - 1].holders, (std::vector<NodeId>{0}));
+}
+
 TEST_F(CatalogTest, AnAbsentNodeCountsAgainWhenItReturnsButAForgottenOneDoesNot) {
   hold(0, 0, 10);
   hold(1, 0, 10);
