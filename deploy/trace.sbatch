@@ -173,8 +173,9 @@ await_nodes() {
 await_nodes 2
 
 # STATE/submitted has the id of each job under its fingerprint, and STATE/job the id of this one.
+# STATE/earlier has the ends of the jobs that `from` has named, since a fingerprint covers those.
 mkdir -p "$STATE/submitted"
-fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
+fingerprint=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier")
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
@@ -217,7 +218,7 @@ if [[ -z $id ]]; then
   # The id is noted before the job is taken, since the allocation may end at any moment.
   rm -f "$known"
   id=$("$TIDEWRIGHT" submit "$job" --note-id "$known")
-  now=$("$TIDEWRIGHT" fingerprint "$job") || (($? < 128)) # a signal says nothing of the files
+  now=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier") || (($? < 128)) # a signal says nothing of the files
   if [[ $now != "$fingerprint" ]]; then
     rm "$known"
     echo "A file of $job has just changed, or its server does not say when it does." \

@@ -1,8 +1,8 @@
 # keeper-07: a job with `from` cannot be resumed once the earlier one is deleted
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_earlier_ends.py`, `test_a_fingerprint_outlasts_the_earlier_job_and_still_sees_changes`
 - Found by: an independent test (keeper)
 
 **How it showed.** Row known-63. Under Slurm, a job that goes on from an earlier one can never be resumed once that one is deleted.
@@ -13,6 +13,8 @@ the earlier job.
 
 Promises: P255 (the same command goes on from what was stored), P126.
 
-**Cause.** deploy/trace.sbatch finds its job only by `fingerprint`, and print_fingerprint (src/cli/jobs.cpp) reads the earlier job again.
+**Cause.** The script knows its job by a fingerprint, which read the earlier job again.
 
-**Fix.** None yet. The plan is to find the job without reading the earlier one again.
+**Fix.** The fingerprint keeps the earlier job's last records in `STATE/earlier`, and reads those from then on. Going by the text of the job file instead would have missed a changed wind or physics.
+
+**Cost.** One record for each trajectory stays in that folder until it is removed.

@@ -5,6 +5,7 @@
 #include "base/wire.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/earlier_ends.hpp"
 #include "cli/progress.hpp"
 #include "physics/prepare.hpp"
 #include "platform/real/files.hpp"
@@ -13,7 +14,7 @@ namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string cluster_file, job_file, id, id_file;
+  std::string cluster_file, job_file, id, id_file, ends_folder;
   std::vector<std::string> settings;
   std::optional<double> timeout_s;
   std::optional<int> priority;
@@ -39,8 +40,9 @@ Result<> submit(Options options) {
 
 // Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
 Result<> print_fingerprint(const Options& options) {
-  auto submission =
-      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
+  job::JobReader read_job = reader_of(options.cluster_file);
+  if (!options.ends_folder.empty()) read_job = keeping_ends(read_job, options.ends_folder);
+  auto submission = physics::read_and_prepare(options.job_file, options.settings, read_job);
   TW_TRY(submission);
   submission->job.physics.trial.clear();  // whether there is one depends on the machine's speed
   std::uint64_t hash = 0;
@@ -111,6 +113,8 @@ void add_fingerprint(CLI::App& app, Action& action) {
            ->group("");
   add_job_options(command, options->job_file, options->settings);
   add_cluster_option(command, options->cluster_file);
+  command.add_option("--keep-ends", options->ends_folder,
+                     "A folder for the ends of the job that `from` names");
   when_chosen(command, action, [options] { return print_fingerprint(*options); });
 }
 
