@@ -1,8 +1,8 @@
 # lead-07: two nodes of one name stall a job
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/lead-07-two-nodes-of-one-name-stall-a-job.py`, expected to fail
+- State: fixed
+- Test: `tests/faults/test_names_and_links.py`, `test_a_second_machine_of_a_living_nodes_name_exits`
 - Found by: an independent test (lead)
 
 **How it showed.** Row durable-62 (rest). A replaced machine that runs no etcd boots again under its old name, and sound jobs are refused or stall.
@@ -13,7 +13,11 @@ In the control the old machine stays off, and the job takes some ten seconds.
 
 Promises: P12, P15, P50 (`status` tells the truth about nodes), P205 (a machine that returns after it was replaced exits 2), P32.
 
-**Cause.** Election::reason_to_replace (src/control/election.cpp) takes any lead with its own address for a dead process's, however often it
-comes back. Nodes::join (src/control/coordinator/nodes.cpp) likewise lets two living incarnations with different disks alternate.
+**Cause.** Each took the other for an earlier process at its address.
 
-**Fix.** None yet. The plan is to record the disk's id, and end a superseded node with exit 2.
+**Fix.** A node takes the lead from its own address at once only if that lead had the same disk, and only once. If that lead goes on writing, with most nodes behind it, the node exits 2.
+If neither leads, the one that the coordinator's pulses reach sees that another was let in at its address, and names that process in etcd. One that is so named, and has never been reached, exits 2.
+
+The disk was first put into the lead's own entry. That was undone: a stray node of 0.11.0 could not have read it, and would have kept taking the lead.
+
+**Cost.** Two more keys in etcd. A coordinator that comes back with a new disk is replaced about a second later. A namesake that has once led by itself, and then loses the lead to a third node, stays running but unused.

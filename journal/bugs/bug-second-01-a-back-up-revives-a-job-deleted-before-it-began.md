@@ -1,8 +1,8 @@
 # second-01: opening a back-up revives a job that was deleted before it began, while a node was down
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion`
 - Found by: an independent test (second)
 
 **How it showed.** A job that was deleted before a back-up began is back once that is opened, if one node was down at the time.
@@ -13,6 +13,12 @@ again and served. In the control the node goes down just after the deletion.
 
 Promises: P45, P144, P196 (a job stays deleted while any node's note survives), P252 (an old folder is told of every deletion).
 
-**Cause.** keep_done_jobs (src/store/regroup.cpp) takes one stale deed and one file of chunks for a deletion during the copying.
+**Cause.** The fix of keeper-01 took any folder that still had the job for one that was copied before the deletion.
 
-**Fix.** None yet. The plan is to tell a deletion during the copying from an earlier one.
+**Fix.** The first three living nodes note, beside each deletion, which disks were in the cluster, and again if that changes within 5 s. Such a disk would have noted the deletion, so a copy of it without the note is older. Any other folder has no say.
+
+Keeping only jobs that are whole was rejected: in a small cluster the one absent node holds everything. So were the files' times, which change whenever a back-up is copied again.
+One case cannot be told by any program: an absent node's folder is the same whether it was copied before the deletion or after. The deletion then holds.
+
+**Cost.** `deleted.jobs` has a second kind of line, which earlier versions pass over: 8 bytes for each node, on three nodes, until the file has 16 MiB.
+A deletion without such a line, as 0.11.0 wrote them, is still taken back. So is one that a living node could not note, as on a hung disk. `move` says so.

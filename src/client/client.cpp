@@ -6,6 +6,7 @@
 #include "base/stored.hpp"
 #include "base/wire.hpp"
 #include "client/audit.hpp"
+#include "client/deletions.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "client/room.hpp"
@@ -358,6 +359,10 @@ Result<control::Departure> Client::departure(const std::vector<std::string>& add
 
 Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }
 
-Result<> Client::erase(JobId id) { return acceptance_in(enquirer_->ask(ask::Delete{id})); }
+Result<> Client::erase(JobId id) {
+  TW_TRY(acceptance_in(enquirer_->ask(ask::Delete{id})));
+  note_deletion(connection_->path(), connection_->cluster(), id);
+  return {};
+}
 
 }  // namespace tidewright::client

@@ -35,7 +35,10 @@ class RealConnection final : public Connection {
   RealConnection(std::filesystem::path file, platform::ClusterFile contents)
       : Connection(std::move(file), std::move(contents)),
         clock_(platform::make_clock(loop_)),
-        network_(platform::make_client_network(loop_, cluster())),
+        network_(platform::make_client_network(loop_, cluster(),
+                                               [this](const auto& theirs, const auto& ours) {
+                                                 versions_at_odds_ = {theirs, ours};
+                                               })),
         overlay_(*clock_, *network_, "", draw()) {}
 
   platform::Clock& clock() override { return *clock_; }

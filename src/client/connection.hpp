@@ -24,6 +24,10 @@ class Connection {
   virtual std::uint64_t random() = 0;
   const std::filesystem::path& path() const { return path_; }
   const platform::ClusterFile& cluster() const { return cluster_; }
+  // If a node has the keys but cannot be spoken with: its version, and this program's.
+  const std::optional<std::pair<std::string, std::string>>& versions_at_odds() const {
+    return versions_at_odds_;
+  }
 
   // Runs the loop until `done`, or for `limit` at most. Returns done(). Not from inside a callback.
   virtual bool run_until(const std::function<bool()>& done, platform::Duration limit) = 0;
@@ -31,6 +35,8 @@ class Connection {
  protected:
   Connection(std::filesystem::path path, platform::ClusterFile cluster)
       : path_(std::move(path)), cluster_(std::move(cluster)) {}
+
+  std::optional<std::pair<std::string, std::string>> versions_at_odds_;
 
  private:
   std::filesystem::path path_;

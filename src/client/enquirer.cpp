@@ -165,6 +165,10 @@ class Enquirer::Enquiry {
     const std::string cluster = "the cluster of " + owner_.connection_.path().string();
     if (heard_ && !owner_.registry_answered_) return cluster + " has no coordinator: " + control::no_quorum;
     if (heard_) return cluster + " has no coordinator that answers: see the nodes' logs";
+    if (const auto& versions = owner_.connection_.versions_at_odds()) {
+      return cluster + " runs Tidewright " + versions->first + ", and this program is " + versions->second +
+             ": use the nodes' version, or restart them all with this one";
+    }
     return "cannot reach " + cluster +
            ": no node answers; start it with `tidewright up` or `tidewright node`";
   }

@@ -36,6 +36,7 @@ class Control::Parts final : public platform::Network::Receiver {
     reachability().on_news([this] { on_unreached(); });
     store.on_change([this] { on_store_change(); });
     tracer.on_news([this] { report_soon(); });
+    for (const JobId job : renewal_.deleted) store.bury(job);
     set_tick(0s);
   }
 
@@ -82,7 +83,7 @@ class Control::Parts final : public platform::Network::Receiver {
     self_.disk = *store_.disk();
     election_.emplace(
         platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); },
-        [this] { start_anew(); });
+        [this] { start_anew(); }, renewal_.give_way);
     if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(true, beat_.pace);
   }
@@ -233,7 +234,9 @@ class Control::Parts final : public platform::Network::Receiver {
     if (own == pulse.directives.end()) return;
     if (pulse.beat.epoch == beat_.epoch && pulse.beat.round <= beat_.round) return;
 
-    recognised_ = own->incarnation == self_.incarnation;
+    if (std::exchange(recognised_, own->incarnation == self_.incarnation) && !recognised_ &&
+        own->incarnation != 0)
+      election_->note_namesake(own->incarnation);
     if (pulse.beat.epoch > beat_.epoch || (recognised_ && own->serial > acknowledged_serial_)) {
       acknowledged_at_ = watch_.now();
       acknowledged_serial_ = recognised_ ? own->serial : 0;

@@ -7,15 +7,18 @@ namespace tidewright::control {
 
 using platform::Registry;
 
-constexpr Duration left_out_after = 30s;  // longer than a large cluster takes to form
+constexpr Duration left_out_after = 30s;           // longer than a large cluster takes to form
+constexpr std::uint32_t vigils_of_the_living = 4;  // the last writes of a dead process may arrive late
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
-                   std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse)
+                   std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
+                   std::function<void()> on_namesake)
     : platform_(platform),
       watch_(watch),
       self_(std::move(self)),
       on_lead_(std::move(on_lead)),
-      on_lapse_(std::move(on_lapse)) {}
+      on_lapse_(std::move(on_lapse)),
+      on_namesake_(std::move(on_namesake)) {}
 
 // Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
 // they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
@@ -80,6 +83,11 @@ void Election::ask_to_join() {
                             });
 }
 
+void Election::note_namesake(std::uint64_t incarnation) {
+  platform_.registry.commit({.put = {{keys::namesake, wire::encode(incarnation)}}},
+                            [](const Result<Registry::Revision>&) {});
+}
+
 void Election::look() {
   waiting_ = true;
   platform_.registry.get(keys::leadership, [this, known = reign_](Result<std::vector<Registry::Entry>> got) {
@@ -112,6 +120,7 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   Lead lead;
   Vigil vigil{.period = 1s, .reached = 1};  // a new coordinator may take a while to write its first
   Registry::Revision lead_revision = 0, vigil_revision = 0;
+  bool is_namesake = false;
   for (const Registry::Entry& entry : entries) {
     if (entry.key == keys::lead) {
       lead = wire::decode<Lead>(entry.value).value_or(lead);
@@ -119,15 +128,24 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
     } else if (entry.key == keys::vigil) {
       if (entry.revision > lead_revision) vigil = wire::decode<Vigil>(entry.value).value_or(vigil);
       vigil_revision = entry.revision;
+    } else if (entry.key == keys::namesake) {
+      is_namesake = !place_ && entry.value == wire::encode(self_.incarnation);
     }
   }
   const Duration now = watch_.now();
   nodes_seen_ = std::max(nodes_seen_, vigil.nodes);
+  if (lead_seen_ != lead_revision || vigil.is_minority() || vigil.reached < 2) vigils_seen_ = 0;
   if (std::exchange(lead_seen_, lead_revision) != lead_revision) lead_since_ = now;
   const Registry::Revision latest = std::max(lead_revision, vigil_revision);
   // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.
   if (vigil_seen_ == 0 && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
-  if (std::exchange(vigil_seen_, latest) != latest) vigil_since_ = now;
+  if (std::exchange(vigil_seen_, latest) != latest) {
+    vigil_since_ = now;
+    ++vigils_seen_;
+  }
+  is_namesake |= lead.address == self_.address && lead.incarnation != self_.incarnation &&
+                 vigils_seen_ >= vigils_of_the_living;
+  if (is_namesake && on_namesake_) return on_namesake_();
 
   // One that has never joined looks ever more seldom, and would miss every turn that a minority leaves it.
   if (!place_ && discontented_since_ && now - *discontented_since_ > left_out_after && vigil.is_minority())
@@ -135,16 +153,25 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
 
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
   if (!discontented_since_ || lead.incarnation == self_.incarnation) return;
-  if (const char* reason = reason_to_replace(lead, vigil)) {
+  const auto disk = std::ranges::find(entries, keys::lead_disk, &Registry::Entry::key);
+  const bool names_disk = disk != entries.end() && disk->revision == lead_revision;
+  // One of 0.11.0 or before cannot read this node's request to join. If it is called, both say why in their
+  // logs.
+  if (!names_disk && !lead.address.empty() && lead.address != self_.address)
+    platform_.network.check(platform_.network.peer(lead.address));
+  if (const char* reason =
+          reason_to_replace(lead, vigil, !names_disk || disk->value == wire::encode(self_.disk))) {
     take_lead(lead_revision, vigil.yielding || vigil.is_minority() ? 0 : vigil_revision, reason);
   }
 }
 
-const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
+const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bool has_our_disk) {
   const Duration now = watch_.now();
   if (lead.address.empty()) return "there is none";
   // One that keeps dying as it checks its disk would lead for ever, and never get as far as giving an order.
-  if (lead.address == self_.address && has_checked_disk_) return "it was an earlier process at this address";
+  // With another disk, or if it has come after this process, it may be a living machine of the same name.
+  if (lead.address == self_.address && has_our_disk && led_at_ == 0s && has_checked_disk_)
+    return "it was an earlier process at this address";
   if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
@@ -164,7 +191,9 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
 // With a `vigil` revision, only if the holder has not written since.
 void Election::take_lead(Registry::Revision lead, Registry::Revision vigil, const char* reason) {
   const Lead own{self_.address, self_.incarnation};
-  Registry::Transaction claim{.expect = {{keys::lead, lead}}, .put = {{keys::lead, wire::encode(own)}}};
+  Registry::Transaction claim{
+      .expect = {{keys::lead, lead}},
+      .put = {{keys::lead, wire::encode(own)}, {keys::lead_disk, wire::encode(self_.disk)}}};
   if (vigil != 0) claim.expect.emplace_back(keys::vigil, vigil);
   waiting_ = true;
   platform_.registry.commit(

@@ -13,8 +13,10 @@ class Election {
  public:
   // `on_lead` is told who holds the lead whenever that is learned. It may be this node.
   // `on_lapse` is called if the registry no longer has an epoch or an id that it once gave.
+  // `on_namesake` is called if the cluster works with another living process of this address.
   Election(platform::Platform platform, Watch& watch, membership::Member self,
-           std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse);
+           std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
+           std::function<void()> on_namesake);
 
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
@@ -33,6 +35,8 @@ class Election {
   void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace, Duration own_strain = {});
+  // That process has been let in at this node's address, but the coordinator's pulses still come here.
+  void note_namesake(std::uint64_t incarnation);
   void note_disk_checked() { has_checked_disk_ = true; }
   // As the registry last had it. A node that has not joined has no other way to know.
   std::size_t nodes_seen() const { return nodes_seen_; }
@@ -41,7 +45,7 @@ class Election {
   void ask_to_join();
   void look();
   void consider(const std::vector<platform::Registry::Entry>& entries);
-  const char* reason_to_replace(const Lead& lead, const Vigil& vigil);
+  const char* reason_to_replace(const Lead& lead, const Vigil& vigil, bool has_our_disk);
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
   bool would_disturb(const Vigil& vigil) const { return vigil.reached >= std::max(reached_, 2U); }
@@ -56,7 +60,7 @@ class Election {
   Watch& watch_;
   membership::Member self_;
   std::function<void(const Lead&, Epoch)> on_lead_;
-  std::function<void()> on_lapse_;
+  std::function<void()> on_lapse_, on_namesake_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
   Reign reign_;        // the latest that it has heard of
@@ -72,6 +76,7 @@ class Election {
   Duration look_at_{}, join_at_{};
   std::uint32_t looks_ = 0, joins_ = 0;
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
+  std::uint32_t vigils_seen_ = 0;  // of that lead, in a row, as it reached most nodes
   Duration lead_since_{}, vigil_since_{};
   Duration led_at_{};   // when it last took the lead
   unsigned tries_ = 0;  // turns that it took from a working side, since it was last in a majority

@@ -1,4 +1,5 @@
-// What control keeps in the registry. Only the coordinator writes anything but a join or the lead.
+// What control keeps in the registry. Only the coordinator writes anything but a join, the lead or a
+// namesake.
 #pragma once
 
 #include "control/pace.hpp"
@@ -6,7 +7,8 @@
 
 namespace tidewright::control {
 
-// Who coordinates. The key's revision is the epoch.
+// Who coordinates. The key's revision is the epoch. A node that cannot read it takes the lead, so its
+// layout must never change.
 struct Lead {
   std::string address;
   std::uint64_t incarnation = 0;
@@ -70,7 +72,9 @@ namespace keys {
 
 inline const std::string leadership = "lead/";
 inline const std::string lead = "lead/holder";
+inline const std::string lead_disk = "lead/disk";  // written with the lead
 inline const std::string vigil = "lead/vigil";
+inline const std::string namesake = "lead/namesake";    // an incarnation that took a living node's address
 inline const std::string roster = "roster";             // addresses, by NodeId
 inline const std::string services = "roster/services";  // by address, of nodes that are not serving
 inline const std::string joins = "join/";               // a Member for each process that waits to be let in

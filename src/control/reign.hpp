@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 namespace tidewright::control {
 
@@ -29,6 +30,9 @@ struct Renewal {
   Reign lapsed;
   // After a move: an empty registry is filled only once so many have come, or have had time to.
   std::uint32_t nodes_expected = 0;
+  std::vector<std::uint64_t> deleted;  // jobs, before the move
+  // Another living process has this node's address, and the cluster works with that one.
+  std::function<void()> give_way;
 };
 
 }  // namespace tidewright::control

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "client/deletions.hpp"
 #include "client/enquirer.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
@@ -114,7 +115,9 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
   known.insert(cluster.contacts.begin(), cluster.contacts.end());
   for (const ClusterFile::EtcdMember& member : cluster.etcd) known.insert(member.node);
   const std::vector<std::string> nodes(known.begin(), known.end());
-  if (client::Enquirer(**connection).ask_each(nodes, control::ask::Locate{.own = true}).empty()) return {};
+  if (client::Enquirer(**connection).ask_each(nodes, control::ask::Locate{.own = true}).empty() &&
+      !(*connection)->versions_at_odds())
+    return {};
   return unavailable(
       "the cluster of " + cluster_file.string() +
       " is running: stop all its nodes first; or if this file and the folders are copies, give "
@@ -194,6 +197,7 @@ Result<> move_cluster(const Move& move) {
         "--backup needs --data, or the nodes would erase a job that was deleted during the copying: put the "
         "copies of the data folders in one folder, and give that");
   if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file, move.etcd_nodes));
+  if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
   if (::access(file.parent_path().c_str(), W_OK) != 0)

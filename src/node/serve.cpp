@@ -56,8 +56,13 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
 
-  bool anew = false;
+  bool anew = false, has_namesake = false;
   settings.renewal.nodes_expected = cluster.nodes;
+  settings.renewal.deleted = cluster.deleted;
+  settings.renewal.give_way = [&] {
+    has_namesake = true;
+    loop.stop();
+  };
   settings.renewal.lapsed = lapsed;
   settings.renewal.start_anew = [&](control::Reign reign) {
     lapsed = reign;
@@ -75,7 +80,9 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   Node node({*clock, overlay, **disk, *registry, *background, *objects, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(overlay);
   threads.run(node, settings.threads);
-  return anew;
+  if (!has_namesake) return anew;
+  return bad_input("another node is running as " + settings.address +
+                   ", and the cluster works with that one; stop it, or give this one its own --listen");
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ struct Listed {
   std::set<std::string> names, unreadable;
   std::set<JobId> deeds, jobs;  // the latter have a deed or chunks
   std::uint64_t bytes = 0;
+  DiskId disk = ~DiskId{0};
 };
 
 Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
@@ -27,6 +28,7 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
     for (const auto& [name, size, edition] : *files) {
       listed.names.insert(name);
       listed.bytes += size;
+      if (format_named_by(name)) listed.disk = std::min<DiskId>(listed.disk, std::stoull(name, nullptr, 16));
       if (const auto job = deed_named_by(name)) listed.deeds.insert(*job);
       if (const auto job = job_named_by(name)) listed.jobs.insert(*job);
     }
@@ -188,9 +190,19 @@ Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
   for (const Listed& listed : all)
     for (const std::string& name : listed.names)
       if (const auto job = job_named_by(name)) stored.insert(*job);
+  std::vector<Rolls> rolls;
+  TW_TRY(read_each(all, burials_name, [&](ByteView file) {
+    rolls.push_back(rolls_in(file, cluster));
+    return true;
+  }));
   for (const JobId job : all_of(*noted)) {
     if (!stored.contains(job)) continue;
+    Roll told;
+    for (const Rolls& each : rolls)
+      if (each.contains(job)) told.insert(each.at(job).begin(), each.at(job).end());
+    const Listed* next = all.data();
     TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+      if (!told.contains(static_cast<std::uint32_t>((next++)->disk)) && !told.empty()) return true;
       const Stamp stamp = deed_file_in(file, job, cluster).deed.stamp;
       if (stamp.rank == Rank::finished || stamp.rank == Rank::done) kept.insert(job);
       return true;
@@ -201,7 +213,10 @@ Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
     if (std::erase_if((*noted)[index], [&](JobId job) { return kept.contains(job); }) == 0) continue;
     IdleFolder& folder = *all[index].folder;
     if (all[index].names.contains(draft)) TW_TRY(folder.remove(draft));
-    TW_TRY(folder.append(draft, burial_lines((*noted)[index], cluster)));
+    Bytes lines = burial_lines((*noted)[index], cluster);
+    for (const auto& [job, roll] : rolls[index])
+      if (!kept.contains(job)) append(lines, roll_line(job, roll, cluster));
+    TW_TRY(folder.append(draft, lines));
     TW_TRY(folder.give(draft, folder, burials_name));
   }
   return kept;

@@ -27,7 +27,8 @@ using IdleFolders = std::span<IdleFolder* const>;
 Result<> check_papers(IdleFolders folders, ClusterId cluster);
 
 // For a back-up, whose folders were copied one after another: takes back the deletion of each job that some
-// folder has as done, and that has chunks. Returns those.
+// folder has as done, and that has chunks. Returns those. A folder whose node was away at the deletion has no
+// say.
 Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster);
 
 // Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that

@@ -114,6 +114,33 @@ def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nod
     backup("status", earlier, expect=2)
 
 
+def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    job = live.trace(write_job(tmp_path))
+    live.kill(1)
+    until(lambda: "absent" in live("status", "--json", expect=None).stdout, "the node is missed")
+    live("delete", job)
+    live.kill()
+    shutil.copytree(live.root, backup.root, ignore=shutil.ignore_patterns("etcd"))
+    for left in backup.root.glob(f"0/{job}*"):  # it may not have got to remove them
+        left.unlink()
+    shutil.copy(live.file, backup.file)
+    assert list(backup.root.glob(f"1/{job}*.chunks"))
+    assert job not in backup.deal("--backup").stderr
+    backup.start()("status", job, expect=2)
+
+
+def test_a_deletion_outlives_a_move_though_the_only_node_that_noted_it_does_not_come(tmp_path, nodes):
+    cluster = nodes(3).init().start(0, 1)
+    deleted, kept = (cluster.trace(write_job(tmp_path)) for _ in range(2))
+    cluster.kill(1)
+    cluster("delete", deleted)
+    cluster.kill()
+    cluster("move", "--etcd", cluster.addresses[1], "--nodes", 2)
+    cluster.start(1, 2).wait(kept)
+    cluster("status", deleted, expect=2)
+
+
 def test_a_backup_is_not_opened_without_its_folders(nodes):
     backup = nodes().init()
     before = backup.file.read_bytes()

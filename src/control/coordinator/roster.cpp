@@ -137,7 +137,14 @@ void Roster::poll() {
 void Roster::admit(const Tenure::Entries& joins) {
   std::map<std::string, membership::Member> asking;
   for (const auto& entry : joins) {
-    if (auto member = wire::decode<membership::Member>(entry.value)) asking[member->address] = *member;
+    const std::string address =
+        entry.key.substr(keys::joins.size(), entry.key.size() - keys::joins.size() - 1);
+    if (auto member = wire::decode<membership::Member>(entry.value)) {
+      asking[member->address] = *member;
+    } else if (!entry.damaged && !ids_.contains(address) && entry.key == keys::join(address)) {
+      // It is of another version. Once it is listed it is called, and both sides log why it stays absent.
+      asking[address] = {};
+    }
   }
   if (self_) asking[self_->address] = *self_;
 

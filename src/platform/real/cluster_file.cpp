@@ -57,6 +57,9 @@ Result<ClusterFile> from_table(const toml::table& table) {
     cluster.first_id = std::strtoull(id.c_str(), nullptr, 16);
     cluster.generation = move["generation"].value_or(0);
     cluster.nodes = move["nodes"].value_or(0U);
+    if (const toml::array* deleted = move["deleted"].as_array())
+      for (const toml::node& job : *deleted)
+        cluster.deleted.push_back(std::strtoull(job.value_or(""), nullptr, 16));
     if (cluster.generation < 1 || id != fmt::format("{:016x}", cluster.first_id))
       return bad_input("its [move] is not as it was written");
   }
@@ -88,6 +91,8 @@ std::string to_text(const ClusterFile& cluster) {
   if (cluster.generation > 0) {
     text += fmt::format("\n[move]\ncluster = \"{:016x}\"\ngeneration = {}\nnodes = {}\n", cluster.first_id,
                         cluster.generation, cluster.nodes);
+    if (!cluster.deleted.empty())
+      text += fmt::format("deleted = [\"{:016x}\"]\n", fmt::join(cluster.deleted, "\", \""));
   }
   if (secrets.read_only) return text + fmt::format("\n[credentials]\nreader_key = \"{}\"\n", secrets.key);
   return text + fmt::format(

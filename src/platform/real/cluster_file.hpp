@@ -28,6 +28,7 @@ struct ClusterFile {
   std::int64_t generation = 0;
   std::uint64_t first_id = 0;
   std::uint32_t nodes = 0;
+  std::vector<std::uint64_t> deleted;  // jobs, as far as the move knew. The nodes that noted it may be late
 
   // Tells this cluster's data from another's.
   std::uint64_t id() const { return generation > 0 ? first_id : credentials.cluster_id(); }

@@ -20,8 +20,10 @@ std::unique_ptr<Clock> make_clock(EventLoop& loop);
 Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const ClusterFile& cluster,
                                                    const std::string& address, spdlog::logger& log,
                                                    std::size_t threads = 0);
+using OnOtherVersion = std::function<void(const std::string& theirs, const std::string& ours)>;
 // Does not listen: nodes answer over the connections that it makes.
-std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster);
+std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster,
+                                             OnOtherVersion on_other_version = {});
 
 // On a shared filesystem, fails if another machine is using the folder, and keeps others out while the result
 // is kept. Take it before anything in the folder is touched.

@@ -77,6 +77,7 @@ class TcpNetwork final : public Network, Connection::Owner {
       : loop_(loop),
         log_(log),
         tick_(settings.tick),
+        on_other_version_(settings.on_other_version),
         clock_(make_clock(loop)),
         ticker_(clock_->alarm([this] { tick(); })),
         pump_(loop, credentials, {settings.version, address}, settings.threads),
@@ -210,6 +211,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   bool on_hello(Connection& connection, const Hello& hello) override {
     const Hello& own = pump_.hello;
     if (hello.version != own.version) {
+      if (on_other_version_) on_other_version_(printable(hello.version), own.version);
       return refuse(hello, "it speaks version " + printable(hello.version) + ", and we " + own.version);
     }
     if (connection.dialled()) {
@@ -339,6 +341,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   EventLoop& loop_;
   spdlog::logger* log_;
   Duration tick_;
+  OnOtherVersion on_other_version_;
   std::unique_ptr<Clock> clock_;
   std::unique_ptr<Alarm> ticker_;
   Pump pump_;
@@ -376,8 +379,11 @@ Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const Cluste
   return make_tcp_network(loop, cluster.credentials, address, &log, {.threads = threads});
 }
 
-std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster) {
-  return make_tcp_network(loop, cluster.credentials, "", nullptr).value();
+std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster,
+                                             OnOtherVersion on_other_version) {
+  return make_tcp_network(loop, cluster.credentials, "", nullptr,
+                          {.on_other_version = std::move(on_other_version)})
+      .value();
 }
 
 }  // namespace tidewright::platform
