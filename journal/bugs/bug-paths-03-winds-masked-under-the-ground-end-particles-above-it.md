@@ -1,8 +1,8 @@
 # paths-03: winds masked under the ground end particles above it
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_harmless_gaps.py`, `test_a_wind_that_is_missing_under_the_ground_is_that_above`
 - Found by: an independent test (paths)
 
 **How it showed.** Pressure levels are traced by their geopotential heights, over a `ground_height`. The winds are missing under the ground, and the
@@ -14,4 +14,6 @@ Promise: P103 (levels.md, "The ground").
 
 **Cause.** src/field/heights.cpp, sample(), has nothing like Sampler::blend_above_ground(). It passes over a buried level only if its height is missing.
 
-**Fix.** None yet. The plan is to blend above the ground with `level_heights` too.
+**Fix.** A sample that comes out missing is made again, with each buried corner given the lowest value above it. A level counts as buried up to 30 m above `ground_height`, since files are masked by pressure.
+
+**Cost.** Samples that were numbers keep their bits. One beside the ground that needs this reads its columns again; that was not timed.

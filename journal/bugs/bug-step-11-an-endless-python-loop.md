@@ -2,7 +2,7 @@
 
 - Class: hang
 - State: fixed
-- Test: `tests/system/test_no_request_holds_a_node.py`, `test_a_long_walk_counts_by_its_hops` and `test_cancel_interrupts_a_loop_in_python`
+- Test: `tests/system/test_no_request_holds_a_node.py`, `test_a_long_walk_counts_by_its_hops` and `test_cancel_interrupts_a_loop_in_python`; `Program.ALoopEndsOnceItsJobHasStopped`
 - Found by: an independent test (step)
 
 **How it showed.** An endless loop round `diffusion` stayed `running`. After `cancel` it kept every thread.

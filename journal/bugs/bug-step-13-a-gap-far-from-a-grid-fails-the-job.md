@@ -1,8 +1,8 @@
 # step-13: missing temperatures far from a grid fail the job
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_harmless_gaps.py`, `test_a_grid_needs_temperatures_only_where_it_is`
 - Found by: an independent test (step)
 
 **How it showed.** A job with a [[grid]] over Europe fails because some temperatures are missing over the Pacific.
@@ -14,4 +14,6 @@ class may fail such a job. The control has the same gap, and layers that lie und
 **Cause.** src/physics/visits/grid_adder.cpp, weigh_air(): it excuses particles outside the grid's layers, but not those
 outside its x and y.
 
-**Fix.** None yet. The plan is to weigh only the air within the grid.
+**Fix.** A missing density fails the job only if the particle adds something to a cell. The grid's own look-up says whether it is in one.
+
+**Cost.** None.

@@ -117,7 +117,8 @@ def _named_by(dataset: xr.Dataset, attributes: Sequence[str]) -> set[str]:
 
 def _may_place_levels(values: xr.DataArray) -> bool:
     """The program holds levels that are labelled as lengths against it."""
-    return str(values.attrs.get("standard_name", values.name)).startswith(("altitude", "depth", "height"))
+    names = (str(each).lower() for each in (values.name, values.attrs.get("standard_name")))
+    return any(name.startswith(("altitude", "depth", "height", "gdept")) for name in names)
 
 
 def _forget_packing(variable: xr.Variable) -> None:

@@ -2,6 +2,7 @@
 
 import functools
 import json
+import re
 import tempfile
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -21,10 +22,20 @@ class Packing(NamedTuple):
     high: float
 
 
+def other_marks(attributes: Mapping[Any, Any]) -> dict[str, Any]:
+    """Those that may be other spellings of a missing_value. `fill_value` is respelt, to tell it from a format's own."""
+    return {
+        "fillvalue" if key == "fill_value" else str(key): value
+        for key, value in attributes.items()
+        if key not in FILLS and re.search("fill|miss|no_*data|bad", str(key), re.IGNORECASE)
+    }
+
+
 def packing_of(stored: Mapping[Any, Any]) -> Packing | None:
     """`stored` has an array's attributes, its `dtype`, and perhaps its format's `fill_value`. None if it makes no sense."""
     kind = np.dtype(stored.get("dtype", "f8")).newbyteorder("=")
     given = {key: stored[key] for key in FILLS + PACKING + LIMITS if stored.get(key) is not None}
+    given |= other_marks({key: value for key, value in stored.items() if key != "fill_value"})
     question = {"type": kind.str[1:], "attributes": _attributes(given)}
     if kind.kind in "iuf" and stored.get("fill_value") is not None:
         question["fill_value"] = repr(float(stored["fill_value"]))

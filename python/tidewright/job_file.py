@@ -22,6 +22,7 @@ from .language.physics import physics as physics_of
 from .language.program import compile_physics
 from .seeds import (
     SeedTable,
+    add_attributes,
     attributes_of,
     columns_of,
     doubtful_names,
@@ -110,6 +111,8 @@ def _note_attributes(table: dict[str, Any], key: str, value: Any) -> None:
         return
     if isinstance(value, Mapping):
         for name, each in value.items():
+            if (key, name) == ("grid", "z") and value.get("vertical"):
+                name = f"vertical.{value['vertical']}"
             _note_attributes(table, f"{key}.{name}".lstrip("."), each)
     elif isinstance(value, list | tuple):
         for axis, each in enumerate(value):
@@ -117,7 +120,7 @@ def _note_attributes(table: dict[str, Any], key: str, value: Any) -> None:
     elif not (isinstance(value, str | int | float) or is_duration(bare(value)) or is_moment(bare(value))) and (
         attributes := attributes_of(value)
     ):
-        table.setdefault("particles", {}).setdefault("attributes", {})[key] = attributes
+        add_attributes(table.setdefault("particles", {}).setdefault("attributes", {}), key, attributes)
 
 
 def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:

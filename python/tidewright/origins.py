@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xarray as xr
 
-from .headers import LIMITS
+from .headers import LIMITS, other_marks
 from .netcdf import open_raw, own_fill
 
 _DESCRIPTIONS = ("standard_name", "long_name", "units")
@@ -36,9 +36,8 @@ def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[O
 
     def origin(source: str, stored: xr.DataArray) -> Origin:
         fill = stored.encoding.get("fill_value") if os.path.isdir(source) else own_fill(source, str(stored.name))
-        return Origin(
-            source, str(stored.name), stored.attrs | {"dtype": stored.dtype, "fill_value": fill}, stored.name != name
-        )
+        way = stored.attrs | other_marks(stored.attrs) | {"dtype": stored.dtype, "fill_value": fill}
+        return Origin(source, str(stored.name), way, stored.name != name)
 
     for source in sources:
         with unreadable_ignored(), open_raw(source) as raw:
@@ -61,7 +60,8 @@ def ways_of(variable: xr.Variable, origins: Sequence[Origin]) -> list[dict[Any, 
     """In which its numbers may have been stored. What it remembers comes first."""
     ways = [origin.stored for origin in origins]
     if "dtype" in variable.encoding:
-        ways = [{"fill_value": way["fill_value"]} | variable.encoding for way in ways] or [variable.encoding]
+        own = variable.encoding | other_marks(variable.attrs)
+        ways = [{"fill_value": way["fill_value"]} | own for way in ways] or [own]
     return [way for way in ways if np.dtype(way["dtype"]).kind in "iuf"]
 
 

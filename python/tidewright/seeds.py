@@ -43,11 +43,11 @@ class SeedTable(Columns):
             for (ours, (name, _)), heading in zip(given.items(), self.headings)
             if heading in ALIASES.values() and (name in arguments or name.lower() != heading or heading.upper() in given)
         ]
-        self.attributes = {
-            heading: attributes
-            for (ours, (_, values)), heading in zip(given.items(), self.headings)
-            if ours != "time" and (attributes := attributes_of(values)) and columns[ours].any()
-        }
+        self.attributes: dict[str, dict[str, str]] = {}
+        for (ours, (_, values)), heading in zip(given.items(), self.headings):
+            if ours != "time" and columns[ours].any():
+                for attributes in filter(None, map(attributes_of, _parts_of(values))):
+                    add_attributes(self.attributes, heading, attributes)
         # pandas gives each column the attributes of its table, which may speak of any.
         shared = [each.attrs.get("units") for _, each in given.values() if isinstance(each, pd.Series)]
         for (_, values), heading in zip(given.values(), self.headings):
@@ -55,6 +55,20 @@ class SeedTable(Columns):
             if "units" in self.attributes.get(heading, {}) and not isinstance(units, Mapping | None):
                 if list(map(str, shared)).count(str(units)) > 1:
                     self.attributes[heading]["table_units"] = self.attributes[heading].pop("units")
+
+
+def _parts_of(values: Any) -> list[Any]:
+    """Those that may have attributes. Each item of a list has its own."""
+    if not isinstance(values, list | tuple):
+        return [values]
+    return [part for each in values if not isinstance(each, float | int | np.generic) for part in _parts_of(each)]
+
+
+def add_attributes(noted: dict[str, dict[str, str]], name: str, attributes: dict[str, str]) -> None:
+    """If values of one name differ in their attributes, the later ones go under NAME#2 and so on."""
+    for key in itertools.chain([name], (f"{name}#{number}" for number in itertools.count(2))):
+        if noted.setdefault(key, attributes) == attributes:
+            return
 
 
 def attributes_of(values: Any) -> dict[str, str]:
@@ -208,6 +222,8 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
         return [(name, rows[name]) for name in rows.dtype.names]
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise BadInput(f"seeds: the shape is {rows.shape}; give (n, 3), or (n, 2) for a single level")
+    if isinstance(seeds, list | tuple) and isinstance(seeds[0], list | tuple) and any(map(attributes_of, _parts_of(seeds))):
+        return list(zip("xyz", map(list, zip(*seeds))))
     return list(zip("xyz", rows.T))
 
 

@@ -112,6 +112,67 @@ class Column {
   int count_ = 0;
 };
 
+// For each snapshot, and each corner of a cell with x fastest.
+using ByCorner = std::array<std::array<std::int32_t, 4>, 2>;
+
+float at_corner(const Corners& c, int snapshot, int corner, std::int32_t level, int component = 0) {
+  const auto [dx, dy, dz] = c.strides;
+  return (snapshot == 0 ? c.earlier
+                        : c.later)[std::ptrdiff_t{corner & 1} * dx + std::ptrdiff_t{corner >> 1} * dy +
+                                   std::ptrdiff_t{level} * dz + component];
+}
+
+// The lowest level that is surely above the ground. Files are masked by pressures, which heights match only
+// roughly.
+ByCorner first_in_the_air(const Focus& focus, const Across& across, std::uint32_t terrain,
+                          const auto& corners_of) {
+  constexpr double slack_metres = 30;
+  const Description& field = *focus.field;
+  const Places column = {across[0], across[1], {}};
+  ByCorner levels{};
+  for (int snapshot = 0; snapshot < 2; ++snapshot) {
+    for (int corner = 0; corner < 4; ++corner) {
+      const auto metres = [&](std::uint32_t variable, std::int32_t level) {
+        return at_corner(corners_of(variable, column), snapshot, corner, level) *
+               field.variables[variable].to_grid_units;
+      };
+      const double ground = metres(terrain, 0);
+      for (std::int32_t& level = levels[snapshot][corner]; level < focus.last_height && !std::isnan(ground);
+           ++level) {
+        double height = 0;
+        for (const std::uint32_t term : field.vertical.heights->terms) height += metres(term, level);
+        if (height > ground + slack_metres) break;
+      }
+    }
+  }
+  return levels;
+}
+
+// As component_of(), but a corner that is missing under the ground takes the lowest value above it.
+[[gnu::noinline]] float above_ground(const Focus& focus, std::size_t variable, int component,
+                                     const Across& across, Places places, const auto& corners_of) {
+  const Heights& heights = *focus.field->vertical.heights;
+  if (!heights.cross_the_ground || !heights.terrain || heights.are_of_faces) return NAN;
+  ByCorner in_air = first_in_the_air(focus, across, *heights.terrain, corners_of);
+  if (focus.field->variables[variable + component].on_faces_across.value_or(2) != 2)  // between those columns
+    for (auto& levels : in_air) levels.fill(std::ranges::max(levels));
+  const std::int32_t cell = std::exchange(places[2].cell, 0);
+  Corners corners = corners_of(variable, places);
+  std::array<std::array<float, 8>, 2> values{};
+  for (int snapshot = 0; snapshot < 2; ++snapshot) {
+    for (int corner = 0; corner < 8; ++corner) {
+      float& value = values[snapshot][corner];
+      std::int32_t level = cell + corner / 4;
+      do value = at_corner(corners, snapshot, corner % 4, level, component);
+      while (std::isnan(value) && level++ < in_air[snapshot][corner % 4]);
+    }
+  }
+  corners.earlier = values[0].data();
+  corners.later = values[1].data();
+  corners.strides = {1, 2, 4};
+  return component_of(corners, 0);
+}
+
 Vec sample(const Focus& focus, std::size_t variable, const Across& across, double z, const auto& corners_of) {
   const std::optional<Column::Found> found = Column(focus, across, corners_of).locate(z);
   if (!found) return {NAN, NAN, NAN};
@@ -123,7 +184,9 @@ Vec sample(const Focus& focus, std::size_t variable, const Across& across, doubl
       return faces != a ? across[a] : part > 0.5f ? Place{cell + 1, part - 0.5f} : Place{cell, part + 0.5f};
     };
     const auto at = [&](Place up) {
-      return component_of(corners_of(variable, Places{along(0), along(1), up}), c);
+      const Places places = {along(0), along(1), up};
+      const float value = component_of(corners_of(variable, places), c);
+      return std::isnan(value) ? above_ground(focus, variable, c, across, places, corners_of) : value;
     };
     // With no heights of the faces, a layer's middle has the mean of its two.
     values[c] = faces == 2 && !focus.field->vertical.heights->are_of_faces

@@ -19,6 +19,8 @@ constexpr std::pair<const char*, const char*> units_of_keys[] = {
     {"particles.height", "m"},
     {"release.height", "m"},
     {"release.mass", "kg"},
+    {"release.rate", "kg s-1"},
+    {"grid.vertical.height", "m"},
     {"physics.parameters.boundary_layer_height", "m"},
     {"physics.parameters.cloud_top_height", "m"},
     {"physics.parameters.horizontal_diffusivity", "m2 s-1"},
@@ -46,9 +48,16 @@ std::string attribute_of(const Section& particles, const std::string& name, cons
                             name, attribute, theirs, ours)};
 }
 
-}  // namespace
+// If the values of one name differ in their attributes, the later ones are under NAME#2 and so on.
+std::vector<std::string> variants_of(const Section& particles, const std::string& name) {
+  std::vector<std::string> names;
+  for (std::string next = name; particles.section("attributes").has(next);
+       next = fmt::format("{}#{}", name, names.size() + 1))
+    names.push_back(next);
+  return names;
+}
 
-void check_units(const Section& particles, const std::string& name, const std::string& units) {
+void check_units_of_one(const Section& particles, const std::string& name, const std::string& units) {
   const auto is_stated = [](const std::string& each) {
     return !each.empty() && each != "1" && each != "dimensionless";
   };
@@ -63,19 +72,28 @@ void check_units(const Section& particles, const std::string& name, const std::s
     refuse(name, "units", shared, units);
 }
 
+}  // namespace
+
+void check_units(const Section& particles, const std::string& name, const std::string& units) {
+  for (const std::string& each : variants_of(particles, name)) check_units_of_one(particles, each, units);
+}
+
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
                       int axis) {
   check_units(particles, name, axis < 2 && field.radius > 0 ? "degrees" : field.axes[axis].units);
-  const std::string direction = attribute_of(particles, name, "positive");
-  if (axis == 2 && !direction.empty() && !field.z_positive.empty() && pascals_in(field.axes[2].units) == 0 &&
-      !boost::iequals(direction, field.z_positive))
-    refuse(name, "positive", direction, field.z_positive);
+  for (const std::string& each : variants_of(particles, name)) {
+    const std::string direction = attribute_of(particles, each, "positive");
+    if (axis == 2 && !direction.empty() && !field.z_positive.empty() &&
+        pascals_in(field.axes[2].units) == 0 && !boost::iequals(direction, field.z_positive))
+      refuse(name, "positive", direction, field.z_positive);
+  }
 }
 
 void check_attributes_of_keys(const Section& particles, const field::Description& field) {
   for (const auto& [key, units] : units_of_keys) check_units(particles, key, units);
   for (const char* key : {"particles.region", "release.region", "release.place"})
     for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("{}[{}]", key, a), field, a);
+  for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("grid.{}", "xyz"[a]), field, a);
 }
 
 }  // namespace tidewright::job

@@ -23,6 +23,7 @@ class Binner {
   void begin(std::uint32_t member);
   // The accumulator has two streams for each of the job's grids.
   void add(LaneMask lanes, const Terms& terms, Accumulator& sums);
+  bool has_cell_for(int lane, const Terms& terms) const { return look_up(lane, terms).has_value(); }
 
  private:
   // The whole line of one coordinate, cut into stretches that each lie in one cell or in none.

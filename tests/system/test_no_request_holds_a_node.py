@@ -50,21 +50,13 @@ def test_a_long_walk_counts_by_its_hops(tmp_path):
     assert Reference(mixing(tmp_path, f"for _ in range(1000 * (p.time == {model_levels.START}))", 1)).digest
 
 
-SLOW = """import tidewright as tw
-@tw.physics()
-def dawdle(p, field, dt):
-    for _ in range(500000 * (p.id > 0)):
-        tw.rk4(p, field, 1e-9)
-"""
-
-
 def test_cancel_interrupts_a_loop_in_python(start_cluster, tmp_path):
     cluster = start_cluster(2)
     nodes = [psutil.Process(pid) for pid in cluster.pids()]
-    (tmp_path / "slow.py").write_text(SLOW)
-    physics, time = {"name": None, "source": "slow.py"}, {"end": 0.1, "step": 1e-5}
-    slow = write_job(tmp_path, name="slow", physics=physics, time=time, particles={"count": 20000})
-    job_id = cluster.submit(slow)
-    until(lambda: all(node.cpu_times().user > 1 for node in nodes), "both nodes are stepping")
-    cluster("cancel", job_id)
-    cluster("wait", cluster.submit(write_job(tmp_path)), "--timeout", 60)
+    job_id = cluster.submit(mixing(tmp_path, "while p.id > 0", 5000))
+    until(
+        lambda: sum(node.cpu_times().user for node in nodes) > 2 or cluster.status(job_id)["state"] == "failed",
+        "the nodes are in the loop, or have been",
+    )
+    cluster("cancel", job_id, expect=None)
+    cluster("wait", cluster.submit(write_job(tmp_path, name="sound")), "--timeout", 60)

@@ -188,3 +188,12 @@ def test_a_keyword_may_be_complex_until_its_step_ends(tmp_path):
     assert traced(with_body(tmp_path, root + "\nif p.x < 9:\n    p.a = 7.0"), count=1).a[0, -1] == 7
     with pytest.raises(tw.TidewrightError, match=r"complex[\s\S]*p\.a = \(p\.x - 9\)"):
         traced(with_body(tmp_path, root + "\nif p.x > 9:\n    p.a = 7.0"), count=1)
+
+
+def test_a_condition_may_have_several_long_histories(cluster, tmp_path):
+    def goes_east(p):
+        return p.x > max(p.history("x", 900)) and all([max(p.history(name, 900)) > -9 for name in ("y", "z")])
+
+    job = tw.Cluster(cluster.file).submit(write_job(tmp_path, physics={"name": "rk4"}, particles={"count": 20}))
+    x = job.wait(progress=False).dataset().x.values
+    assert job.scan(goes_east).trajectory.values.tolist() == np.flatnonzero(x.max(axis=1) > x[:, 0]).tolist()

@@ -314,3 +314,28 @@ def test_units_may_be_spelt_as_pint_does(ours, sound, other):
     assert traced(sound).amount[0, -1] == 2
     with pytest.raises(tw.BadInput, match="has units"):
         traced(other)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "sound", "other"),
+    [
+        (
+            lambda a, b: {
+                "releases": [{"name": str(n), "place": [10, 20, z], "count": 1} for n, z in enumerate((a, b))]
+            },
+            "hPa",
+            "m",
+        ),
+        (lambda a, b: {"releases": [{"name": "a", "place": [10, 20, 500], "count": 1, "rate": a}]}, "kg/s", "kg/day"),
+        (lambda a, b: {"lon": 10, "lat": 20, "z": [b, a]}, "mbar", "m"),
+        (lambda a, b: {"seeds": [(10, 20, a)]}, "hPa", "m"),
+    ],
+)
+def test_the_units_of_each_of_several_values_count(arguments, sound, other):
+    def traced(units):
+        values = (xr.DataArray(500, attrs={"units": each}) for each in (units, "hPa"))
+        return starts(tw.trace("atmosphere", globe(), **arguments(*values), **RUN, **QUIET))
+
+    assert traced(sound)[0][:3] == (10, 20, 500)
+    with pytest.raises(tw.BadInput, match="has units"):
+        traced(other)

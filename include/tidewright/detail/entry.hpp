@@ -379,9 +379,10 @@ constexpr Entry entry_of() {
                 "State travels as bytes, so it must be trivially copyable: use numbers and arrays, "
                 "not std::vector or std::string");
   static_assert(sizeof(State) <= 65536 && alignof(State) <= 64, "State may have 64 KiB at most");
-  static_assert(
-      std::is_default_constructible_v<P> || requires(const Parameters& given) { new P(given); },
-      "the constructor must take (const tw::Parameters&), or nothing");
+  static_assert((std::is_default_constructible_v<P> && !std::is_constructible_v<P, Parameters&> &&
+                 !std::is_constructible_v<P, Parameters&&>) ||
+                    requires(const Parameters& given) { new P(given); },
+                "the constructor must take (const tw::Parameters&), or nothing");
   static_assert((A::steps_one || A::steps_batch) && !A::steps_a_copy(),
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");

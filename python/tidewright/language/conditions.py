@@ -20,6 +20,7 @@ from .physics import Function
 from .program import encoded, used_in
 
 HISTORY_MAX = 900
+HISTORIES_MAX = 3600  # records in all, each of which takes a keyword of the program
 _OTHER_NAMES = ALIASES | {name: alias for alias, name in ALIASES.items()}
 
 
@@ -167,5 +168,7 @@ def compile_condition(given: Condition | Function, recorded: Mapping[str, bool])
         if test.looks_back != needs.records:
             needs.records = test.looks_back
             continue
+        if sum(needs.records.values()) > HISTORIES_MAX:
+            raise BadInput(f"a condition's histories have {HISTORIES_MAX} records in all at most; shorten some")
         program = encoded("the condition", test.compiler, {"step": test.code})
         return json.dumps(program | {"keywords": test.keywords}, separators=(",", ":"))

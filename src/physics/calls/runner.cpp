@@ -381,10 +381,34 @@ Result<> Runner::check_missing(const Bunch& bunch, LaneMask missing) {
   return {};
 }
 
+// For a lane whose step alone_ has repeated. Bytes that may be padding can differ harmlessly, but what is
+// recorded of them cannot. The step's end has not met the walls yet, so the records are made where it began.
+bool Runner::same_record(const Bunch& bunch, int lane) {
+  const std::size_t size = entry_.state_size;
+  const bool has_unknown_layout =
+      entry_.compared && std::count(entry_.compared, entry_.compared + size, true) == 0;
+  if (size == 0 || !has_unknown_layout || std::memcmp(bunch.state(lane), alone_.state(0), size) == 0)
+    return true;
+  for (int axis = 0; axis < 3; ++axis) alone_.position[axis][0] = before_.position[axis][lane];
+  alone_.time[0] = job_.timeline.time_at(++alone_.step[0]);
+  std::array<Bytes, 2> records;
+  for (Bytes& record : records) {
+    field_.for_records(alone_, 1);
+    if (write_records(alone_, 1)) return true;  // the job did not ask for this record
+    record.assign(writer_.records().begin(), writer_.records().end());
+    std::memcpy(alone_.state(0), bunch.state(lane), size);
+  }
+  for (std::size_t at = 0; const job::Column& column : writer_.columns()) {
+    if (!same_bits(column.number_at(&records[0][at]), column.number_at(&records[1][at]))) return false;
+    at += column.bytes();
+  }
+  return true;
+}
+
 Result<> Runner::check_step(Bunch& bunch, int lane) {
   const Result<bool> is_missing = step_alone(bunch, lane);
   TW_TRY(is_missing);
-  if (!*is_missing && same_outcome(bunch, lane)) return {};
+  if (!*is_missing && same_outcome(bunch, lane) && same_record(bunch, lane)) return {};
   const std::string_view hint =
       entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
   return tl::unexpected(blame(bunch, lane, Function::step, fmt::format("{}{}", differs, hint)));

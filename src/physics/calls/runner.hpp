@@ -97,6 +97,7 @@ class Runner {
   Result<> check_step(Bunch& bunch, int lane);
   Result<> check_missing(const Bunch& bunch, LaneMask missing);
   bool same_outcome(const Bunch& bunch, int lane) const;
+  bool same_record(const Bunch& bunch, int lane);
 
   const job::Job& job_;
   const detail::Entry& entry_;

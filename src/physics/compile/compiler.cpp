@@ -69,6 +69,16 @@ template <class T> constexpr T tidewright_hidden(T x) {
   if (!__builtin_is_constant_evaluated()) asm("" : "+m"(x));
   return x;
 }
+// -fsanitize=bounds lets a reference to an array's end pass, and so std::array's operator[]. The library's own
+// assertions would also forbid what works, such as &vector[size] and a normal distribution with no spread.
+#include <bits/c++config.h>
+#include <debug/assertions.h>
+template <class T> constexpr bool tidewright_is_array = requires(T* t) { t->_M_elems; };
+template <class T> constexpr void tidewright_check_index(const T* all, unsigned long index) {
+  if (index >= all->size() + !tidewright_is_array<T>) __builtin_trap();
+}
+#undef __glibcxx_requires_subscript
+#define __glibcxx_requires_subscript(index) ::tidewright_check_index(this, index)
 #include <tidewright/detail/maths.hpp>
 extern "C" {
 TIDEWRIGHT_VECTORISED double exp(double) noexcept asm("tidewright_vector_exp");
@@ -93,6 +103,7 @@ std::vector<std::string> compiling_options() {
             "-march=x86-64 -ffp-contract=off -fno-math-errno "
             // A mistake must show itself as a fault, and not be optimised into something else.
             "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
+            "-fsanitize=bounds-strict -fsanitize-undefined-trap-on-error "
             "-fPIC -fvisibility=hidden -fno-gnu-unique",
             " ");
   // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.

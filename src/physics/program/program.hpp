@@ -30,7 +30,7 @@ namespace tidewright::physics::program {
 constexpr std::size_t instructions_max = 50'000;
 constexpr std::size_t registers_max = 16'384;
 constexpr std::size_t depth_max = 256;
-constexpr std::size_t keywords_max = 1'000;
+constexpr std::size_t keywords_max = 4'000;
 // For one particle in one call. Each turn of a loop costs what it runs, with a function counted as ten.
 constexpr Word work_max = 50'000'000;
 

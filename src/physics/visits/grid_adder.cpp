@@ -132,14 +132,22 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
                   fmt::format("a class must be a whole number from 0 to {}", grid.classes - 1));
 
   const bool has_air = grid.air_sum != AirSum::none;
-  if (const LaneMask wrong = has_air ? lanes & weigh_air(grid, z, plan.weights, densities_, air_weights_) : 0)
-    return refuse(wrong, densities_, "a place with the air's density",
-                  "look for fill values in field.temperature");
-
-  plan.binner.add(lanes,
-                  {bunch.position[0], bunch.position[1], z, bunch.step, plan.classes, plan.weights,
-                   has_air ? &air_weights_ : nullptr},
-                  sums_);
+  const sums::Terms terms{bunch.position[0],
+                          bunch.position[1],
+                          z,
+                          bunch.step,
+                          plan.classes,
+                          plan.weights,
+                          has_air ? &air_weights_ : nullptr};
+  for (LaneMask wrong = has_air ? lanes & weigh_air(grid, z, plan.weights, densities_, air_weights_) : 0;
+       wrong != 0; wrong &= wrong - 1) {
+    const int lane = std::countr_zero(wrong);
+    if (plan.binner.has_cell_for(lane, terms) && !(plan.weights && (*plan.weights)[lane] == 0))
+      return refuse(wrong, densities_, "a place with the air's density",
+                    "look for fill values in field.temperature");
+    air_weights_[lane] = 0;
+  }
+  plan.binner.add(lanes, terms, sums_);
   return {};
 }
 

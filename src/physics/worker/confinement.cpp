@@ -75,6 +75,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
       return on_refused_call(info->si_syscall, static_cast<ucontext_t*>(context)->uc_mcontext.gregs);
     case SIGABRT: progress->give_up("aborted (SIGABRT)");
     case SIGFPE: progress->give_up("crashed on dividing by zero (SIGFPE)");
+    case SIGILL: progress->give_up("crashed with SIGILL: an index beyond its array, or another trap");
     case SIGSEGV:
       progress->give_up(
           "crashed with a segmentation fault (SIGSEGV): a bad pointer or index, or a stack overflow");

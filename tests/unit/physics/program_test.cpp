@@ -54,6 +54,14 @@ std::vector<Word> stepped(const Program& program, field::InstructionSet set, int
   return {states, states + lanes};
 }
 
+TEST(Program, ALoopEndsOnceItsJobHasStopped) {
+  Program program = with_step({R"("loop", [], 0)", R"("end", [], 0)"}).value();
+  const std::stop_source job;
+  program.stop = job.get_token();
+  job.request_stop();
+  EXPECT_THROW(stepped(program, field::InstructionSet::plain, 1), Complaint::NoBrick);
+}
+
 TEST(Program, EachLaneLeavesALoopInItsOwnTimeOnEveryProcessor) {
   // x = 2; while (x = sqrt(x * x + 2)) < id: pass
   const Program program =

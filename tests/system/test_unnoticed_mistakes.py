@@ -1,0 +1,35 @@
+"""Mistakes in C++ physics that would give a wrong answer fail the job, and what only looks like them does not."""
+
+import pytest
+from harness import Reference, tidewright
+from test_guest import write_mine
+
+SHORT = {"time": {"end": 0.5}, "particles": {"count": 200}}
+
+
+def test_a_repeated_step_is_compared_whatever_else_the_state_holds(cluster, tmp_path):
+    step = "static long calls = 0; if (p.time > 0.1) p.state.x += ++calls"
+    job = write_mine(tmp_path, step, SHORT, state="std::optional<double> landed_at")
+    assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
+
+
+@pytest.mark.parametrize("bins", ["double bins[4]", "std::array<double, 4> bins"])
+def test_an_index_just_beyond_an_array_fails_the_job(cluster, tmp_path, bins):
+    job = write_mine(tmp_path, "p.state.bins[3 + (p.id == 7 && p.time > 0.1)] = 7", SHORT, state=bins)
+    said = cluster("wait", cluster.submit(job), expect=1).stderr
+    assert "an index beyond its array" in said and "particle 7" in said
+
+
+def test_the_address_of_an_end_may_be_taken(tmp_path):
+    step = """const int n = 4 - (p.id > 999);
+        std::vector<double> ones(n, 1);
+        std::copy(&ones[0], &ones[n], p.state.bins);
+        p.state.x = std::accumulate(&p.state.bins[0], &p.state.bins[n], 0.0)"""
+    job = write_mine(tmp_path, step, SHORT, state="double bins[4]", globals="#include <numeric>\n")
+    header, *_, last = Reference(job).csv.splitlines()
+    assert float(last.split(",")[header.split(",").index("state")]) == 4
+
+
+def test_a_constructor_that_could_not_be_called_is_refused(tmp_path):
+    job = write_mine(tmp_path, "", SHORT, members="Mine() = default; explicit Mine(tw::Parameters&) {}")
+    assert "the constructor must take (const tw::Parameters&)" in tidewright("reference", job, expect=2).stderr
