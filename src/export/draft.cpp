@@ -137,9 +137,12 @@ Result<Format> format_of_destination(const fs::path& out) {
 }
 
 Result<Format> format_of_destination(const fs::path& out, const job::Job& job) {
-  if (const std::optional<std::string> input = job::input_at(job, plain(out))) {
+  const Result<std::optional<std::string>> input = job::input_at(job, plain(out));
+  if (!input)
+    return unavailable(fmt::format("-o {}: {}; choose another name", out.string(), input.error().message));
+  if (*input) {
     return bad_input(fmt::format("-o {}: that would overwrite the job's own input {}; choose another name",
-                                 out.string(), *input));
+                                 out.string(), **input));
   }
   return format_of_destination(out);
 }

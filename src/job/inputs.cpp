@@ -1,25 +1,48 @@
 #include "job/inputs.hpp"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "job/section.hpp"
+#include "platform/real/objects/disk_calls.hpp"
 
 namespace tidewright::job {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> all_inputs_of(const Job& job) {
-  std::vector<std::string> paths = job.inputs;
-  paths.push_back(job.physics.file());
+constexpr std::chrono::seconds patience{2}, patience_if_alike{20};
+constexpr std::size_t hung_folders_max = 3;
+
+std::vector<platform::Object> all_inputs_of(const Job& job) {
+  std::vector<platform::Object> inputs = {{.path = job.physics.file()}};
+  for (const std::string& path : job.inputs) inputs.push_back({.path = path});
   const auto add = [&](const field::File& file) {
-    paths.push_back(file.object.path);
-    for (const platform::Object& part : file.joined) paths.push_back(part.path);
+    inputs.push_back(file.object);
+    std::ranges::copy(file.joined, std::back_inserter(inputs));
   };
   std::ranges::for_each(job.field.files.files, add);
   if (const std::optional<field::Mesh>& mesh = job.field.mesh) {
     for (const field::MeshArray& array : mesh->source.arrays) add(array.file);
     if (mesh->source.mask) add(mesh->source.mask->file);
   }
-  return paths;
+  return inputs;
+}
+
+// Nothing, if the file system does not answer.
+std::optional<bool> are_one(platform::DiskCalls& calls, const fs::path& one, const fs::path& other) {
+  const auto compare = [one, other] {
+    std::error_code ignored;
+    return fs::equivalent(one, other, ignored);
+  };
+  bool has_thread = false;
+  std::optional<bool> answer;
+  calls.run([compare, &has_thread, &answer](platform::Loan& loan) {
+    loan.use([&] { has_thread = true; });
+    loan.use([&, found = compare()] { answer = found; });
+  });
+  return has_thread ? answer : compare();
 }
 
 }  // namespace
@@ -44,11 +67,29 @@ std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file
   return paths;
 }
 
-std::optional<std::string> input_at(const Job& job, const fs::path& path) {
+Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {
   std::error_code ignored;
   if (!fs::exists(path, ignored)) return std::nullopt;
-  for (const std::string& input : all_inputs_of(job))
-    if (fs::equivalent(input, path, ignored)) return input;
+  const std::uintmax_t size = fs::file_size(path, ignored);
+  const fs::path true_name = fs::canonical(path, ignored).filename();
+  platform::DiskCalls patient_calls(patience_if_alike);
+  std::optional<platform::DiskCalls> calls(patience);
+  std::set<fs::path> hung_folders;
+  for (const platform::Object& object : all_inputs_of(job)) {
+    const fs::path input = object.path;
+    const bool is_alike = (size > 0 && object.bytes == size) || input.filename() == path.filename() ||
+                          input.filename() == true_name;
+    if (!is_alike && (hung_folders.size() == hung_folders_max || hung_folders.contains(input.parent_path())))
+      continue;
+    const std::optional<bool> is_it = are_one(is_alike ? patient_calls : *calls, input, path);
+    if (is_it == true) return object.path;
+    if (is_it == false) continue;
+    if (is_alike)
+      return unavailable(
+          fmt::format("that may be the job's own input {}, whose file system does not answer", object.path));
+    hung_folders.insert(input.parent_path());
+    calls.emplace(patience);
+  }
   return std::nullopt;
 }
 

@@ -13,6 +13,7 @@ class Section;
 std::vector<std::string> inputs_in(const Section& root, const std::filesystem::path& job_file);
 
 // The job's own name for the file or store at this path, if it is one of its inputs. Links are seen through.
-std::optional<std::string> input_at(const Job& job, const std::filesystem::path& path);
+// Inputs whose file system hangs are passed over. It fails if one of those has that file's name or size.
+Result<std::optional<std::string>> input_at(const Job& job, const std::filesystem::path& path);
 
 }  // namespace tidewright::job
