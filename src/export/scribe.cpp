@@ -11,11 +11,26 @@ namespace {
 
 constexpr std::size_t outcomes_kept = 64;
 constexpr std::uint64_t row_bytes_max = 32 * MiB;
+constexpr std::size_t tasks_max = 4;
+constexpr std::ptrdiff_t tasks_of_a_folder_max = 2;  // so that trying again there leaves room for others
+constexpr int patiences_until_hung = 12;
 
-Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop) {
+// Told whenever a write turns to its file system, or away from it.
+using OnTurn = std::function<void(bool to_disk)>;
+
+// The store is in a draft, which lies beside its destination.
+std::filesystem::path folder_of(const std::filesystem::path& store) {
+  return store.parent_path().parent_path();
+}
+
+Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop,
+                         const OnTurn& on_turn) {
+  on_turn(true);
   if (std::error_code ignored; !std::filesystem::is_directory(part.store, ignored)) {
     return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", part.store));
   }
+  on_turn(false);
+  if (stop.stop_requested()) return unavailable("it is stopping");
   const auto readable = open(part.job);
   TW_TRY(readable);
   const job::Selection* selection = part.selection ? &*part.selection : nullptr;
@@ -34,14 +49,18 @@ Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std
   };
   return for_each_band(readable->job, layout, source, part.bands, false, [&](const Band& band) -> Result<> {
     if (stop.stop_requested()) return unavailable("it is stopping");
-    return store.write(band);
+    on_turn(true);
+    Result<> written = store.write(band);
+    on_turn(false);
+    return written;
   });
 }
 
 // It runs a client's code, which throws for lack of memory or descriptors. That must not end the node.
-Result<Tally> try_write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop) {
+Result<Tally> try_write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop,
+                             const OnTurn& on_turn) {
   try {
-    return write_part(open, part, stop);
+    return write_part(open, part, stop, on_turn);
   } catch (const Error& error) {
     return tl::unexpected(error);
   } catch (const std::bad_alloc&) {
@@ -62,32 +81,81 @@ Result<> check_fits_a_node(const Layout& layout) {
                   layout.obs, divide_up(row_bytes, MiB), row_bytes_max / MiB));
 }
 
-Scribe::Scribe(platform::Network& network, Opener open) : network_(network), open_(std::move(open)) {
+struct Scribe::Progress {
+  using Clock = std::chrono::steady_clock;
+
+  std::atomic<Clock::time_point> turned = Clock::now();
+  std::atomic<bool> is_at_disk = false;
+
+  Clock::duration idle() const { return Clock::now() - turned.load(); }
+};
+
+Scribe::Scribe(platform::Network& network, Opener open, std::chrono::milliseconds patience)
+    : network_(network), open_(std::move(open)), patience_(patience) {
   network.listen(platform::Channel::exports, *this);
+}
+
+Scribe::~Scribe() {
+  for (Task& task : in_hand_) task.thread.request_stop();
+  for (Task& task : in_hand_) {
+    while (task.thread.joinable() && task.outcome.wait_for(patience_ / 8) != std::future_status::ready)
+      if (task.progress->is_at_disk && task.progress->idle() > patience_) task.thread.detach();
+  }
 }
 
 void Scribe::on_frame(platform::Peer from, ByteView frame) {
   const std::optional<Part> part = wire::decode<Part>(frame);
   if (!part) return;
   collect();
-  const auto known = std::ranges::find(recent_, part->ticket, &Outcome::ticket);
-  network_.send(from, platform::Channel::exports,
-                wire::encode(known == recent_.end() ? Outcome{part->ticket} : *known));
-  if (known != recent_.end() || in_hand_.valid()) return;
+  Outcome outcome{part->ticket};
+  if (const auto known = std::ranges::find(recent_, part->ticket, &Outcome::ticket); known != recent_.end())
+    outcome = *known;
+  else if (const Result<bool> may = may_begin(*part); !may)
+    outcome.result = may.error();
+  else if (*may)
+    begin(*part);
+  network_.send(from, platform::Channel::exports, wire::encode(outcome));
+}
 
-  std::packaged_task<Outcome(std::stop_token)> task([this, part](const std::stop_token& stop) {
-    const Result<Tally> tally = try_write_part(open_, *part, stop);
-    return tally ? Outcome{part->ticket, *tally} : Outcome{part->ticket, tally.error()};
-  });
-  in_hand_ = task.get_future();
-  thread_ = try_thread(std::move(task));
-  if (!thread_.joinable()) in_hand_ = {};  // the client will ask again
+// Fails if the part would wait for other exports' writes that may never end.
+Result<bool> Scribe::may_begin(const Part& part) const {
+  if (std::ranges::any_of(in_hand_, [&](const Task& task) {
+        return task.store == part.store || task.progress->idle() < patience_;
+      }))
+    return false;
+  const auto is_beside = [&](const Task& task) { return folder_of(task.store) == folder_of(part.store); };
+  if (in_hand_.size() < tasks_max && std::ranges::count_if(in_hand_, is_beside) < tasks_of_a_folder_max)
+    return true;
+  if (std::ranges::any_of(in_hand_, [&](const Task& task) {
+        return task.progress->idle() < patiences_until_hung * patience_;
+      }))
+    return false;
+  return unavailable(fmt::format(
+      "{} earlier exports hang, such as one to {}; mend that file system, or export without --parallel",
+      in_hand_.size(), folder_of(in_hand_.front().store).string()));
+}
+
+void Scribe::begin(const Part& part) {
+  const auto progress = std::make_shared<Progress>();
+  std::packaged_task<Outcome(std::stop_token)> work(
+      [open = open_, part, progress](const std::stop_token& stop) {
+        const Result<Tally> tally = try_write_part(open, part, stop, [&](bool to_disk) {
+          progress->turned = Progress::Clock::now();
+          progress->is_at_disk = to_disk;
+        });
+        return tally ? Outcome{part.ticket, *tally} : Outcome{part.ticket, tally.error()};
+      });
+  Task task{part.store, progress, work.get_future(), try_thread(std::move(work))};
+  if (task.thread.joinable()) in_hand_.push_back(std::move(task));  // or else the client will ask again
 }
 
 void Scribe::collect() {
-  if (!in_hand_.valid() || in_hand_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-  recent_.push_back(in_hand_.get());
-  if (recent_.size() > outcomes_kept) recent_.pop_front();
+  in_hand_.remove_if([&](Task& task) {
+    if (task.outcome.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+    recent_.push_back(task.outcome.get());
+    if (recent_.size() > outcomes_kept) recent_.pop_front();
+    return true;
+  });
 }
 
 }  // namespace tidewright::exports

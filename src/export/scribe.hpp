@@ -1,10 +1,12 @@
 // A node's share of a parallel export: it reads trajectories as any client does, and writes their
-// Zarr chunks into a shared folder. It has a thread and keeps no state that matters, so it stands
+// Zarr chunks into a shared folder. It has threads and keeps no state that matters, so it stands
 // beside the node, in the real shell, and is no part of the protocols.
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "export/bands.hpp"
@@ -44,19 +46,32 @@ class Scribe final : private platform::Network::Receiver {
   // Called on the scribe's thread, for each part.
   using Opener = std::function<Result<Readable>(JobId)>;
 
-  // Writes one part at a time. Destruction abandons it, at its next band.
-  Scribe(platform::Network& network, Opener open);
+  // Writes one part at a time, but one that has written no band for `patience` holds up no other export.
+  Scribe(platform::Network& network, Opener open,
+         std::chrono::milliseconds patience = std::chrono::seconds(5));
+  // Abandons its parts, at their next bands. It leaves behind the threads that hang in a file system.
+  ~Scribe() override;
 
  private:
+  struct Progress;
+  struct Task {
+    std::filesystem::path store;
+    std::shared_ptr<Progress> progress;
+    std::future<Outcome> outcome;
+    std::jthread thread;
+  };
+
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer) override {}
   void collect();
+  Result<bool> may_begin(const Part& part) const;
+  void begin(const Part& part);
 
   platform::Network& network_;
   const Opener open_;
+  const std::chrono::milliseconds patience_;
   std::deque<Outcome> recent_;  // several, so that two clients do not erase each other's
-  std::future<Outcome> in_hand_;
-  std::jthread thread_;
+  std::list<Task> in_hand_;
 };
 
 // A scribe holds two bands of whole rows, in its node's memory.

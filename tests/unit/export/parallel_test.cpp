@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "base/wire.hpp"
 #include "export/scribe.hpp"
 #include "fixture.hpp"
 
@@ -86,6 +87,48 @@ TEST_F(Parallel, OutlastsANodeThatAnswersButHangs) {
   const Scribe second(wires.ends[2], healthy()), third(wires.ends[3], healthy());
   expect_same_as_serial(in_parallel());
   release.set_value();
+}
+
+// Its one scribe hangs in every part of job 1.
+class BesideHungExports : public Parallel {
+ protected:
+  void TearDown() override { release_.set_value(); }
+
+  void hang(const std::string& store) {
+    for (const int before = hung_; hung_ == before; wires.run_for(0s))
+      wires.ends[0].send(1, platform::Channel::exports, wire::encode(Part{.job = 1, .store = made(store)}));
+  }
+
+ private:
+  fs::path made(const std::string& store) const {
+    fs::create_directories(folder / store);
+    return folder / store;
+  }
+
+  std::promise<void> release_;
+  const std::shared_future<void> released_ = release_.get_future();
+  std::atomic<int> hung_ = 0;
+  Scribe scribe_{wires.ends[1],
+                 [this](JobId id) {
+                   if (id != 1) return healthy()(id);
+                   ++hung_;
+                   released_.wait();
+                   return broken(id);
+                 },
+                 10ms};
+};
+
+TEST_F(BesideHungExports, AnotherIsWritten) {
+  hang("hung/first/content");
+  expect_same_as_serial(in_parallel());
+}
+
+TEST_F(BesideHungExports, ThatTakeEveryThreadAnotherFailsAndSaysWhy) {
+  for (const char* store : {"a/1/content", "a/2/content", "b/1/content", "b/2/content"}) hang(store);
+  const Result<job::Digest> digest = in_parallel();
+  ASSERT_FALSE(digest);
+  EXPECT_NE(digest.error().message.find("4 earlier exports hang"), std::string::npos)
+      << digest.error().message;
 }
 
 TEST_F(Parallel, WhatAScribeThrowsEndsNoNode) {
