@@ -238,8 +238,9 @@ struct Convection {
   }
 
   void apply(Vec& position, double time, const Field& field, double dt, Random& random) const {
-    if (!cape.empty() && detail::happens(dt, mixing_time, random) &&
-        field.scalar(cape, position, time) > cape_min)
+    if (cape.empty() || !detail::happens(dt, mixing_time, random)) return;
+    field.check_cape(cape);
+    if (field.scalar(cape, position, time) > cape_min)
       mix_below(top.at(field, position, time), position, time, field, random);
   }
 
@@ -248,6 +249,7 @@ struct Convection {
     LaneMask lanes = cape.empty() ? 0 : detail::happens(dt, mixing_time, batch);
     if (lanes == 0) return;
     alignas(64) Lanes<double> times = detail::ends_of_step(batch, dt), values;
+    field.check_cape(cape);
     field.scalar(lanes, cape, batch.position, times, values);
     lanes &= detail::where(batch_size_max, [&](LaneMask i) { return values[i] > cape_min; });
     if (lanes == 0) return;

@@ -160,6 +160,7 @@ class Field {
   virtual double wandered(const Vec& position, double time, double metres, Random& random) const = 0;
   virtual double top_level(const Vec& position, double time) const = 0;  // its z, where there is a ground
   virtual void check_metres(std::string_view variable) const = 0;
+  virtual void check_cape(std::string_view variable) const = 0;
 
   // For some particles of a batch. The others cannot meet a fill value, and their results mean nothing.
   virtual void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;

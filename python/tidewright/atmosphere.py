@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from .language.api import Field, Particle, ceiling, diffuse, mix_below
+from .language.api import Field, Particle, ceiling, convective_energy, diffuse, mix_below
 
 __all__ = ["boundary_layer", "convection", "decay", "diffusion", "mix_below"]
 
@@ -50,7 +50,7 @@ def convection(
     cloud_top_height: float = 10_000.0,
     convection_time_s: float = 3600.0,
 ) -> None:
-    if cape and _happens(p, dt, convection_time_s) and field.scalar(cape, p.x, p.y, p.z, p.time + dt) > cape_min:
+    if cape and _happens(p, dt, convection_time_s) and convective_energy(p, field, cape, p.time + dt) > cape_min:
         mix_below(p, p.time + dt, _top(p, field, dt, cloud_top, cloud_top_height))
 
 

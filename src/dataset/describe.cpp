@@ -447,7 +447,8 @@ class Describer {
                                   .on_surface = v >= request_.wind.size() &&
                                                 firsts_[v]->axes[2].points.size() == 1 &&
                                                 firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
-                                  .steady = firsts_[v]->steady});
+                                  .steady = firsts_[v]->steady,
+                                  .datum = firsts_[v]->datum});
     TW_TRY(stack_levels(request_, firsts_, field_));
     TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, directions_, field_)
                                          : cf::describe_grid(*firsts_[0], request_.radius, field_));

@@ -64,6 +64,8 @@ Attributes vertical_attributes(const field::Description& field) {
                            {"units", units.empty() ? "1" : units},
                            {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
                            {"axis", "Z"}};
+  if (const auto datum = field.vertical.datum())
+    attributes.emplace_back("standard_name", datum == field::Datum::sea ? "altitude" : "height");
   if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
   return attributes;
 }

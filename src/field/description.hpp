@@ -53,6 +53,10 @@ enum class Fill : std::uint8_t {
   dry,    // for a scalar: the other corners of the cell are used
 };
 
+// What a height is counted from.
+enum class Datum : std::uint8_t { ground, sea };
+constexpr const char* name_of(Datum datum) { return datum == Datum::sea ? "the sea" : "the ground"; }
+
 struct Variable {
   std::string name;
   std::string units;  // as the files give them
@@ -67,6 +71,7 @@ struct Variable {
   // Where there are Heights: the axis along which it lies on the faces of cells. Its point p is then the face
   // before centre p, and that axis has a point more than there are centres.
   std::optional<std::uint8_t> on_faces_across;
+  std::optional<Datum> datum;  // if it is a height, and its file says
 
   void fields(auto& visit) {
     visit(1, name);
@@ -78,6 +83,7 @@ struct Variable {
     visit(7, fill);
     visit(8, offsets);
     visit(9, on_faces_across);
+    visit(105, datum);
   }
 };
 
@@ -123,7 +129,9 @@ struct Vertical {
   std::optional<Heights> heights;
   // If the files' third wind is a speed, though z is a pressure. Bricks hold it in Pa/s: see omega.hpp.
   std::optional<double> w_to_metres_a_second;
+  std::optional<Datum> datum_of_labels;  // if the levels are labelled with heights, and their file says
 
+  std::optional<Datum> datum() const { return heights ? Datum::sea : datum_of_labels; }
   bool has_uneven_walls() const { return surface_pressure || heights; }  // Sampler::walls() gives them
   bool has_ground() const {
     return surface_pressure || (heights && (heights->terrain || heights->are_of_faces));
@@ -146,6 +154,7 @@ struct Vertical {
     visit(7, heights);
     visit(8, w_to_metres_a_second);
     visit(100, height_apart);
+    visit(105, datum_of_labels);
   }
 };
 

@@ -28,6 +28,24 @@ bool are_joules_a_kilogram(const std::string& units) {
 
 }  // namespace
 
+std::string why_not_cape(const field::Variable& variable, const field::Description& field) {
+  if (field.vertical.heights)
+    return "convection needs the air's mass, so it is not supported where z is a height; remove it";
+  if (variable.units.empty() || are_joules_a_kilogram(variable.units)) return {};
+  return fmt::format(
+      "\"{:.200}\" is in {:.200}, but must be in J/kg; convert it, or if it is "
+      "mislabelled, give its units under [field.units]",
+      variable.name, variable.units);
+}
+
+std::string why_not_above_ground(const field::Variable& variable) {
+  if (variable.datum != field::Datum::sea) return {};
+  return fmt::format(
+      "\"{:.200}\" is said to be above the sea, but must be above the ground; subtract the "
+      "ground's height, and correct its standard_name and long_name",
+      variable.name);
+}
+
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars) {
   for (const char* parameter : {"boundary_layer", "cape", "cloud_top"})
     if (const std::string* name = text_of(physics, parameter);
@@ -44,9 +62,6 @@ void check_atmosphere(const Section& physics, const Job& job) {
       parameters.refuse(
           parameter, fmt::format("the field has no ground; name it in {}", field.vertical.key_of_ground()));
   }
-  if (parameters.has("cape") && field.vertical.heights)
-    parameters.refuse(
-        "cape", "convection needs the air's mass, so it is not supported where z is a height; remove it");
   for (const char* parameter : {"boundary_layer", "cloud_top"}) {
     const std::string* name = text_of(job.physics, parameter);
     if (!name) continue;
@@ -56,14 +71,13 @@ void check_atmosphere(const Section& physics, const Job& job) {
                         fmt::format("\"{}\" must have no levels, and be in metres above the ground; name "
                                     "another variable, or give its units under [field.units]",
                                     *name));
+    if (const std::string why = why_not_above_ground(*variable); !why.empty())
+      parameters.refuse(parameter, why);
   }
   if (const std::string* name = text_of(job.physics, "cape")) {
     const auto variable = std::ranges::find(field.variables, *name, &field::Variable::name);
-    if (variable != field.variables.end() && !variable->units.empty() &&
-        !are_joules_a_kilogram(variable->units))
-      parameters.refuse("cape", fmt::format("\"{}\" is in {}, but must be in J/kg; convert it, or if it is "
-                                            "mislabelled, give its units under [field.units]",
-                                            *name, variable->units));
+    const std::string why = variable == field.variables.end() ? "" : why_not_cape(*variable, field);
+    if (!why.empty()) parameters.refuse("cape", why);
   }
   if (parameters.has("max_age_days") &&
       (job.timeline.dt != std::floor(job.timeline.dt) ||

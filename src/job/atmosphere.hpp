@@ -1,10 +1,16 @@
-// What the built-in physics "atmosphere" needs of the field. For any other physics these do nothing.
+// What the built-in physics "atmosphere", and any physics that calls its parts, needs of the field.
 #pragma once
 
 #include "job/job.hpp"
 #include "job/section.hpp"
 
 namespace tidewright::job {
+
+// Why a variable cannot serve as that, and the remedy. Empty if it can.
+std::string why_not_cape(const field::Variable& variable, const field::Description& field);
+std::string why_not_above_ground(const field::Variable& variable);
+
+// For any physics but the built-in one, the rest do nothing.
 
 // Those that its parameters name.
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars);

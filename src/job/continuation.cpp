@@ -113,6 +113,19 @@ void check_direction(const Origin& earlier, const LastRecords& last, const Job& 
                     theirs, ours));
 }
 
+void match_datum(const Origin& earlier, const LastRecords& last, field::Description& field) {
+  const std::optional<field::Datum> theirs = last.z_datum, ours = field.vertical.datum();
+  if (!theirs || theirs == ours) return;
+  if (field.axes[2].points.size() == 1)
+    field.vertical.datum_of_labels = theirs;  // it serves any z, and leaves that as it is
+  else if (ours)
+    earlier.refuse(fmt::format(
+        R"(its z is counted from {}, but the field's from {}; use winds of the same kind, or {} the ground's )"
+        R"(height and give its z the standard_name "{}")",
+        name_of(*theirs), name_of(*ours), ours == field::Datum::sea ? "add" : "subtract",
+        ours == field::Datum::sea ? "altitude" : "height"));
+}
+
 // Times are seconds since 1970, which calendars count differently. The two Gregorian ones do not.
 void check_calendar(const Origin& earlier, const LastRecords& last, const Job& job, double time) {
   using enum field::Calendar;
@@ -259,6 +272,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     const Coordinates coordinates = check_positions(earlier, last, job);
     std::vector<Seed> seeds = seeds_from(last, coordinates);
     check_direction(earlier, last, job, seeds);
+    match_datum(earlier, last, job.field);
     seeding.earlier_sources =
         sources_of(earlier, last, has_releases, carried ? seeding.earlier_sources : last.sources);
     check_values(earlier, last, job.physics);

@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "dataset/cf/datum.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/variable.hpp"
@@ -90,7 +91,10 @@ class Export {
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers(found.members);
     found.calendar = array("time").text("calendar");
-    if (const Array* z = container_->find("z")) found.z_positive = boost::to_lower_copy(z->text("positive"));
+    if (const Array* z = container_->find("z")) {
+      found.z_positive = boost::to_lower_copy(z->text("positive"));
+      found.z_datum = dataset::cf::datum_of(*z);
+    }
     found.start = setting("start"), found.end = setting("end"), found.every = setting("record_every");
     for (const std::size_t last : lasts_)
       found.is_full.push_back(last + 1 == array("time").dimensions[1].length);

@@ -22,6 +22,7 @@ struct LastRecords {
   std::string physics;               // its source
   std::string z_positive, calendar;  // empty if it does not say
   std::string wind;                  // the first component's name; empty for an export whose job named none
+  std::optional<field::Datum> z_datum;
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;

@@ -11,6 +11,7 @@
 #include "physics/program/python.hpp"
 #include "physics/seeds/carry_over.hpp"
 #include "physics/seeds/release_check.hpp"
+#include "physics/seeds/released_mass.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
@@ -153,9 +154,11 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
   if (!is_native(physics) || findings->seeds_with_start) {
-    TW_TRY(check_carry_over(submission, [&](Trajectory trajectory) {
+    const auto first_record = [&](Trajectory trajectory) {
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
-    }));
+    };
+    TW_TRY(check_carry_over(submission, first_record));
+    TW_TRY(check_released_mass(submission.job, first_record));
   }
   TW_TRY(job::complete_grids(submission.job));
   for (const auto& [name, value] : physics.parameters) {

@@ -291,6 +291,12 @@ def ceiling(p: Particle, field: Field, name: str, time: Any) -> Any:
     return field.scalar(name, p.x, p.y, p.z, time)
 
 
+def convective_energy(p: Particle, field: Field, name: str, time: Any) -> Any:
+    """A variable that must be in J/kg."""
+    p._engine.call("check_cape", ">", text=_name(name))
+    return field.scalar(name, p.x, p.y, p.z, time)
+
+
 def mix_below(p: Particle, time: Any, height: Any) -> None:
     """Gives a particle that is below this height a new place below it, with every kilogram of air as likely."""
     p.z = p._engine.call("mix_below", "fffff>f", p.x, p.y, p.z, time, height)

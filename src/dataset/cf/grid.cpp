@@ -146,6 +146,7 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
   field.rings = first.rings;
   field.radius = sphere ? radius : 0;
   field.z_positive = first.axes[2].positive;
+  field.vertical.datum_of_labels = first.axes[2].datum;
   return {};
 }
 
@@ -182,6 +183,11 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
     if (a == 2 && ours.positive != theirs.positive && !conversion(ours.units, "Pa") && same_units)
       return other.refuse(fmt::format("\"{}\" is positive {}, but {} in {}; correct its `positive`",
                                       theirs.name, theirs.positive, ours.positive, first.path));
+    if (ours.datum && theirs.datum && ours.datum != theirs.datum && ours.points.size() > 1)
+      return other.refuse(
+          fmt::format("\"{}\" is counted from {}, but from {} in {}; supply both on the same levels, or "
+                      "correct its standard_name",
+                      theirs.name, name_of(*theirs.datum), name_of(*ours.datum), first.path));
     if (a == 2 && first.hybrid.has_value() != other.hybrid.has_value())
       return other.refuse(
           fmt::format("only one of it and \"{}\" in {} is on hybrid levels; supply both on the same levels",

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "dataset/cf/datum.hpp"
 #include "dataset/cf/ground.hpp"
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/mapping.hpp"
@@ -152,6 +153,7 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(read_ground(variable, found));
   TW_TRY(read_levels(variable, found));
   TW_TRY(require_coordinates(variable, found));
+  read_datums(variable, found);
   if (const Array* level = find_lone(variable, z)) TW_TRY(keep(read_axis(variable, level), found.lone_level));
   if (found.steady)
     found.times.seconds = {0};

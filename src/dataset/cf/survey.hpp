@@ -7,6 +7,7 @@
 #include "dataset/cf/members.hpp"
 #include "dataset/cf/rings.hpp"
 #include "dataset/cf/times.hpp"
+#include "field/description.hpp"
 
 namespace tidewright::dataset::cf {
 
@@ -17,12 +18,14 @@ struct Coordinate {
   std::string units;           // may be empty for a single level
   std::vector<double> points;  // in the file's order
   std::string positive;        // "up", "down" or empty
+  std::optional<field::Datum> datum;
 };
 
 struct Survey {
   std::string path, name;
   std::string units;  // may be empty
   Direction direction;
+  std::optional<field::Datum> datum;  // of its own values
   std::array<Coordinate, 3> axes;
   std::optional<Coordinate> lone_level;       // a level that is given as a single number, with no dimension
   std::optional<double> height_apart;         // as in field::Vertical

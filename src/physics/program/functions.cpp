@@ -498,6 +498,9 @@ constexpr Function functions[] = {
     naming_a_variable({"check_metres", {0, 0, for_particles}, [](Context& context, const Call& call, Register*, LaneMask) {
       context.field->check_metres(context.program->texts[call.text]);
     }}),
+    naming_a_variable({"check_cape", {0, 0, for_particles}, [](Context& context, const Call& call, Register*, LaneMask) {
+      context.field->check_cape(context.program->texts[call.text]);
+    }}),
     each("radius", for_particles, [](Lane l) { return l.field().radius(); }),
 };
 // clang-format on

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "job/atmosphere.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/program/fusion.hpp"
 
@@ -397,9 +398,15 @@ Result<> check_variables(const Program& program, const field::Description& field
   };
   for (const Call& call : program.calls) {
     if (converses || !call.function->names_a_variable) continue;
-    if (std::ranges::count(names, program.texts[call.text]) > 0) continue;
-    return refuse(call, fmt::format("the field has no `{}`, but only {}; add it to field.scalars",
-                                    program.texts[call.text], fmt::join(names, ", ")));
+    const auto variable =
+        std::ranges::find(field.variables, program.texts[call.text], &field::Variable::name);
+    if (variable == field.variables.end())
+      return refuse(call, fmt::format("the field has no `{}`, but only {}; add it to field.scalars",
+                                      program.texts[call.text], fmt::join(names, ", ")));
+    const std::string why = call.function->name == "check_cape"     ? job::why_not_cape(*variable, field)
+                            : call.function->name == "check_metres" ? job::why_not_above_ground(*variable)
+                                                                    : "";
+    if (!why.empty()) return refuse(call, why);
   }
   // field.NAME(p) is a variable, unless it is one of these.
   const std::pair<std::string_view, std::optional<std::uint32_t>> methods_and_sources[] = {

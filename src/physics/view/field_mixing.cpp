@@ -8,6 +8,7 @@
 
 #include "field/kernels/in_vectors.hpp"
 #include "field/maths/randoms.hpp"
+#include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "physics/calls/float_mode.hpp"
 #include "physics/view/field_view.hpp"
@@ -109,7 +110,18 @@ void FieldView::check_metres(std::string_view variable) const {
                     "variable, or give its "
                     "units under [field.units]",
                     variable, units));
+  if (const std::string why = job::why_not_above_ground(field_.variables[variable_named(variable)]);
+      !why.empty())
+    complaint_.misuse("cannot mix: " + why);
   variables_checked_.emplace_back(variable);
+}
+
+void FieldView::check_cape(std::string_view variable) const {
+  if (std::ranges::count(capes_checked_, variable) > 0) return;
+  if (const std::string why = job::why_not_cape(field_.variables[variable_named(variable)], field_);
+      !why.empty())
+    complaint_.misuse("cannot mix: " + why);
+  capes_checked_.emplace_back(variable);
 }
 
 field::Walls FieldView::walls_at(const Vec& position, double time) const {

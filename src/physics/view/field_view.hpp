@@ -74,6 +74,7 @@ class FieldView final : public Field {
   double wandered(const Vec& position, double time, double metres, Random& random) const override;
   double top_level(const Vec& position, double time) const override;
   void check_metres(std::string_view variable) const override;
+  void check_cape(std::string_view variable) const override;
 
  private:
   enum class Use { records, single_steps, batch_steps };
@@ -113,6 +114,7 @@ class FieldView final : public Field {
   mutable int reads_of_nan_ = 0;                // in this call, for particles that had met a fill value
   mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
   mutable std::vector<std::string> variables_checked_;  // likewise
+  mutable std::vector<std::string> capes_checked_;
   Turns* turns_ = nullptr;
   mutable std::uint64_t lone_reads_ = 0;
   mutable Lookahead lookahead_;

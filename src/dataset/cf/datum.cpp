@@ -1,0 +1,47 @@
+#include "dataset/cf/datum.hpp"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "dataset/cf/prose.hpp"
+#include "dataset/cf/units.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+using field::Datum;
+
+std::optional<Datum> datum_in(const std::string& text) {
+  const std::string words = boost::replace_all_copy(words_of(text), " the ", " ");
+  const bool sea =
+      has_any_of(words, {" above sea level ", " above sealevel ", " above mean sea ", " above msl ", " asl ",
+                         " amsl ", " above geoid ", " above reference ellipsoid ", " geopotential datum "});
+  const bool ground = has_any_of(words, {" above ground ", " above surface ", " above terrain ", " agl "});
+  return sea == ground ? std::nullopt : std::optional(sea ? Datum::sea : Datum::ground);
+}
+
+// As "m asl" is.
+bool may_be_length(const std::string& units) { return conversion(units, "m") || !is_known_unit(units); }
+
+}  // namespace
+
+std::optional<Datum> datum_of(const Array& array) {
+  const std::string meaning = array.text("standard_name");
+  if (has_any_of(meaning, {"altitude"})) return Datum::sea;
+  if (const auto datum = datum_in(meaning)) return datum;
+  // Tools give the standard names below to heights of either kind.
+  if (const auto datum = datum_in(array.text("long_name") + " " + array.text("description"))) return datum;
+  if (meaning.starts_with("geopotential_height")) return Datum::sea;
+  return meaning == "height" ? std::optional(Datum::ground) : std::nullopt;
+}
+
+void read_datums(const Variable& variable, Survey& found) {
+  if (may_be_length(found.units)) found.datum = datum_of(variable.array());
+  Coordinate& axis = found.axes[z];
+  const Array* level = variable.coordinate(z);
+  // Under water, the two are one.
+  if (level && !found.needs_heights && conversion(axis.units.substr(0, axis.units.find(' ')), "m") &&
+      axis.positive != "down" && std::ranges::any_of(axis.points, [](double point) { return point > 0; }))
+    axis.datum = datum_in(axis.units) ? datum_in(axis.units) : datum_of(*level);
+}
+
+}  // namespace tidewright::dataset::cf

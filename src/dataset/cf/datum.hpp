@@ -1,0 +1,14 @@
+// What a height is counted from.
+#pragma once
+
+#include "dataset/cf/survey.hpp"
+
+namespace tidewright::dataset::cf {
+
+// Nothing, if it does not say.
+std::optional<field::Datum> datum_of(const Array& array);
+
+// Of the variable and of its levels, once those are read.
+void read_datums(const Variable& variable, Survey& found);
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,11 @@
+// Refuses, at submission, a physics that would take a release's kilograms for another unit.
+#pragma once
+
+#include "physics/probe.hpp"
+
+namespace tidewright::physics {
+
+// Once the columns are known.
+Result<> check_released_mass(const job::Job& job, const std::function<Result<Findings>(Trajectory)>& probe);
+
+}  // namespace tidewright::physics
