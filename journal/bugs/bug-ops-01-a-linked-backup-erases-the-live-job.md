@@ -11,4 +11,4 @@
 
 **Fix.** Nodes and `move` replace a file that has other links with a copy before they append. A new id for the back-up would not do: the id seals deeds and deletions, which would turn foreign.
 
-**Cost.** One `lstat` for each append, and one copy of a linked file. Files over 64 MiB stay shared. They hold only chunks, which are true in both clusters. A cluster of 0.11.0 still writes into its linked back-ups.
+**Cost.** One `lstat` for each append, and one copy of a linked file. Files over 64 MiB stay shared. They hold only chunks, which are true in both clusters. A cluster of 0.11.0 still writes into its linked back-ups, until they are opened (warden-01).

@@ -35,6 +35,20 @@ Result<Locks> lock(const fs::path& folder) {
   return Locks{std::move(*among_machines), std::move(*on_this_machine)};
 }
 
+bool has_other_links(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_regular_file(fs::symlink_status(path, ignored)) && fs::hard_link_count(path) > 1;
+}
+
+// A back-up of hard links has the very lock that its cluster takes.
+Result<> drop_linked_lock(const fs::path& folder) {
+  if (!has_other_links(folder / "lock")) return {};
+  const auto unused_here = platform::lock_folder(folder, std::chrono::seconds(0));
+  TW_TRY(unused_here);
+  if (::unlink((folder / "lock").c_str()) != 0) return platform::system_failure("remove", folder / "lock");
+  return {};
+}
+
 // By its whole name, since a user's file may end as one of these does.
 bool is_worthless(const fs::path& name) {
   if (name == "lock" || name == "spare.lock") return true;
@@ -61,8 +75,7 @@ class LockedFolder final : public store::IdleFolder {
     return Bytes(bytes.begin(), bytes.end());
   }
   Result<> append(const std::string& file, ByteView bytes) override {
-    if (fs::is_regular_file(fs::symlink_status(path_ / file)) && fs::hard_link_count(path_ / file) > 1)
-      TW_TRY(platform::unshare(path_ / file));
+    if (has_other_links(path_ / file)) TW_TRY(platform::unshare(path_ / file));
     const platform::Descriptor out(
         ::open((path_ / file).c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
     if (!out || !platform::write_all(out.get(), bytes) || ::fsync(out.get()) != 0)
@@ -78,6 +91,17 @@ class LockedFolder final : public store::IdleFolder {
       return platform::system_failure("move", path_ / file);
     TW_TRY(platform::sync_folder(to.name()));
     return platform::sync_folder(path_);
+  }
+
+  // Nodes before 0.12.0 append to their papers in place, whatever other names those have. One that cannot be
+  // read is done without.
+  Result<> make_papers_own() {
+    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(path_), {})) {
+      if (!store::is_paper(path.filename()) || !has_other_links(path)) continue;
+      if (const Result<std::string> text = platform::read_text(path))
+        TW_TRY(platform::write_private(path, *text));
+    }
+    return {};
   }
 
   // A node that no lock kept out finds its files by their paths, and so can sync nothing after this.
@@ -135,6 +159,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   const auto take = [&](std::size_t index) -> Result<> {
     if (folders.contains(index)) return {};
     TW_TRY(claim_folder(paths[index], check_data_folder));
+    if (is_backup) TW_TRY(drop_linked_lock(paths[index]));
     Result<Locks> locks = lock(paths[index]);
     TW_TRY(locks);
     const Result<std::int64_t> served = generation_of(paths[index], cluster);
@@ -154,6 +179,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
     }
     if (!with_new_ones) TW_TRY(store::check_papers(all, cluster.id()));
   }
+  for (auto& [index, folder] : folders) TW_TRY(folder.make_papers_own());
 
   const Result<std::int64_t> last = generation_of(root, cluster);
   TW_TRY(last);
@@ -209,6 +235,7 @@ Result<> move_cluster(const Move& move) {
   };
   if (move.data.empty()) return write_files();
   const Result<fs::path> root = claim_folder(move.data);
+  if (move.is_backup) TW_TRY(root.and_then(drop_linked_lock));
   const Result<Locks> locks = root.and_then(lock);
   TW_TRY(locks);
   TW_TRY(deal_folders(*root, move.is_backup, *old, *next));

@@ -147,13 +147,16 @@ Result<> empty_into(const Listed& from, Listed& to) {
   to.bytes += from.bytes;
   for (const std::string& name : from.names) {
     if (from.unreadable.contains(name)) continue;
-    if (name == burials_name || name == drains_name || deed_named_by(name) || format_named_by(name))
-      TW_TRY(from.folder->remove(name));
+    if (is_paper(name) || format_named_by(name)) TW_TRY(from.folder->remove(name));
   }
   return {};
 }
 
 }  // namespace
+
+bool is_paper(const std::string& name) {
+  return name == burials_name || name == drains_name || deed_named_by(name);
+}
 
 Result<> check_papers(IdleFolders folders, ClusterId cluster) {
   std::vector<Listed> all;

@@ -23,6 +23,9 @@ class IdleFolder {
 };
 using IdleFolders = std::span<IdleFolder* const>;
 
+// A deed, or the notes of deletions or of drains.
+bool is_paper(const std::string& name);
+
 // Bad input if one holds a job of another cluster. Fails too if no copy of some paper can be read.
 Result<> check_papers(IdleFolders folders, ClusterId cluster);
 

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 import wind_files
-from harness import BINARY, Cluster, command_line, tidewright, until, write_job
+from harness import BINARY, ROOT, Cluster, command_line, tidewright, until, write_job
 from other_formats import exact_winds
 from ports import free_ports
 
@@ -98,6 +98,35 @@ def test_a_backup_of_hard_links_and_its_cluster_keep_their_deletions_apart(tmp_p
         assert noted == {earlier} | deleted
     live("verify", ours)
     backup("verify", theirs)
+
+
+def test_an_opened_backup_hears_nothing_that_its_cluster_writes_in_place(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    earlier, job = (live.trace(write_job(tmp_path)) for _ in range(2))
+    records = live.read(job)
+    live("delete", earlier)
+    until(lambda: sum(earlier in file.read_text() for file in live.root.glob("*/deleted.jobs")) == 2, "both note it")
+    for copy in (backup.folder, tmp_path / "older"):
+        shutil.copytree(live.folder, copy, ignore=shutil.ignore_patterns("etcd", f"{earlier}*"), copy_function=os.link)
+    backup.deal("--backup")
+    assert {file.stat().st_nlink for file in backup.root.glob("*/*.job")} == {1}
+    live("delete", job)
+    for notes in live.root.glob("*/deleted.jobs"):  # in place, as 0.11.0 does
+        (tmp_path / "older" / notes.relative_to(live.folder)).write_bytes(notes.read_bytes())
+    backup.start().wait(job)
+    assert backup.read(job) == records
+
+
+def test_a_backup_of_hard_links_does_not_share_its_clusters_locks(tmp_path, nodes, monkeypatch):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "nfs.so", ROOT / "tests/system/nfs.c"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "nfs.so"))
+    live, backup = nodes().init().start(), nodes(name="backup")
+    job = live.trace(write_job(tmp_path))
+    shutil.copytree(live.folder, backup.folder, ignore=shutil.ignore_patterns("etcd"), copy_function=os.link)
+    assert (backup.root / "0/lock").exists()
+    backup.deal("--backup")
+    backup.start().wait(job)
+    assert backup.read(job) == live.read(job)
 
 
 def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):
