@@ -76,6 +76,17 @@ bool Deeds::is_returning(JobId id) const {
   return kept > Rank::finished && kept > stamp_of(record->status).rank;
 }
 
+bool Deeds::is_stranded(JobId id) const {
+  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id);
+}
+
+std::set<JobId> Deeds::stranded() const {
+  std::set<JobId> jobs;
+  for (const auto& [id, kept] : jobs_)
+    if (is_stranded(id)) jobs.insert(id);
+  return jobs;
+}
+
 Stamp Deeds::needed(JobId id) const {
   Stamp stamp = stamp_of(book_.find(id)->status);
   if (stamp.rank == Rank::done) stamp.rank = Rank::finished;

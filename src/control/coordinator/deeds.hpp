@@ -41,6 +41,9 @@ class Deeds {
   // Whether nodes know better than the registry, which is about to be put right.
   bool is_returning(JobId id) const;
   bool is_any_returning() const { return !returning_.empty(); }
+  // The registry lacks it, and living nodes know of it, but too little to give it back.
+  bool is_stranded(JobId id) const;
+  std::set<JobId> stranded() const;
 
  private:
   struct Sent {

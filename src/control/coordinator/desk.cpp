@@ -102,7 +102,7 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   const ask::Delete awaited{question.job, true};
   const JobRecord* record = book_.find(question.job);
   if (record != nullptr && record->status.state == JobState::deleted &&
-      !(record->dropped && deeds_.is_returning(question.job))) {
+      !(record->dropped && (deeds_.is_returning(question.job) || deeds_.is_stranded(question.job)))) {
     return question.repeated ? wait(ticket, awaited) : reply(ticket, no_such_job(question.job));
   }
   book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
@@ -143,7 +143,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
         false);
     return true;
   }
-  if (id && record == nullptr && deeds_.is_on_a_living_node(*id)) {
+  if (id && deeds_.is_stranded(*id)) {
     reply(ticket,
           Error{Error::Kind::failure,
                 fmt::format("job {} has ended, but etcd has lost it, and no living node has its definition: "
@@ -364,6 +364,15 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   const Census census = nodes_.census();
   if (!tenure_.has_called_roll()) status.warnings.emplace_back("etcd's members have not all answered yet");
   if (!outlook_.awaited.empty()) status.warnings.push_back(outlook_.awaited);
+  std::set<JobId> lost = deeds_.stranded();
+  for (const JobId id : book_.damaged())
+    if (!deeds_.is_returning(id)) lost.insert(id);
+  if (!lost.empty()) {
+    status.warnings.push_back(fmt::format(
+        "etcd has lost a job that no living node can give back: start the nodes that hold its results, or "
+        "delete it (job {}{})",
+        job_id_text(*lost.begin()), lost.size() > 1 ? fmt::format(" and {} more", lost.size() - 1) : ""));
+  }
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);

@@ -92,6 +92,13 @@ void JobBook::tick() {
   }
 }
 
+std::set<JobId> JobBook::damaged() const {
+  std::set<JobId> jobs;
+  for (const auto& [id, entry] : entries_)
+    if (entry.damaged) jobs.insert(id);
+  return jobs;
+}
+
 void JobBook::load_records() {
   if (std::exchange(loading_, true)) return;
   tenure_.get(keys::jobs, [this](const Result<Tenure::Entries>& stored) {

@@ -29,6 +29,7 @@ class JobBook {
   const JobRecord* find(JobId id) const;  // null while it is uploading, or if its record is damaged
   bool has(JobId id) const { return entries_.contains(id) && !was_dropped(id); }  // in any form
   bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
+  std::set<JobId> damaged() const;
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
 
