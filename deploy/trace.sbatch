@@ -27,7 +27,8 @@ turn=0
 while [[ -L $STATE/allocations/$((turn + 1)) ]]; do turn=$((turn + 1)); done
 if ((turn > 0)); then
   holder=$(readlink "$STATE/allocations/$turn")
-  active=$(squeue --noheader --user="$(id -u)" --states=running,suspended,stopped --format=%A)
+  unset "${!SQUEUE_@}" # a user's defaults would narrow the list
+  active=$(squeue --all --noheader --user="$(id -u)" --states=running,suspended,stopped --format=%A)
   if [[ $holder != "$SLURM_JOB_ID" ]] && grep -qx "$holder" <<<"$active"; then turn=$((turn - 1)); fi
 fi
 export TURN=$STATE/allocations/$((turn + 1))

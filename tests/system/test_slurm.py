@@ -124,6 +124,19 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     shutil.rmtree(state)
 
 
+def test_a_users_defaults_for_squeue_do_not_hide_who_has_the_folder(slurm, tmp_path):
+    holder = slurm("sbatch", "--parsable", "--nodelist=n1", "--output=/dev/null", "--wrap=sleep 600")
+    until(lambda: slurm("squeue", "--noheader", "--states=running"), "the holder runs")
+    (turns := tmp_path / "state/allocations").mkdir(parents=True)
+    (turns / "1").symlink_to(holder)
+    defaults = "--export=ALL,SQUEUE_PARTITION=large,SQUEUE_NAMES=other,TIDEWRIGHT=false"
+    line = [ROOT / "deploy/trace.sbatch", turns.parent, "job.toml", "out.nc"]
+    with pytest.raises(subprocess.CalledProcessError) as ended:
+        slurm("sbatch", "--wait", "--nodelist=n2", defaults, f"--output={tmp_path}/told", *line)
+    assert (ended.value.returncode, os.listdir(turns)) == (2, ["1"])
+    assert f"Allocation {holder} is using" in (tmp_path / "told").read_text()
+
+
 def trace_to_its_end(slurm, state, job, options=("--nodes=3",)):
     """Returns the job's id."""
     out = state.parent / "out.nc"
