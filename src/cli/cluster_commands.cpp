@@ -156,7 +156,7 @@ Result<> run_node(NodeOptions options) {
     for (std::size_t index = 0; index < members.size(); ++index)
       members[index] = beside / std::to_string(index) / "data";
     options.settings.etcd_room = std::bind_front(room_in, beside, members, 1);
-    options.settings.seed_folder = beside.parent_path() / "seeds";
+    options.settings.seed_folder = beside.parent_path() / deploy::seed_folder_name;
   }
   if (cluster->etcd.front().node.empty() && share_a_disk(*data, beside)) {
     // The members that `up` starts lie beside the cluster file. A small disk has little left beside them.

@@ -26,7 +26,7 @@ using platform::ClusterFile;
 
 constexpr std::size_t etcd_members = 3, contacts_max = 5;
 constexpr std::uint64_t etcd_address_bytes = 11'400 * MiB;  // mostly to map its whole quota
-constexpr auto patience = 180s;
+constexpr auto patience = 180s, pause_borne_for = 3s;
 constexpr unsigned starts_max = 3;  // of one node in one `up`
 
 Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const LocalSettings& settings) {
@@ -168,9 +168,45 @@ std::vector<Process> processes_in(const fs::path& folder, const Process::Census&
   return processes;
 }
 
+// A throttled process is paused too, but only for moments.
+Result<> check_awake(std::vector<Process> processes) {
+  const auto deadline = std::chrono::steady_clock::now() + pause_borne_for;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(5ms)) {
+    std::erase_if(processes, [](const Process& process) { return !process.paused(); });
+    if (processes.empty()) return {};
+  }
+  std::string pids;
+  for (const Process& process : processes) pids += fmt::format(" {}", process.pid());
+  return unavailable(
+      fmt::format("the process of {} is paused{}: run `kill -CONT{}`, or `tidewright down`",
+                  processes.front().folder().string(),
+                  processes.size() > 1 ? fmt::format(", with {} more", processes.size() - 1) : "", pids));
+}
+
+// Nodes of this version could neither join those, nor see that they are ready.
+Result<> check_one_version(const fs::path& folder, const LocalSettings& settings,
+                           const Process::Census& census) {
+  std::vector<std::string> addresses;
+  for (std::size_t i = 0; i < settings.ports.size(); ++i) {
+    std::error_code ignored;
+    Process node(folder / "nodes" / std::to_string(i), census);
+    if (node.running() && !fs::equivalent(fmt::format("/proc/{}/exe", node.pid()), "/proc/self/exe", ignored))
+      addresses.push_back(loopback(settings.ports[i]));
+  }
+  if (addresses.empty()) return {};
+  const auto connection = client::Connection::open(cluster_file_in(folder));
+  TW_TRY(connection);
+  client::Enquirer(**connection).ask_each(addresses, control::ask::Locate{.own = true});
+  const auto& versions = (*connection)->versions_at_odds();
+  if (!versions) return {};
+  return failure(
+      fmt::format("nodes of {} run Tidewright {}, and this program is {}: run `tidewright down` first",
+                  folder.string(), versions->first, versions->second));
+}
+
 // The folder may have been open to others once, or be from another version.
 Result<> check_contents(const fs::path& folder) {
-  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "seeds"})
+  for (const char* name : {"cluster.toml", "settings.toml", "up.log", seed_folder_name})
     TW_TRY(check_private(folder / name));
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));
@@ -265,13 +301,17 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   const Process::Census census = Process::take_census();
   for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
   TW_TRY(check_no_twin(folder, *cluster, *settings, census));
-  const Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
+  TW_TRY(check_one_version(folder, *settings, census));
+  Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
+  if (etcd || etcd.error().kind == Error::Kind::unavailable)
+    etcd = check_awake(processes_in(folder / "etcd", census)).and_then([&] { return etcd; });
   // With a quorum, jobs can be read and deleted, which may be just what the last member needs.
   Result<> started = etcd;
   if (etcd || (!is_new && etcd_has_quorum(*cluster)))
     started = LocalNodes(folder, *settings, options.ends_with_caller, census).start_and_await();
   if (!started && is_new) TW_TRY(end_all(folder));
   TW_TRY(started);
+  TW_TRY(check_awake(processes_in(folder / "nodes", census)));
   if (etcd || etcd.error().kind == Error::Kind::bad_input) return etcd;
   fmt::print(stderr,
              "tidewright: warning: a member of etcd has no vote: {}; run `up` again once that is mended\n",

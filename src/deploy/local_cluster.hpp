@@ -1,5 +1,5 @@
 // A whole cluster on this machine, in one folder:
-//   cluster.toml   settings.toml   etcd/<i>/{pid,log,data}   nodes/<i>/{pid,log,data}
+//   cluster.toml   settings.toml   etcd/<i>/{pid,log,data}   nodes/<i>/{pid,log,data}   tidewright-seeds/
 #pragma once
 
 #include <cstdint>
@@ -20,12 +20,15 @@ struct LocalOptions {
   bool ends_with_caller = false;  // the processes are killed if the calling thread ends first
 };
 
+// Users keep their own files in the folder too, and may well call one `seeds`.
+constexpr const char* seed_folder_name = "tidewright-seeds";
+
 inline std::filesystem::path cluster_file_in(const std::filesystem::path& folder) {
   return folder / "cluster.toml";
 }
 
 // Starts whatever is not running, as daemons, and returns once every node is ready for work.
-// A paused process is left as it is, and not waited for.
+// A paused process is left as it is, and named once the rest are ready.
 Result<> up(const std::filesystem::path& folder, const LocalOptions& options);
 // Ends every process, paused or not, and keeps the data.
 Result<> down(const std::filesystem::path& folder);

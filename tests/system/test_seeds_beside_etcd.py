@@ -20,4 +20,19 @@ def test_seeds_outlive_every_data_folder_and_go_with_their_job(start_cluster, tm
     assert cluster.read(job_id) == Reference(job).csv
     cluster("verify", job_id)
     cluster("delete", job_id)
-    until(lambda: not any((cluster.folder / "seeds").iterdir()), "the seeds are erased")
+    until(lambda: not any((cluster.folder / "tidewright-seeds").iterdir()), "the seeds are erased")
+
+
+def test_a_users_own_file_called_seeds_is_left_alone(start_cluster, tmp_path):
+    cluster, rows = start_cluster(2), "x,y\n0.3,0.5\n"
+    (own := cluster.folder / "seeds").write_text(rows)
+    (tmp_path / "seeds.csv").write_text(rows)
+    job = write_job(tmp_path, particles={"file": "seeds.csv", "count": None, "seed": None, "region": None})
+    assert cluster.read(cluster.trace(job)) == Reference(job).csv
+    assert own.read_text() == rows
+    (tmp_path / "anyones").mkdir()
+    (tmp_path / "anyones").chmod(0o777)
+    own.unlink()
+    own.symlink_to(tmp_path / "anyones")
+    cluster.up().trace(job)
+    assert not any(own.iterdir())
