@@ -146,8 +146,8 @@ Result<> run_node(NodeOptions options) {
     options.settings.etcd_room =
         std::bind_front(room_in, folder, std::vector{folder / "data"}, cluster->etcd.size());
   } else if (!cluster->etcd.front().node.empty() &&
-             fs::space(*data, ignored).capacity / 16 >= deploy::EtcdSupervisor::rejoining_bytes) {
-    // A move may give it a member.
+             fs::space(*data, ignored).capacity / 2 >= deploy::EtcdSupervisor::rejoining_bytes) {
+    // A move may give it a member. A smaller disk could not hold one beside any results.
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
   }
   const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");

@@ -283,7 +283,8 @@ def test_verify_sees_a_sound_file_that_is_put_back_over_a_damaged_one(tmp_path, 
     cluster("verify", job)
 
 
-def test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need(nodes):
+@pytest.mark.parametrize("mebibytes, spared", [(4096, 160), (512, 160), (256, 0)])
+def test_a_node_spares_the_room_that_a_member_of_etcd_would_need(nodes, mebibytes, spared):
     cluster = nodes().init().start(0)
     (cluster.root / "1").mkdir()
     mounted = [
@@ -292,7 +293,7 @@ def test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need
         "--mount",
         "sh",
         "-c",
-        'mount -t tmpfs -o size=4g,mode=700 disk 1 && exec "$@"',
+        f'mount -t tmpfs -o size={mebibytes}m,mode=700 disk 1 && exec "$@"',
         "sh",
     ]
     if subprocess.run([*mounted, "true"], cwd=cluster.root, check=False).returncode != 0:
@@ -301,7 +302,7 @@ def test_a_node_on_a_large_disk_spares_the_room_that_a_member_of_etcd_would_need
         [*mounted, BINARY, *cluster.line(1), "--cluster", cluster.file], cwd=cluster.root
     )
     node = until(lambda: [node for node in cluster.status()["nodes"][1:] if node["ready"]], "it is ready")[0]
-    assert round(node["free_bytes"] / 2**20) == 4096 - 160
+    assert round(node["free_bytes"] / 2**20) == mebibytes - spared
 
 
 def test_a_member_whose_label_and_certificate_were_emptied_is_no_stranger(tmp_path, start_cluster):
