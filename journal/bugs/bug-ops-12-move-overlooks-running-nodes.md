@@ -11,4 +11,4 @@
 
 **Fix.** It asks at every address that it knows: those, the file's contacts, and the new `--etcd`.
 
-**Cost.** None. Without `--data` and without etcd, `move` still cannot know of a node at any other address.
+**Cost.** None. Without `--data` and without etcd, `move` still cannot know of a node at any other address. No program could: a node may join from any address with a copy of the file, and only etcd and the nodes learn of it. Refusing unless etcd answers would refuse every move. Such a node keeps its folder locked, so its successor exits and says so, and the cluster is unhealthy until `--nodes` have come.
