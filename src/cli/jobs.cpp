@@ -44,6 +44,7 @@ Result<> print_fingerprint(const Options& options) {
   if (!options.ends_folder.empty()) read_job = keeping_ends(read_job, options.ends_folder);
   auto submission = physics::read_and_prepare(options.job_file, options.settings, read_job);
   TW_TRY(submission);
+  submission->job.inputs.clear();         // a file that a parameter names may come and go
   submission->job.physics.trial.clear();  // whether there is one depends on the machine's speed
   std::uint64_t hash = 0;
   const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
