@@ -26,4 +26,6 @@ It paid at once. The first check for `ncpdq`'s lost fill values refused seven en
 - Refusing 999 m/s, or over 3 km/s on the Earth, wherever it occurs. The simulator's made-up winds count up through both, and a tenth of its seeds aborted. Such a value is a marker only if it stands out from its slab, so a field that is all too fast by a wrong unit still passes.
 - Refusing every jump in a mesh. Cells that are grossly stretched were already left out, rightly.
 
-**Not done.** Signs are still weighed by separate code for times, directions, levels and roles, and not by one type to which each source submits a claim.
+**One way to decide.** `cf/verdict.hpp` hears the job's key, evidence, and hints that can only contradict. It weighs calendars, the end at which level 1 lies, the directions of z and of w, and whether winds lie along the grid. The corpus kept its digests.
+
+**Not done.** Valid times, the roles of dimensions, the kind of levels and the choice of the wind have their own code. A listed phrase in a description may still decide the direction of w or z, as in 0.11.0, so not every source yet submits a claim.

@@ -88,6 +88,11 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
     return failure(any.file().path + " has changed since the job was submitted; submit it again");
   };
   const Array* array = container.find(field.variables[keys.front().variable].name);
+  if (array == nullptr && field.files.format == field::Format::grib)
+    return unavailable(fmt::format(
+        R"({} cannot be read: this machine's GRIB tables call nothing in it "{}"; start the nodes with the )"
+        "ECCODES_DEFINITION_PATH that `submit` had",
+        any.file().path, field.variables[keys.front().variable].name));
   if (array == nullptr) return changed();
   if (!array->refusal.empty())
     return failure(fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, array->refusal));

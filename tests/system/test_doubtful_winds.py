@@ -1,6 +1,7 @@
 """Winds that could be read in two ways are refused, and their remedies give the right paths."""
 
 import os
+from pathlib import Path
 
 import closed_forms
 import numpy as np
@@ -9,7 +10,7 @@ import xarray as xr
 import zarr
 from closed_forms import DEGREE, HOURS, SPEED, blown_east, box
 from harness import until
-from plain_winds import end_of, flat, grib_message, job_for, write_grib
+from plain_winds import end_of, flat, grib_message, job_for, last_place, write_grib
 from test_grib_codes import moved_at, with_octets
 
 bench = closed_forms.bench
@@ -90,3 +91,19 @@ def test_groups_of_chunks_tell_fractions_of_a_second(start_cluster, tmp_path):
     repair_with(0.01, 1e9)  # as tar restores it
     cluster.wait(job)
     assert cluster.read(job) == records
+
+
+def test_nodes_with_other_grib_tables_pause_the_job(start_cluster, tmp_path):
+    usual = Path("/usr/share/eccodes/definitions")
+    (own := tmp_path / "tables/grib2").mkdir(parents=True)
+    names = (usual / "grib2/shortName.def").read_text()
+    (own / "shortName.def").write_text(names.replace("'u' =", "'U' =").replace("'v' =", "'V' ="))
+    env = {"ECCODES_DEFINITION_PATH": f"{own.parent}:{usual}"}
+    winds = [(name, 100, 50_000, hour, speed) for hour in (0, 2) for name, speed in (("u", 10), ("v", 0))]
+    write_grib(tmp_path / "w.grib", [grib_message(*wind) for wind in winds])
+    cluster = start_cluster(2)
+    job = cluster("submit", job_for(tmp_path, "w.grib", seed=(2, 0, 500), wind="UV"), env=env).stdout.strip()
+    until(lambda: "ECCODES_DEFINITION_PATH" in cluster.status(job)["reason"], "it says why it waits")
+    cluster.down()
+    cluster.up(env=env).wait(job)
+    assert last_place(cluster.read(job))[0] == moved_at(10)
