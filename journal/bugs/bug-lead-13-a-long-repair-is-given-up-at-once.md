@@ -1,8 +1,8 @@
 # lead-13: `export --partial` gives up a long repair at its first hindrance
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/lead-13-a-long-repair-is-given-up-at-once.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/restless_test.cpp`, `Restless.ARepairIsGivenUpAMinuteAfterItsHindranceAndNotAfterItsStart`
 - Found by: an independent test (lead)
 
 **How it showed.** Row promises-21 (rest). Once a repair has run for a minute, a node's restart makes `export --partial` give up at once.
@@ -17,4 +17,6 @@ succeed, it first waits for up to a minute").
 **Cause.** Supervisor::reconcile_done (src/control/coordinator/supervisor.cpp) measures the minute from holed_at_, and not from the start of
 the hindrance. Results::drive (src/client/results.cpp) settles as soon as it sees is_beyond_repair once.
 
-**Fix.** None yet. The plan is to count the minute from the start of the hindrance.
+**Fix.** The minute counts from the start of the hindrance. A break of under 30 s does not begin it anew, since a failing repair is tried again every 15 s.
+
+**Cost.** `export --partial` may wait up to a minute longer for a repair that will fail.

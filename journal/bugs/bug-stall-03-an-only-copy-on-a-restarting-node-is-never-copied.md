@@ -1,8 +1,8 @@
 # stall-03: an only copy on a restarting node is never copied
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/restless_test.cpp`, `Restless.AnOnlyCopyOnARestartingNodeIsMadeAgain`
 - Found by: an independent test (stall)
 
 **How it showed.** A done job's only copy is neither copied nor traced again for as long as the node that has it keeps restarting.
@@ -18,4 +18,6 @@ Copies::mend waits `repair_grace` from `since`. While it is dead the chunk is mi
 Supervisor::reconcile_done waits from `holed_at_`, which each return resets. Detector::admit forgets a node's absences at
 each start, so there is no probation either.
 
-**Fix.** None yet. The plan is to keep one deadline for each goal, which restarts and pauses do not extend.
+**Fix.** While any node is [restless](../restless-nodes.md), repairs have no grace, so there is no timer to reset. The first try at a copy uses steady nodes, if there are any.
+
+**Cost.** For two minutes after such a node last stirred, a brief pause of any other node is repaired too.

@@ -1,8 +1,8 @@
 # stall-05: after a suspension, lost particles wait for minutes
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-05-after-a-suspension-lost-particles-wait-minutes.py`, expected to fail
+- State: fixed
+- Test: `tests/unit/exchange/exchange_test.cpp`, `Exchange.AnEchoAcrossASuspensionDoesNotMakeLettersSeemSlow`
 - Found by: an independent test (stall)
 
 **How it showed.** After the machines were suspended, a job that lost a node stands still for minutes, `running`, while no node has particles.
@@ -17,4 +17,6 @@ Promises: P19, P121 (a clock may jump), P12, P15, P125 (a lost particle is relea
 becomes hours. It fades only in Exchange::patrol, which stops once no letters flow. Through relay_time() it is the quiet that
 Home::chase awaits before it calls a particle lost. What is left is stillness_borne(), 120 s for each leg that lost any.
 
-**Fix.** None yet. The plan is to clamp each sample of the time to answer, and let the estimate fade.
+**Fix.** An echo counts for at most 10 s, and the estimate fades whether or not letters flow.
+
+**Cost.** Above 128 nodes, if echoes really take over 10 s, a particle that is only late may be released twice.

@@ -1,8 +1,8 @@
 # stall-10: a repair never ends beside a restarting node
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py`, expected to fail
+- State: fixed
+- Test: `tests/sim/stories/restless_test.cpp`, `Restless.ARepairEndsThoughOneNodeOfThreeComesAndGoes`
 - Found by: an independent test (stall)
 
 **How it showed.** A done job that has lost its copies stays `repairing` and unreadable for as long as one node of three comes and goes.
@@ -16,4 +16,6 @@ Promises: P15 (the others do not wait), P32, P238, P198.
 Homes::reconcile then moves the first shards to that node, past the `shunned` of core-22. It reckons that a move wastes one leg,
 but a repair stores nothing before its shard's end (store::Remakes). A running job with legs longer than the period stalls likewise.
 
-**Fix.** None yet. The plan is to count only steady nodes as growth.
+**Fix.** A node that is [restless](../restless-nodes.md), or was lost twice since the job got its homes, is no growth. It gets no shard that has had another home, if others have room. The second kind is trusted again after twice the time between its losses.
+
+**Cost.** A node's first return still moves shards to it, and may waste their work once.

@@ -9,6 +9,7 @@ using platform::Registry;
 
 constexpr Duration left_out_after = 30s;           // longer than a large cluster takes to form
 constexpr std::uint32_t vigils_of_the_living = 4;  // the last writes of a dead process may arrive late
+constexpr std::uint32_t comebacks_max = 2;
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
                    std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
@@ -132,6 +133,10 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
       is_namesake = !place_ && entry.value == wire::encode(self_.incarnation);
     }
   }
+  const auto count = std::ranges::find(entries, keys::comebacks, &Registry::Entry::key);
+  comebacks_ = lead.address == self_.address ? 1 : 0;
+  if (comebacks_ > 0 && count != entries.end() && count->revision == lead_revision)
+    comebacks_ += wire::decode<std::uint32_t>(count->value).value_or(0);
   const Duration now = watch_.now();
   nodes_seen_ = std::max(nodes_seen_, vigil.nodes);
   if (lead_seen_ != lead_revision || vigil.is_minority() || vigil.reached < 2) vigils_seen_ = 0;
@@ -168,9 +173,10 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
 const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bool has_our_disk) {
   const Duration now = watch_.now();
   if (lead.address.empty()) return "there is none";
-  // One that keeps dying as it checks its disk would lead for ever, and never get as far as giving an order.
+  // One that keeps dying would lead for ever, and never get as far as giving an order.
   // With another disk, or if it has come after this process, it may be a living machine of the same name.
-  if (lead.address == self_.address && has_our_disk && led_at_ == 0s && has_checked_disk_)
+  if (lead.address == self_.address && has_our_disk && led_at_ == 0s && has_checked_disk_ &&
+      comebacks_ <= comebacks_max)
     return "it was an earlier process at this address";
   if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
@@ -194,6 +200,7 @@ void Election::take_lead(Registry::Revision lead, Registry::Revision vigil, cons
   Registry::Transaction claim{
       .expect = {{keys::lead, lead}},
       .put = {{keys::lead, wire::encode(own)}, {keys::lead_disk, wire::encode(self_.disk)}}};
+  if (comebacks_ > 0) claim.put.push_back({keys::comebacks, wire::encode(comebacks_)});
   if (vigil != 0) claim.expect.emplace_back(keys::vigil, vigil);
   waiting_ = true;
   platform_.registry.commit(

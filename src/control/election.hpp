@@ -78,8 +78,9 @@ class Election {
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
   std::uint32_t vigils_seen_ = 0;  // of that lead, in a row, as it reached most nodes
   Duration lead_since_{}, vigil_since_{};
-  Duration led_at_{};   // when it last took the lead
-  unsigned tries_ = 0;  // turns that it took from a working side, since it was last in a majority
+  Duration led_at_{};            // when it last took the lead
+  unsigned tries_ = 0;           // turns that it took from a working side, since it was last in a majority
+  std::uint32_t comebacks_ = 0;  // as in keys::comebacks, if it took the lead now
 };
 
 }  // namespace tidewright::control

@@ -74,7 +74,9 @@ inline const std::string leadership = "lead/";
 inline const std::string lead = "lead/holder";
 inline const std::string lead_disk = "lead/disk";  // written with the lead
 inline const std::string vigil = "lead/vigil";
-inline const std::string namesake = "lead/namesake";    // an incarnation that took a living node's address
+inline const std::string namesake = "lead/namesake";  // an incarnation that took a living node's address
+// Written with the lead, if a node takes that from its own earlier process: how many times running it has.
+inline const std::string comebacks = "lead/comebacks";
 inline const std::string roster = "roster";             // addresses, by NodeId
 inline const std::string services = "roster/services";  // by address, of nodes that are not serving
 inline const std::string joins = "join/";               // a Member for each process that waits to be let in

@@ -18,6 +18,9 @@ constexpr std::size_t crowded_bytes = 4 * MiB, crowded_bytes_per_thread = 8 * Mi
 constexpr std::size_t dropped_when_crowded = 4;
 
 constexpr Duration patrol_period = 100ms;
+// An echo that took longer met a pause, or a leap of the clock.
+constexpr Duration answer_time_max = 10s;
+constexpr int answer_memory = 16;  // in patrols
 
 // In batch delays.
 constexpr int leisure = 12;       // results, and most echoes, wait this long
@@ -173,7 +176,7 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   now_ = platform_.clock.now();
 
   const Duration waited = stalled(link) || !link.ever_answered() ? 0ms : link.unanswered_for(now_);
-  answer_time_ += (std::max(answer_time_, waited) - answer_time_) / 8;
+  answer_time_ += (std::clamp(waited, answer_time_, answer_time_max) - answer_time_) / 8;
   link.hear(header, lanes_with_room(), now_);
   note_marks(header);
 
@@ -230,8 +233,9 @@ void Exchange::on_alarm() {
 void Exchange::patrol() {
   // It walks every link, and with long batch delays little has changed after one period.
   const auto periods = std::clamp<std::int64_t>(news_gap * batch_delay_ / patrol_period, 1, 4);
+  answer_time_ = answer_time(now_);
+  answer_time_ -= answer_time_ / answer_memory * periods;
   next_patrol_ = now_ + periods * patrol_period;
-  answer_time_ -= answer_time_ / 16 * periods;
   routes_.review(periods, thrifty_);
   double backlogs_us = usual_backlog_us_, nodes = 1;
   for (const NodeId node : linked_) {
@@ -305,8 +309,15 @@ Instant Exchange::delivered_until() const {
   return oldest;
 }
 
+// Patrols stop when no letters flow, and it must fade all the same.
+Duration Exchange::answer_time(Instant now) const {
+  const Duration unpatrolled = std::max<Duration>(now - next_patrol_ - answer_time_, 0s);
+  return answer_time_ / (1 + unpatrolled / (answer_memory * patrol_period));
+}
+
 Duration Exchange::relay_time() const {
-  return 50ms + (routes_.uses_gateways() ? 2 * leisure * batch_delay_ + 2 * answer_time_ : 0ms);
+  return 50ms + (routes_.uses_gateways() ? 2 * leisure * batch_delay_ + 2 * answer_time(platform_.clock.now())
+                                         : 0ms);
 }
 
 void Exchange::note_marks(const FrameHeader& header) {

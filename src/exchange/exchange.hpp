@@ -84,6 +84,7 @@ class Exchange final : private platform::Network::Receiver {
   void wake_by(platform::Instant due);
   void on_alarm();
   void patrol();
+  platform::Duration answer_time(platform::Instant now) const;
   void note_marks(const FrameHeader& header);
 
   platform::Platform platform_;

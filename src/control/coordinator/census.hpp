@@ -1,6 +1,7 @@
 // The coordinator's picture of the cluster, as jobs need it. All times are by its Watch.
 #pragma once
 
+#include "control/coordinator/steadiness.hpp"
 #include "control/etcd_room.hpp"
 #include "control/pace.hpp"
 #include "control/status.hpp"
@@ -18,6 +19,7 @@ struct NodeFacts {
   std::uint64_t deletions_noted = 0;  // as in its report
   Duration joined_at{};               // its process did; 0 if before this coordinator's time
   EtcdRoom etcd_room;
+  Steadiness steadiness;
   bool cannot_step = false;  // one job, in the census that Unfit makes for it
 };
 
@@ -29,6 +31,16 @@ struct Census {
   Pace pace;
 
   store::Spread spread() const { return ring.spread(); }
+  bool is_restless(NodeId node) const { return nodes[node].steadiness.is_restless(now); }
+  // For what no home is tending. Neither a node that keeps coming and going nor a new coordinator begins it
+  // anew.
+  Duration grace() const {
+    for (NodeId node = 0; node < nodes.size(); ++node) {
+      const Steadiness& record = nodes[node].steadiness;
+      if (record.is_restless(now) || (record.was_absent_before(now) && !view.alive(node))) return 0s;
+    }
+    return repair_grace;
+  }
 };
 
 }  // namespace tidewright::control

@@ -34,12 +34,24 @@ bool awaits_check(const Catalog::Stretch& stretch, const Census& census, std::ui
   return store::count_copies(census.view, holders, census.spread()) >= copies;
 }
 
+// A node that keeps coming and going begins the turns anew each time, so the first must do without it.
+NodeId choose_source(const std::vector<NodeId>& holders, std::size_t first, std::size_t turn,
+                     const Census& census) {
+  for (std::size_t next = first; turn == 0 && next < first + holders.size(); ++next)
+    if (!census.is_restless(holders[next % holders.size()])) return holders[next % holders.size()];
+  return holders[(first + turn) % holders.size()];
+}
+
 // `next` gives the best node that it may use, or no_node. The choices go round the first few that it gives.
 NodeId choose_target(std::size_t choice, const Census& census, const auto& next) {
   std::vector<NodeId> targets;
   const auto usable = [&](NodeId node) {
     return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
   };
+  if (choice == 0) {
+    const NodeId steady = next([&](NodeId node) { return usable(node) && !census.is_restless(node); }, true);
+    if (steady != no_node) return steady;
+  }
   while (targets.size() <= choice % targets_max) {
     const NodeId node = next(usable, targets.empty());
     if (node == no_node) break;
@@ -52,8 +64,8 @@ NodeId choose_target(std::size_t choice, const Census& census, const auto& next)
 
 void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
                   OrdersByNode& orders) {
-  const Duration grace =
-      repair_grace + census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
+  const Duration lag = census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
+  const Duration untended_grace = hurry ? census.pace.patience() : census.grace() + lag;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_single;
     if (leg == legs_ && shards_[index].leg == legs_) continue;
@@ -63,8 +75,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       moved_at_ = census.now;
     }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
-    const bool at_once = hurry && !homes.is_tended(index, census);
-    if (census.now - shard.since < (at_once ? census.pace.patience() : grace)) continue;
+    if (census.now - shard.since < (homes.is_tended(index, census) ? repair_grace + lag : untended_grace))
+      continue;
 
     shard.ordered_at = census.now;
     const Duration first_ordered_at =
@@ -76,7 +88,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       if (stretch.copies != 1 || awaits_check(stretch, census, 2)) continue;
       shard.first_ordered_at = first_ordered_at;
       // Every holder tries a target before the next is taken, so that in time every pair has had a turn.
-      const NodeId source = stretch.holders[turn % stretch.holders.size()];
+      const NodeId source = choose_source(stretch.holders, 0, turn, census);
       if (orders[source].copy.size() >= orders_max) continue;
       const NodeId target =
           choose_target(turn / stretch.holders.size(), census, [&](const auto& usable, bool is_first) {
@@ -96,6 +108,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
 void Copies::top_up(const Catalog& catalog, const Census& census, OrdersByNode& orders) {
   if (!catalog.has_thin_legs() && !topped_up_at_) return;
   const membership::View& view = census.view;
+  const Duration grace = census.grace() + census.pace.slack;
   for (std::uint32_t index = 0; index < thin_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_thin;
     if (leg == legs_ && thin_[index].leg == legs_) continue;
@@ -106,14 +119,13 @@ void Copies::top_up(const Catalog& catalog, const Census& census, OrdersByNode& 
     }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
     shard.ordered_at = census.now;
-    const bool may_be_a_pause =
-        catalog.is_done() && census.now - shard.since < repair_grace + census.pace.slack;
+    const bool may_be_a_pause = catalog.is_done() && census.now - shard.since < grace;
     for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.spread())) {
       if (!catalog.is_thin(stretch) || (may_be_a_pause && stretch.lasting == stretch.copies)) continue;
       if (awaits_check(stretch, census, catalog.wanted())) continue;
       if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
       const std::size_t turn = turn_since(*shard.first_ordered_at, census);
-      const NodeId source = stretch.holders[(store::turn_of(index) + turn) % stretch.holders.size()];
+      const NodeId source = choose_source(stretch.holders, store::turn_of(index), turn, census);
       if (orders[source].copy.size() >= top_up_orders_max) continue;
       // Whoever sends it, the target is the same, so an order that only waits in a queue is not doubled.
       const NodeId anchor = stretch.keepers.empty()

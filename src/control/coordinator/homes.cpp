@@ -44,12 +44,18 @@ class Homes::Chooser {
 
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
   NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
-    auto pick = first_to_take(shard, avoid);
+    auto pick = std::ranges::find_if(queue_, [&](const Queue::value_type& place) {
+      const NodeId node = std::get<NodeId>(place);
+      return node != avoid && !homes_.failing_.contains(node) && !is_stocked(node, shard) &&
+             !is_full(node, shard);
+    });
+    if (pick == queue_.end() || avoid == no_node) pick = first_to_take(shard, avoid);
     if (pick == queue_.end()) pick = first_to_take(shard, no_node);
     const std::size_t share = divide_up(homes_.outline_.shards_at_once(), queue_.size());
     for (const NodeId holder : holders) {
       const auto entry = queue_.find(place_of(holder));
       if (holder == avoid || entry == queue_.end() || is_stocked(holder, shard)) continue;
+      if (avoid != no_node && homes_.failing_.contains(holder)) continue;
       if (shards_[holder] < share || std::get<double>(*entry) <= std::get<double>(*pick)) pick = entry;
     }
     const NodeId node = std::get<NodeId>(*pick);
@@ -241,8 +247,17 @@ void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, con
   for (const NodeId home : living) orders[home].abandon.emplace_back(id_, index);
 }
 
+void Homes::note_failing_nodes(const Census& census) {
+  if (!dealt_among_) began_at_ = census.now;
+  failing_.clear();
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.present(node) && census.nodes[node].steadiness.keeps_failing(began_at_, census.now))
+      failing_.insert(node);
+}
+
 // Moving a shard wastes the leg in hand, so it is done only when the cluster has grown by half, and settled.
 bool Homes::cluster_has_grown(std::size_t present, Duration now) {
+  present -= failing_.size();
   if (std::exchange(present_, present) != present) present_since_ = now;
   if (!dealt_among_ || 2 * present < 3 * *dealt_among_ || now - present_since_ < 2s) return false;
   dealt_among_ = present;
@@ -346,6 +361,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
                              OrdersByNode& orders) {
   const std::size_t present =
       std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
+  note_failing_nodes(census);
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
   const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);

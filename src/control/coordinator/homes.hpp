@@ -63,6 +63,7 @@ class Homes {
   };
   class Chooser;
 
+  void note_failing_nodes(const Census& census);
   bool cluster_has_grown(std::size_t present, Duration now);
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
   void release(std::uint32_t index, const Census& census, OrdersByNode& orders) const;
@@ -88,6 +89,9 @@ class Homes {
   std::size_t present_ = 0;
   Duration present_since_{}, leg_time_{};
   std::set<NodeId> stocked_;
+  // Present, but not for long. They are no growth, and get no shard that has lost a home, if others can.
+  std::set<NodeId> failing_;
+  Duration began_at_{};
   bool has_holes_ = false, lacks_room_ = false;
 };
 

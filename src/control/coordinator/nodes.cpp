@@ -45,6 +45,8 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
     if (node == self_) member.standing = Standing::present;
     detector_.admit(node, member.standing, watch.now());
     post(node, std::move(member));
+    if (known && !inherited.alive(node) && inherited.members[node].is_expected())
+      facts_[node].steadiness.inherit_absence(watch.now());
   }
   recount();
 }
@@ -52,6 +54,9 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
 void Nodes::post(NodeId node, membership::Member member) {
   if (member.service == Service::draining) member.standing = std::min(member.standing, Standing::slow);
   member.is_unseated &= member.standing == Standing::absent;
+  if (view().alive(node) &&
+      (member.standing == Standing::absent || member.incarnation != view().members[node].incarnation))
+    facts_[node].steadiness.note_loss(watch_.now());
   editor_.post(node, std::move(member));
   lines_.resize(view().members.size());
   facts_.resize(view().members.size());
@@ -131,15 +136,20 @@ void Nodes::extend(const std::vector<std::string>& addresses) {
 void Nodes::join(NodeId node, membership::Member member) {
   if (view().members[node].incarnation == member.incarnation) return;
   platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
-  member.standing = Standing::present;
+  const Duration now = watch_.now();
+  // One that keeps dying before its first report would otherwise be present for ever, and hold up every
+  // survey.
+  const bool is_restless = facts_[node].steadiness.is_restless(now);
+  const Standing standing = member.standing = is_restless ? Standing::absent : Standing::present;
   member.service = view().members[node].service;
+  if (is_restless && !view().alive(node)) facts_[node].steadiness.note_return(now);
   post(node, std::move(member));
-  last_join_at_ = watch_.now();
+  if (!is_restless) last_join_at_ = now;
   // One that keeps dying before it has checked its disk must not hold up repairs for ever.
   const bool is_checking = !facts_[node].status.ready && facts_[node].joined_at > 0s;
-  lines_[node] = {.checking_since = is_checking ? lines_[node].checking_since : last_join_at_};
-  facts_[node] = {.joined_at = last_join_at_};
-  detector_.admit(node, Standing::present, last_join_at_ + first_report_within);
+  lines_[node] = {.checking_since = is_checking ? lines_[node].checking_since : now};
+  facts_[node] = {.joined_at = now, .steadiness = facts_[node].steadiness};
+  detector_.admit(node, standing, now + first_report_within);
   listener_.on_new_incarnation(node);
   recount();
 }
@@ -330,7 +340,8 @@ bool Nodes::all_ready() const {
 bool Nodes::any_checking() const {
   const Duration now = watch_.now();
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].checking_since < checking_max)
+    if (view().alive(node) && !facts_[node].status.ready &&
+        now - lines_[node].checking_since < checking_max && !facts_[node].steadiness.is_restless(now))
       return true;
   }
   return false;

@@ -59,7 +59,7 @@ class Nodes {
 
   // Whether every living node has told all that it holds.
   bool all_ready() const;
-  // Whether one that joined lately has not.
+  // Whether one that joined lately has not. These two leave out those that keep coming and going.
   bool any_checking() const;
   Duration last_join_at() const { return last_join_at_; }
   // Why no job can be finished with these nodes, or nothing.

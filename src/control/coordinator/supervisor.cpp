@@ -20,6 +20,7 @@ constexpr const char* hard_to_record =
     "logs, or add a node";
 constexpr Duration spares_after = 3s;           // of its end, when it is most likely to be read or deleted
 constexpr Duration beyond_repair_after = 1min;  // what hinders a repair, or hides the copies, may pass
+constexpr Duration unhindered_after = 30s;      // a repair that is only tried again does not begin that anew
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
@@ -309,7 +310,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
 void Supervisor::reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
                                 OrdersByNode& orders) {
   const auto [missing, short_of_two, short_of_three] = catalog_.shortfall();
-  if (missing == 0 || !leave.informed) holed_at_.reset();
+  if (missing == 0 || !leave.informed) holed_at_ = hindered_since_ = std::nullopt;
   if (leave.informed && !leave.checking && (is_as_confirmed() || catalog_.is_confirmed()))
     copies_.compare_leftovers(catalog_, census, orders);
   const bool lacks_third = catalog_.wanted() > 2 && short_of_three > 0;
@@ -345,14 +346,18 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
     return;
   }
   reason_ = reason_to_pause(census, leave);
-  is_beyond_repair_ = !reason_.empty() && holed_at_ && census.now - *holed_at_ > beyond_repair_after;
+  if (!reason_.empty() && missing > 0) {
+    if (census.now - std::exchange(hindered_at_, census.now) > unhindered_after || !hindered_since_)
+      hindered_since_ = census.now;
+    is_beyond_repair_ = census.now - *hindered_since_ > beyond_repair_after;
+  }
   if (reason_.empty() && missing == 0 && is_any_checking(census)) reason_ = checking_disks;
   if (reason_.empty()) {
     reason_ =
         missing > 0 ? being_traced_again : "some results have only one living copy, and are being copied";
   }
   if (missing > 0 && !holed_at_) holed_at_ = census.now;
-  if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
+  if (holed_at_ && census.now - *holed_at_ >= census.grace()) recomputing_ = true;
   if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
   recomputing_ |= retrace_stuck_shards(census, leave);

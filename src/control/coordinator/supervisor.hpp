@@ -159,7 +159,9 @@ class Supervisor {
   std::optional<Duration> covered_at_;  // since when everything has had its copies, on nodes that stay
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
   bool traced_ = false, recomputing_ = false, differs_ = false, mending_ = false;
-  bool is_counted_ = false;  // every living node has told what it holds
+  bool is_counted_ = false;                 // every living node has told what it holds
+  std::optional<Duration> hindered_since_;  // its repair, but for short breaks
+  Duration hindered_at_{};
   bool is_beyond_repair_ = false;
   std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped
   std::string loss_;

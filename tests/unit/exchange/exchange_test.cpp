@@ -97,6 +97,24 @@ TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
   EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
 }
 
+TEST(Exchange, AnEchoAcrossASuspensionDoesNotMakeLettersSeemSlow) {
+  Cluster cluster(140);
+  const Exchange& exchange = cluster.stations[0]->exchange;
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(2s);
+  const std::uint64_t frames = cluster.processes[1]->network.frames_sent();
+  cluster.send(0, 1, 10);
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.stations[1]->bytes_from[0] == 20; }, 2s));
+  cluster.send(1, 0, 10);
+  ASSERT_TRUE(
+      cluster.world.run_until([&] { return cluster.processes[1]->network.frames_sent() > frames; }, 2s));
+  cluster.processes[0]->clock.leap(8h);
+  cluster.world.run_for(1s);
+  EXPECT_LT(exchange.relay_time(), 5s);
+  cluster.world.run_for(20s);
+  EXPECT_LT(exchange.relay_time(), 1s);
+}
+
 // Every size of last group.
 TEST(Routes, EveryLetterArrivesWithinTwoStops) {
   for (NodeId nodes = 250; nodes <= 420; nodes += 3) {
