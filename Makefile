@@ -22,6 +22,8 @@ FIRST_SEED_WITH_GRIDS = 1000000000000
 FIRST_SEED_ON_MESHES = 2000000000000
 FIRST_SEED_OF_LONG_HAULS = 3000000000000
 FIRST_SEED_IN_ZONES = 4000000000000
+FIRST_SEED_WITH_A_WARDEN = 5000000000000
+FIRST_SEED_HALF_ALIVE = 6000000000000
 THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
@@ -65,6 +67,8 @@ test-sim: built
 	build/bin/tidewright-sim --from $(FIRST_SEED_ON_MESHES) --seeds $(shell expr $(SEEDS) / 10) -j $(JOBS)
 	build/bin/tidewright-sim --from $(FIRST_SEED_OF_LONG_HAULS) --seeds $(shell expr $(SEEDS) / 50) -j $(JOBS)
 	build/bin/tidewright-sim --from $(FIRST_SEED_IN_ZONES) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)
+	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_A_WARDEN) --seeds $(shell expr $(SEEDS) / 10) -j $(JOBS)
+	build/bin/tidewright-sim --from $(FIRST_SEED_HALF_ALIVE) --seeds $(shell expr $(SEEDS) / 100) -j $(JOBS)
 
 test-system: built venv
 	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)

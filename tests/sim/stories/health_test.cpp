@@ -1,6 +1,7 @@
 // Whenever a cluster says that it is healthy, etcd may be lost with any `copies - 1` drives, and nothing else
 // is. Nor do all of etcd's own drives take a deed or any seeds.
 #include "sim/stories/operator.hpp"
+#include "sim/trial/warden.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -68,6 +69,34 @@ TEST(Healthy, MeansThatEtcdAndAllButOneCopyMayBeLost) {
       }
     });
   }
+}
+
+// Up to 0.11.0, deeds were not counted.
+TEST(Healthy, TheWardenCatchesAHealthThatCountsOnlyChunks) {
+  operate(with_small_jobs(0), [](Operator& it) {
+    sleep(it.client, 20s);
+    it.stage.world.conditions.disk.sync_latency = 300ms;
+    for (std::size_t node = 1; node < nodes; ++node) {
+      it.stage.cluster.machine(node).kill();
+      it.stage.durability.damage(node, [&](Drive& drive) {
+        for (const auto& [id, status] : it.stage.onlooker.jobs())
+          drive.remove(fmt::format("{:016x}.job", id));
+      });
+      it.stage.cluster.start(node);
+    }
+    Findings by_chunks, by_all;
+    for (int look = 0; look < 1000; ++look, sleep(it.client, 20ms)) {
+      const Result<control::ClusterStatus> status = it.client.cluster_status();
+      if (!status) continue;
+      const control::Health health = control::Health::of(*status);
+      if (health.shortage && health.shortage->missing + health.shortage->under_replicated == 0)
+        judge_health(it.stage, *status, by_chunks);
+      if (health.is_healthy) judge_health(it.stage, *status, by_all);
+    }
+    EXPECT_NE(by_chunks.how.find("healthy, with its deed on"), std::string::npos) << by_chunks.how;
+    EXPECT_SOUND(by_all);
+    EXPECT_GT(by_all.marks["health was judged after damage"], 0U);
+  });
 }
 
 }  // namespace

@@ -44,11 +44,13 @@ void Durability::take_stock() {
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     shelves.emplace_back();
     const std::set<store::ChunkKey> seeds_before = std::exchange(seeds_held_[index], {});
-    each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView chunk) {
+    each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView) {
       shelves.back().insert(header.key);
       if (!store::holds_seeds(header.tally)) return;
-      seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
       seeds_held_[index].insert(header.key);
+    });
+    each_chunk(index, Kept::once_synced, [&](const store::ChunkHeader& header, ByteView chunk) {
+      if (store::holds_seeds(header.tally)) seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
     });
     std::ranges::set_difference(seeds_before, seeds_held_[index],
                                 std::inserter(seeds_removed_, seeds_removed_.end()));
@@ -124,6 +126,23 @@ std::size_t Durability::best_input_copies(JobId id) {
   return fewest;
 }
 
+std::multiset<store::ChunkKey> Durability::copies_as_far_as_known() const {
+  std::multiset<store::ChunkKey> held;
+  for (std::size_t index = 0; index < cluster_.size(); ++index) {
+    std::set<store::ChunkKey> keys = all_on(index);
+    keys.insert(unnoticed_[index].begin(), unnoticed_[index].end());
+    held.merge(keys);
+  }
+  return held;
+}
+
+std::set<store::ChunkKey> Durability::results_of(JobId id) const {
+  std::set<store::ChunkKey> keys;
+  for (std::uint32_t shard = 0; shard < jobs_.at(id).shards; ++shard)
+    for (std::uint32_t leg = 0; leg < jobs_.at(id).legs; ++leg) keys.insert({id, shard, leg});
+  return keys;
+}
+
 std::set<store::ChunkKey> Durability::all_on(std::size_t index) const {
   std::set<store::ChunkKey> keys = chunks_on(index);
   keys.merge(deeds_on(index, Kept::durably));
@@ -155,7 +174,7 @@ bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std
   Drive& drive = cluster_.machine(nodes.front()).drive;
   for (const auto& [key, chunk] : lost) {
     const std::string name = store::log_name(key.job, key.shard, true);
-    TW_CHECK(drive.append(name, chunk) && drive.sync(name));
+    if (drive.append(name, chunk)) std::ignore = drive.sync(name);  // its disk may be faulty for good
   }
   return !lost.empty();
 }

@@ -41,6 +41,9 @@ class Durability {
   std::size_t input_copies(JobId id) const;
   std::size_t best_input_copies(JobId id);
   std::set<store::ChunkKey> inputs_of(JobId id) const;
+  std::set<store::ChunkKey> results_of(JobId id) const;
+  // Once for each drive on which it is durable, or was destroyed under the running process.
+  std::multiset<store::ChunkKey> copies_as_far_as_known() const;
   std::set<store::ChunkKey> all_on(std::size_t index) const;  // chunks, and a key for each deed
   // Seeds are input, which nothing can compute again. So a piece that none of these nodes has any more is put
   // back on the first, as from a back-up. Not one that a node removed by itself.

@@ -1,5 +1,7 @@
 #include "sim/trial/faults.hpp"
 
+#include <fmt/format.h>
+
 namespace tidewright::sim {
 
 const std::vector<Faults::Kind>& Faults::kinds() {
@@ -26,6 +28,15 @@ const std::vector<Faults::Kind>& Faults::kinds() {
       {"torn file", &Faults::tear_files},
       {"empty disk", &Faults::empty_disk},
       {"old disk", &Faults::restore_old_disk},
+  };
+  return kinds;
+}
+
+const std::vector<Faults::Kind>& Faults::recurring_kinds() {
+  static const std::vector<Kind> kinds = {
+      {"endless restarts", &Faults::keep_restarting, true},
+      {"endless pauses", &Faults::keep_pausing, true},
+      {"endless partitions", &Faults::keep_cutting_off, true},
   };
   return kinds;
 }
@@ -165,6 +176,36 @@ void Faults::flap_again(Paths paths, std::shared_ptr<bool> going_on, Duration pe
   const Duration down = dice_.between(period / 2, period), up = dice_.between(period / 2, period);
   world_.after(down, cut(paths));
   world_.after(down + up, [=, this] { flap_again(paths, going_on, period); });
+}
+
+Faults::Undo Faults::keep_restarting(const Victims& victims) {
+  return recur([=, this, with_power = dice_.chance(0.3)]() -> Undo {
+    for (const std::size_t node : victims) end_process(node, with_power);
+    return [=, this] {
+      for (const std::size_t node : victims)
+        if (!cluster_.machine(node).running()) cluster_.start(node);
+    };
+  });
+}
+
+Faults::Undo Faults::keep_pausing(const Victims& victims) {
+  return recur([=, this] { return pause(victims); });
+}
+
+Faults::Undo Faults::keep_cutting_off(const Victims& victims) {
+  return recur([this, paths = paths_between(victims, true, true)] { return cut(paths); });
+}
+
+Faults::Undo Faults::recur(const std::function<Undo()>& harm) {
+  const Duration down = dice_.any_scale(50ms, 5s), up = dice_.any_scale(100ms, dice_.one_of({5s, 70s}));
+  world_.remark(fmt::format("FAULT lasts {} ms, and recurs after {} ms", down / 1ms, up / 1ms));
+  recur_every(down, up, harm);
+  return {};
+}
+
+void Faults::recur_every(Duration down, Duration up, const std::function<Undo()>& harm) {
+  world_.after(down, harm());
+  world_.after(down + up, [=, this] { recur_every(down, up, harm); });
 }
 
 Faults::Undo Faults::reset_connections(const Victims& victims) {

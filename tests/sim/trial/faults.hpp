@@ -17,6 +17,7 @@ class Faults {
     bool may_last = false;
   };
   static const std::vector<Kind>& kinds();
+  static const std::vector<Kind>& recurring_kinds();  // which are dealt only as lasting ones
 
   // `others` are the machines of users.
   Faults(World& world, Cluster& cluster, Durability& durability, std::vector<Machine*> others, Dice dice);
@@ -54,6 +55,13 @@ class Faults {
   Undo tear_files(const Victims& victims);
   Undo empty_disk(const Victims& victims);
   Undo restore_old_disk(const Victims& victims);
+
+  Undo keep_restarting(const Victims& victims);
+  Undo keep_pausing(const Victims& victims);
+  Undo keep_cutting_off(const Victims& victims);
+  // Deals it and undoes it, for ever. The periods lie on either side of each of the cluster's graces.
+  Undo recur(const std::function<Undo()>& harm);
+  void recur_every(Duration down, Duration up, const std::function<Undo()>& harm);
 
   using Paths = std::vector<std::pair<std::size_t, std::size_t>>;
   Paths paths_between(const Victims& victims, bool outward, bool inward);

@@ -107,6 +107,13 @@ void Saboteur::aim_at_cuts() {
   }
 }
 
+void Saboteur::make_one_recur() {
+  if (plan_.empty()) return;
+  Strike& strike = plan_[dice_.chance(0.5) ? 0 : dice_.below(plan_.size())];
+  strike.kind = &Faults::recurring_kinds()[dice_.below(Faults::recurring_kinds().size())];
+  strike.lasting = true;
+}
+
 void Saboteur::watch_progress() {
   const std::uint64_t steps = cluster_.effort().steps;
   if (next_ == plan_.size()) return;

@@ -19,6 +19,7 @@ class Saboteur {
 
   void plan_storm(const Scenario& scenario);
   void aim_at_cuts();     // about half of the strikes that are planned
+  void make_one_recur();  // for ever
   void watch_progress();  // after every event
   void cue(Cue cue);
   // Every strike has been dealt, and undone unless it is to last.

@@ -44,6 +44,7 @@ class Process : private platform::Background {
   Network network;
   Disk disk;
   Registry registry;
+  const std::uint64_t random_seed;
   std::mt19937_64 random;
   spdlog::logger log;
 
