@@ -16,4 +16,10 @@ None gave a wrong record. An independent test (stall) found their causes on 0.11
 | `1000930007334` | The same pause. | Bits flip in both copies, on the only two nodes, and the simulator has no sound one to put back. |
 | `3000930000029` | It waited in vain for copies to be made. | Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit it passes, at 779 s. |
 
-**Fix.** Only that of stall-04 so far. The plan is to mend stall-05, and the simulator's judge for the last four.
+**Fix.** The first five pass, and the last is open.
+
+- The first two were the product's faults, stall-05 and stall-04.
+- In the next two, seeds lie only beyond a partition that never heals, and no program could fetch them. The trial now carries them to the side that leads. Seed 950080016 runs differently by now, and no longer needs that.
+  The smaller side, which has the seeds, could finish the job if it were left to lead. It is not: the job pauses, and says why.
+- For the fifth, the trial now remembers seeds from when they are written, and not only from their sync.
+- `3000930000029` is the product's, and now fails sooner. With syncs of 0.16 s on three nodes, its 135 errands become 489 jobs, since a `submit` that fails may leave its job, and is tried again. They end at about one a second, so 32 are left at the limit. The limit stays.

@@ -11,3 +11,9 @@ from harness import BINARY
 def test_the_cluster_recovers(seed):
     line = [Path(BINARY).with_name("tidewright-sim"), "--seed", seed]
     subprocess.run(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
+
+
+# Not strict, since a seed's run changes with every change to a protocol.
+@pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="sim-04")
+def test_verify_passes_beside_a_restarting_node():
+    test_the_cluster_recovers("6000000000711")

@@ -182,10 +182,11 @@ std::vector<NodeId> SeedFiles::targets(const File& file, const Piece& piece, std
   const std::size_t wanted =
       std::min(nodes, std::clamp(pieces_each_node * nodes / file.pieces.size(), copies_min, copies_max));
   std::vector<NodeId> planned = counted(piece, view);
-  // What a node has yet to check is not made again, unless a client waits for it.
+  // What a node has yet to check is not made again, unless a client waits for it, or it keeps restarting.
   for (const Copy& copy : piece)
     if (!file.awaited_since && !copy.synced && view.stays(copy.node) &&
-        !census.nodes[copy.node].status.disk.checked)
+        !census.nodes[copy.node].status.disk.checked &&
+        !census.nodes[copy.node].steadiness.keeps_failing(0s, census.now))
       planned.push_back(copy.node);
   const auto held = std::ssize(planned);
   const auto can_take = [&](NodeId node) { return census.nodes[node].status.disk.fault.empty(); };
