@@ -9,6 +9,6 @@
 
 **Cause.** Only nodes that ran etcd already spared room for it.
 
-**Fix.** Every node of a cluster that can be moved spares 160 MiB, if its disk has at least 320 MiB. On a smaller one a member and its spared room would leave nothing for results. No more can be done for the rest: etcd claims two logs of 64 MB, results may not be thrown away, and `move` without `--data` sees no disk. Smaller disks, and those that something else has filled, as in the test that found this, are as before: `status` tells of the member.
+**Fix.** Every node of a cluster that can be moved spares 160 MiB, if its disk has at least 320 MiB. On a smaller one a member and its spared room would leave nothing for results. No more can be done for the rest: etcd claims two logs of 64 MB, results may not be thrown away, and `move` without `--data` sees no disk. Smaller disks, and those that something else has filled, as in the test that found this, are as before: `status` tells of the member. In one run each, a member rejoined on a disk that had 140 MiB free, and the new etcd did not form with 128 MiB, which is what 0.11.0 leaves.
 
 **Cost.** 160 MiB less for results on each such disk.
