@@ -14,4 +14,7 @@ An independent tester then read a deleted job in two ways: a node with an empty 
 The second could be mended. The first cannot: without etcd, nothing tells a disk from an old copy of it, and a node must catch up before it answers.
 That promise outweighs this one, so the read is refused until etcd is back. Nothing is lost. `test_but_an_old_disk_does_not_bring_a_deleted_one_back` guards the refusal.
 
+No rule can do better, even if every disk is sound. Take two histories. In one, nodes A and B finish a job and stop. In the other they do the same, and then C and D join and the job is deleted.
+A and B start without etcd, with the same bytes on their disks in both. If they serve the job in the first, they serve a deleted job in the second.
+
 **Cost.** None.

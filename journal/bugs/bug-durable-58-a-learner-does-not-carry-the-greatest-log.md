@@ -15,4 +15,7 @@ only from a holder that they reach directly.
 it. Its node would have to pass on the seats and the files between two others, and a member would have to copy without having run. That
 is a new path through the code that sets data aside, against a pause that ends when a link is mended.
 
+That path was tried. The learner's node told the seats in its sighting, and passed the files on. On a crowded machine the third member had the log after 20 s, and the fourth after 45 s,
+since it first started blank and waited for an election that could not come. The test's 45 s were then over, with no quorum yet, so the change was not kept. The fourth should copy at once.
+
 **Cost.** After a stop of all, such a cluster waits until the holder has a link to a voter.

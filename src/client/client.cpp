@@ -21,6 +21,8 @@ using control::JobStatus;
 namespace ask = control::ask;
 
 constexpr auto recount_time_max = std::chrono::seconds(5);
+constexpr auto unconfirmed_time_max =
+    std::chrono::seconds(10);  // of rereading that may have to be done again
 
 std::vector<std::string> addresses_in(const membership::View& view) {
   std::vector<std::string> addresses;
@@ -327,33 +329,46 @@ Result<> Client::report(const job::Crash& crash) {
 
 Result<> Client::set_service(std::vector<std::string> addresses, membership::Service service) {
   reread_.clear();
-  return acceptance_in(only_confirmed(enquirer_->ask(ask::SetService{std::move(addresses), service})));
+  for (ask::SetService change{std::move(addresses), service, 0};;) {
+    auto outcome = only_confirmed(enquirer_->ask(change));
+    const auto* outdated = outcome ? std::get_if<control::Outdated>(&outcome->answer) : nullptr;
+    if (outdated == nullptr) return acceptance_in(std::move(outcome));
+    change.before = outdated->before;
+  }
 }
 
 Result<control::Departure> Client::departure(const std::vector<std::string>& addresses,
                                              const std::function<bool()>& go_on) {
   if (std::exchange(leaving_, addresses) != addresses) reread_.clear();
-  // The last word is the coordinator's, once it has heard of whatever the rereading found.
-  for (;;) {
+  // The last word is the coordinator's, once it has heard of whatever the rereading found. What was reread
+  // counts only if the nodes have been in its sight all along, or it may have left out what they hold.
+  std::set<JobId> passed;
+  std::string hindrance;
+  for (std::uint64_t basis = 0;;) {
     auto departure = answer_in<control::Departure>(only_confirmed(enquirer_->ask(ask::Drained{addresses})));
-    if (!departure || !departure->hindrance.empty()) return departure;
+    TW_TRY(departure);
+    if (std::exchange(basis, departure->basis) == departure->basis) reread_.merge(passed);
+    passed.clear();
+    if (departure->hindrance.empty()) departure->hindrance = hindrance;
+    if (!departure->hindrance.empty()) return departure;
     std::erase_if(departure->estates,
                   [this](const control::Estate& each) { return reread_.contains(each.job); });
     if (departure->estates.empty()) {
       reread_.clear();
       return departure;
     }
+    const platform::Instant began = connection_->clock().now();
     for (const control::Estate& estate : departure->estates) {
+      if (!passed.empty() && connection_->clock().now() - began > unconfirmed_time_max) break;
       const Result<bool> can = go_on() ? can_do_without(*this, estate, addresses, go_on) : false;
       if (!can && can.error().kind != Error::Kind::bad_input) return tl::unexpected(can.error());
       if (can.value_or(true))  // it may have been deleted
-        reread_.insert(estate.job);
-      else if (departure->hindrance.empty())
-        departure->hindrance =
+        passed.insert(estate.job);
+      else if (hindrance.empty())
+        hindrance =
             fmt::format("the other copies of job {} are being reread, and made again where they are damaged",
                         control::job_id_text(estate.job));
     }
-    if (!departure->hindrance.empty()) return departure;
   }
 }
 

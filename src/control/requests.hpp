@@ -116,10 +116,12 @@ struct Crashed {
 struct SetService {
   std::vector<std::string> addresses;
   membership::Service service = membership::Service::serving;
+  // It is obeyed only while those nodes' serials are lower, so a copy that comes late undoes no later change.
+  std::uint64_t before = ~std::uint64_t{0};
 
   // With no addresses, it forgets the nodes that a move expected, and that have never come.
   bool is_of_awaited() const { return addresses.empty() && service == membership::Service::forgotten; }
-  void serialize(auto& archive) { archive(addresses, service); }
+  void serialize(auto& archive) { archive(addresses, service, before); }
 };
 // Of nodes that are draining. Answer: Departure.
 struct Drained {
@@ -156,8 +158,17 @@ struct Estate {
 struct Departure {
   std::string hindrance;  // empty if the nodes are safe to stop, as long as what the others claim is true
   std::vector<Estate> estates;  // of the jobs of which the nodes hold anything, once there is no hindrance
+  // It changes whenever the coordinator may have lost sight of what the nodes hold, however briefly.
+  std::uint64_t basis = 0;
 
-  void serialize(auto& archive) { archive(hindrance, estates); }
+  void serialize(auto& archive) { archive(hindrance, estates, basis); }
+};
+
+// A change of service was not made, and may be asked for again with this `before`.
+struct Outdated {
+  std::uint64_t before = 0;
+
+  void serialize(auto& archive) { archive(before); }
 };
 
 // In bytes of one copy, for a job that asks for so many.
@@ -175,7 +186,7 @@ struct DiskRoom {
 
 // An Error that is `unavailable` means "ask again". Any other is final.
 using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
-                            job::Job, Locations, Confirmed, Departure, DiskRoom>;
+                            job::Job, Locations, Confirmed, Departure, DiskRoom, Outdated>;
 
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply

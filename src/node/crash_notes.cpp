@@ -74,6 +74,14 @@ void on_fatal_signal(int signal, siginfo_t* cause, void* /*context*/) {
     } else if (writer != ::gettid()) {
       ::sleep(2);  // the other thread ends the process once its note is written
     }
+  } else if (::getpid() == prepared->node) {
+    std::array<char, 128> line{};
+    if (cause->si_code > 0)
+      fmt::format_to(line.data(), "tidewright: SIG{} at {}\n", ::sigabbrev_np(signal), cause->si_addr);
+    else
+      fmt::format_to(line.data(), "tidewright: SIG{} from process {}\n", ::sigabbrev_np(signal),
+                     cause->si_pid);
+    write_text(STDERR_FILENO, line.data());
   }
   ::signal(signal, SIG_DFL);
   ::raise(signal);

@@ -33,7 +33,7 @@ class Shelf {
   bool is_synced(ChunkKey key) const { return inventory_.find(key) != nullptr || doubted_.contains(key); }
   // Whether a file of the job has come or been changed, and is yet to be scanned.
   bool has_unseen_file(JobId job) const;
-  // Whether some file may hold chunks that could not be read, and are sound.
+  // Whether some file may hold chunks that could not be read or found, and are sound.
   bool has_unread_files() const;
   // How many of the job's chunks have been dropped since the last call.
   std::uint32_t take_losses(JobId job);
@@ -121,6 +121,7 @@ class Shelf {
 
   bool checked_ = false, recovering_ = true;
   std::vector<std::string> unscanned_;
+  std::set<std::string> vanished_;  // files, which may come back
   std::map<std::string, Doubt> doubts_;
   std::map<std::string, std::uint64_t> editions_;  // of those files, as last listed
   std::set<ChunkKey> doubted_;                     // of unsynced_: those that counted

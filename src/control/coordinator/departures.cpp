@@ -34,7 +34,7 @@ Result<> Departures::check_who_stays(const std::set<NodeId>& leaving) const {
   return {};
 }
 
-Result<> Departures::begin(const ask::SetService& change) {
+Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change) {
   const auto ids = ids_of(change.addresses);
   TW_TRY(ids);
   if (change.service > Service::forgotten) return bad_input("a node is serving, draining or forgotten");
@@ -46,8 +46,16 @@ Result<> Departures::begin(const ask::SetService& change) {
                                    nodes_.view().members[node].address));
   }
   if (change.is_of_awaited()) roster_.forget_awaited();
-  for (const NodeId node : *ids) roster_.set_service(node, change.service);
-  return {};
+  std::uint64_t serial = 0;
+  bool is_repeated = change.before > 0;
+  for (const NodeId node : *ids) {
+    serial = std::max(serial, roster_.coming_serial(nodes_.view().members[node].address));
+    is_repeated &= roster_.coming_service(node) == change.service;
+  }
+  if (!ids->empty() && serial >= change.before)
+    return is_repeated ? std::nullopt : std::optional(Outdated{serial + 1});
+  for (const NodeId node : *ids) roster_.set_service(node, change.service, serial);
+  return std::nullopt;
 }
 
 bool Departures::is_made(const ask::SetService& change) const {
@@ -109,6 +117,15 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (census.view.stays(node) && !fault.empty()) return text + "; " + of(node, "takes none: " + fault);
   }
   return text;
+}
+
+std::uint64_t Departures::basis(const ask::Drained& question) const {
+  const membership::View& view = nodes_.view();
+  std::uint64_t basis = epoch_of(view.version) * view.members[view.coordinator].incarnation;
+  for (const NodeId node : ids_of(question.addresses).value_or(std::set<NodeId>()))
+    basis +=
+        view.members[node].incarnation + view.members[node].absences + (view.alive(node) ? 0 : 1ULL << 32);
+  return basis;
 }
 
 std::vector<Estate> Departures::estates(const ask::Drained& question) const {

@@ -62,8 +62,9 @@ void Desk::on_request(platform::Peer from, Request request) {
               deeds_.is_returning(deletion->job) || deeds_.is_on_a_living_node(deletion->job))) {
     erase(ticket, *deletion);
   } else if (const auto* service = std::get_if<ask::SetService>(&question)) {
-    const Result<> begun =
+    const Result<std::optional<Outdated>> begun =
         outlook_.forming ? unavailable("the cluster is still starting") : departures_.begin(*service);
+    if (begun && *begun) return reply(ticket, **begun);
     begun ? wait(ticket, std::move(question)) : reply(ticket, begun.error());
   } else if (!try_to_answer(ticket, question)) {
     wait(ticket, std::move(question));
@@ -319,14 +320,15 @@ std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
 // question.
 std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Drained& question) const {
   if (outlook_.gathering || deeds_.is_any_returning())
-    return Departure{"the nodes are still telling what they hold"};
+    return Departure{"the nodes are still telling what they hold", {}, departures_.basis(question)};
   const Result<std::string> hindrance = departures_.hindrance(question);
   if (!hindrance) return hindrance.error();
   if (!outlook_.trouble.empty()) return Departure{outlook_.trouble};
   const Census census = nodes_.census();
   for (NodeId node = 0; hindrance->empty() && node < census.nodes.size(); ++node)
     if (census.view.alive(node) && census.nodes[node].as_of <= ticket.came_in) return std::nullopt;
-  return Departure{*hindrance, hindrance->empty() ? departures_.estates(question) : std::vector<Estate>()};
+  return Departure{*hindrance, hindrance->empty() ? departures_.estates(question) : std::vector<Estate>(),
+                   departures_.basis(question)};
 }
 
 bool Desk::is_erased(JobId id) const {

@@ -58,9 +58,9 @@ std::uint64_t Roster::coming_serial(const std::string& address) const {
 }
 
 // By the calendar too, so that it outranks the notes of nodes that have not come since the registry began.
-void Roster::set_service(NodeId node, membership::Service service) {
+void Roster::set_service(NodeId node, membership::Service service, std::uint64_t above_serial) {
   const auto now_ms = static_cast<std::uint64_t>(std::clamp(clock_.calendar_seconds(), 0.0, 1e12) * 1000);
-  const std::uint64_t serial = std::max(coming_serial(addresses_.at(node)) + 1, now_ms);
+  const std::uint64_t serial = std::max({coming_serial(addresses_.at(node)) + 1, above_serial + 1, now_ms});
   changes_[addresses_.at(node)] = {service, serial};
 }
 

@@ -24,8 +24,9 @@ class Roster {
 
   membership::Service service(NodeId node) const;  // as the registry has it
   // It is written soon, and is meanwhile the coming one.
-  void set_service(NodeId node, membership::Service service);
+  void set_service(NodeId node, membership::Service service, std::uint64_t above_serial = 0);
   membership::Service coming_service(NodeId node) const;
+  std::uint64_t coming_serial(const std::string& address) const;
   bool is_written(NodeId node) const { return !changes_.contains(addresses_.at(node)); }
   std::uint64_t service_serial(NodeId node) const;  // as the registry has it
   // Takes up those of a disk's notes that are later than what the registry has.
@@ -43,7 +44,6 @@ class Roster {
     std::uint64_t serial = 0;
   };
 
-  std::uint64_t coming_serial(const std::string& address) const;
   void load();
   void write_services();
   void poll();

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "platform/real/files.hpp"
@@ -68,11 +69,13 @@ class Writer {
 
   Result<> append(const std::string& name, ByteView bytes) {
     TW_TRY(make_own(name));
+    if (bad_files_.erase(name) > 0 && unshare(folder_ / name)) close(name);
     OpenFile* file = open(name, O_CREAT);
     if (!file) return system_failure("open", folder_ / name);
     file->synced = false;
     file->last_append = ++appends_;
     if (Result<> written = append_all(file->fd.get(), file->size, bytes, folder_ / name); !written) {
+      note_failure(name, *file);
       file->size = ::lseek(file->fd.get(), 0, SEEK_END);
       return written;
     }
@@ -93,6 +96,7 @@ class Writer {
     OpenFile* file = open(name, 0);
     struct stat status {};
     if (!file || ::fdatasync(file->fd.get()) != 0 || ::fstat(file->fd.get(), &status) != 0) {
+      if (file) note_failure(name, *file);
       return system_failure("sync", folder_ / name);
     }
     struct stat named {};
@@ -115,6 +119,7 @@ class Writer {
     files_.erase(name);
     closed_sizes_.erase(name);
     failed_syncs_.erase(name);
+    bad_files_.erase(name);
     if (::unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) {
       return system_failure("remove", folder_ / name);
     }
@@ -142,6 +147,12 @@ class Writer {
     const auto closed = closed_sizes_.extract(name);
     const std::uint64_t size = closed ? closed.mapped() : ::lseek(fd.get(), 0, SEEK_END);
     return &(files_[name] = {.fd = std::move(fd), .size = size});
+  }
+
+  // It may end on a bad sector. A small file is then copied to another place before it is appended to again.
+  void note_failure(const std::string& name, const OpenFile& file) {
+    if (errno != ENOSPC && errno != EDQUOT && file.size <= Disk::unshared_bytes_max / 8)
+      bad_files_.insert(name);
   }
 
   void close_synced_files() {
@@ -178,6 +189,7 @@ class Writer {
   fs::path folder_;
   std::map<std::string, OpenFile> files_;
   std::uint64_t appends_ = 0;
+  std::set<std::string> bad_files_;
   std::map<std::string, Error> failed_syncs_;  // of files as they were closed; their next sync tells
   std::map<std::string, std::uint64_t> closed_sizes_;
 };

@@ -1,6 +1,8 @@
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "support.hpp"
@@ -36,6 +38,22 @@ TEST_F(RealDisk, AppendsReadsListsAndRemoves) {
   EXPECT_EQ(files[0].size, 10u);
   ASSERT_TRUE(await(&Disk::remove, "log"));
   EXPECT_FALSE(await<Bytes>(&Disk::read, "log", 0, 1));
+}
+
+TEST_F(RealDisk, ASmallFileThatRefusedAnAppendTakesTheNextInAnotherPlace) {
+  ASSERT_TRUE(append("deed", "tide") && await(&Disk::sync, "deed"));
+  std::ifstream bad_place(folder / "deed");
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit tight{4, limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &tight);
+  const Result<> refused = append("deed", "wright");
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+  ASSERT_FALSE(refused);
+  ASSERT_TRUE(append("deed", "wright") && await(&Disk::sync, "deed"));
+  EXPECT_EQ(await<Bytes>(&Disk::read, "deed", 0, GiB).value(), bytes("tidewright"));
+  EXPECT_EQ(std::string(std::istreambuf_iterator<char>(bad_place), {}), "tide");
 }
 
 TEST_F(RealDisk, LargeAppendsLieEndToEndWhereverTheyBeginAndEnd) {
