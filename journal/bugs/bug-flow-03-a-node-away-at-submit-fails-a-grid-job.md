@@ -1,8 +1,8 @@
 # flow-03: a node that is away at `submit` fails a job with a large grid
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_large_grids.py`, `test_a_node_that_is_away_at_submit_leaves_a_grid_its_parts`
 - Found by: an independent test (flow)
 
 **How it showed.** A sound job with a large grid fails for good if one node happens to be away in the second of its submission.
@@ -19,4 +19,8 @@ never changes. SumHome::take and Closed::seal (src/ledger/sum_home.cpp) fail the
 number of cells, or a chunk's size, whatever memory there is by then.
 Control (inline): the first submission, with no pause, is done.
 
-**Fix.** None yet. The plan is to derive the parts from the grid's cells, and not from the nodes that are present.
+**Fix.** The parts are now capped by the particle memory of all nodes together, absent and draining ones too. So a node that goes just before `submit` has the effect of one that goes just after, and one small node no longer counts for all.
+
+To drop the cap was rejected. A grid that is truly too large would then exhaust the nodes' memory, where now its job fails and says so.
+
+**Cost.** Until an absent node is forgotten, the others may hold its parts beyond their own `--particle-memory`, as they would had it gone later. A small node may likewise. The cluster's shape has eight more bytes on the wire.

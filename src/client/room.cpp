@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/packed_size.hpp"
 #include "physics/result_size.hpp"
 
 namespace tidewright::client {
@@ -44,29 +45,37 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
   if (seeds + most <= usable) return {};
-  const auto [least, is_whole] = physics::sample_result_bytes(submission, usable - seeds, sampling_time(job));
+  const auto [least, is_whole, share_of_records] =
+      physics::sample_result_bytes(submission, usable - seeds, sampling_time(job));
   const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
-  if (seeds + least <= usable) {
-    if (!is_whole)
+  const double records = least * share_of_records;
+  const double packed = least - records + packed_bytes_min(submission, records, sampling_time(job) / 2);
+  if (seeds + packed <= usable) {
+    if (seeds + least > usable)
+      fmt::print(
+          stderr,
+          "tidewright: warning: the job fits only if its records pack well: it takes at least {} before "
+          "packing, and the nodes' disks have room for {}\n",
+          all_copies(seeds + least), all_copies(usable));
+    else if (!is_whole)
       fmt::print(stderr,
                  "tidewright: warning: unless its particles stop early the job takes {}, and the nodes' "
                  "disks have room for {}\n",
                  all_copies(seeds + most), all_copies(usable));
-    job.result_bytes = static_cast<std::uint64_t>(least);
+    job.result_bytes = static_cast<std::uint64_t>(packed);
     return {};
   }
 
   return failure(fmt::format(
       "the job cannot fit on the nodes' disks: {} copies of its results{} take at least {} ({} if no "
-      "particle "
-      "stops early) before packing, and the disks have room for {}{}. Record less, delete jobs or add nodes; "
-      "or set "
-      "overcommit = true, and it will pause when they are full",
+      "particle stops early) before packing, and the disks have room for {}{}. Packed, they still take {}. "
+      "Record less, delete jobs or add nodes; or set overcommit = true, and it will pause when they are full",
       job.copies, seeds > 0 ? " and seeds" : "", all_copies(seeds + least), all_copies(seeds + most),
       all_copies(usable),
       room->owed_bytes > 0 ? fmt::format(", beside the {} that running jobs still need",
                                          all_copies(static_cast<double>(room->owed_bytes)))
-                           : ""));
+                           : "",
+      all_copies(seeds + packed)));
 }
 
 }  // namespace tidewright::client

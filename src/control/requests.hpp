@@ -225,8 +225,8 @@ inline Error no_such_job(JobId id) {
 inline Error definition_too_large() {
   return {
       Error::Kind::bad_input,
-      "the job's list of files, its releases and its compiled physics come to over 6 MiB: split the job by "
-      "member, or cut out a region"};
+      "the job's list of files, its releases, its grids' layers and its compiled physics come to over 6 MiB: "
+      "split the job by member or by grid, or cut out a region"};
 }
 
 inline Error may_only_read() {

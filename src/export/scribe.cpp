@@ -1,6 +1,7 @@
 #include "export/scribe.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include "base/threads.hpp"
 #include "base/wire.hpp"
@@ -14,6 +15,20 @@ constexpr std::uint64_t row_bytes_max = 32 * MiB;
 constexpr std::size_t tasks_max = 4;
 constexpr std::ptrdiff_t tasks_of_a_folder_max = 2;  // so that trying again there leaves room for others
 constexpr int patiences_until_hung = 12;
+constexpr std::uint64_t spare_descriptors_min = 32;
+
+// A part is read by a client, whose connections would take the node's last descriptors. The node could then
+// serve no other writer, and all would wait for each other until they gave up.
+Result<> check_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const auto used =
+      static_cast<std::uint64_t>(std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
+  if (used + spare_descriptors_min <= limit.rlim_cur) return {};
+  return unavailable(
+      fmt::format("it has {} of {} descriptors open; raise its `ulimit -n`, or export without --parallel",
+                  used, limit.rlim_cur));
+}
 
 // Told whenever a write turns to its file system, or away from it.
 using OnTurn = std::function<void(bool to_disk)>;
@@ -31,6 +46,7 @@ Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std
   }
   on_turn(false);
   if (stop.stop_requested()) return unavailable("it is stopping");
+  TW_TRY(check_descriptors());
   const auto readable = open(part.job);
   TW_TRY(readable);
   const job::Selection* selection = part.selection ? &*part.selection : nullptr;

@@ -10,8 +10,6 @@
 namespace tidewright::job {
 namespace {
 
-constexpr std::size_t grids_max = 32;
-constexpr std::int64_t axis_cells_max = 50'000;
 constexpr double cells_max = 1 << 26;  // of one member, time bin and class
 constexpr double cells_in_all_max = 0x1p48;
 constexpr double terms_max = 0x1p39;  // of a sums::Sum

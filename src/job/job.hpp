@@ -12,6 +12,7 @@
 #include "job/grid.hpp"
 #include "job/particle.hpp"
 #include "job/release.hpp"
+#include "job/stored_grids.hpp"
 
 namespace tidewright::job {
 
@@ -263,7 +264,10 @@ struct Job {
     visit(6, seeding);
     visit(7, physics);
     visit(8, plan);
-    visit(9, grids);
+    StoredGrids stored = StoredGrids::of(grids);
+    visit(9, stored.grids);
+    visit(10, stored.even_cells);
+    if (grids.empty() && !stored.grids.empty()) grids = std::move(stored).restored();  // they have been read
     visit(120, copies);
     visit(121, priority);
     visit(122, overcommit);

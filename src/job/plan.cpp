@@ -127,11 +127,14 @@ std::uint64_t cells_in_a_leg_max(const Job& job) {
 }
 
 // Enough for all the cells that a leg could reach, as far as the nodes have room. Most grids are far from
-// full, so one that would not fit if it were is tried all the same.
+// full, so one that would not fit if it were is tried all the same. Too few parts fail the job, so the room
+// must not depend on which nodes happen to be there.
 std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
   constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024, part_cells_min = 10'000;
   const std::uint64_t cells = cells_in_a_leg_max(job);
-  const std::uint64_t room = cluster.nodes * cluster.particle_memory_bytes / job.teams() / part_bytes;
+  const std::uint64_t room =
+      std::max(cluster.nodes * cluster.particle_memory_bytes, cluster.all_particle_memory_bytes) /
+      job.teams() / part_bytes;
   // Every node sends sums to every part, so a few homes would be swamped by a hundred nodes.
   const std::uint64_t one_each = std::min<std::uint64_t>(cluster.nodes / job.teams(), cells / part_cells_min);
   return std::min(std::max(divide_up(cells, cells_per_sum_part), one_each),

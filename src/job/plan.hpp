@@ -10,8 +10,12 @@ struct ClusterShape {
   std::uint32_t threads = 1;                        // in all
   std::uint64_t field_memory_bytes = 256 * MiB;     // of the node with the least
   std::uint64_t particle_memory_bytes = 256 * MiB;  // likewise
+  // Of all nodes together, also those that are away or draining; 0 for just these.
+  std::uint64_t all_particle_memory_bytes = 0;
 
-  void serialize(auto& archive) { archive(nodes, threads, field_memory_bytes, particle_memory_bytes); }
+  void serialize(auto& archive) {
+    archive(nodes, threads, field_memory_bytes, particle_memory_bytes, all_particle_memory_bytes);
+  }
 };
 
 // No chunk is larger than this, so each fits in a frame.

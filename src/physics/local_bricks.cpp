@@ -27,13 +27,25 @@ std::size_t slab_bytes_for(const field::Description& field, std::size_t brick_by
   return field.rings && field.rings->is_nested ? brick_bytes : brick_bytes / 4;
 }
 
+std::size_t room_for_one(const field::Bricks& bricks) {
+  return 64 * divide_up(bricks.floats_max() * sizeof(float), 64);
+}
+
 }  // namespace
 
 LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes, std::size_t threads)
     : bricks_(bricks),
       source_(bricks, slab_bytes_for(bricks.field(), memory_bytes), threads),
       bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)),
-      threads_(threads) {}
+      threads_(threads) {
+  map_memory();  // before workers have taken all descriptors, or it could not be shared with them
+}
+
+void LocalBricks::map_memory() {
+  memory_ = SharedMemory::create(bricks_max_ * room_for_one(bricks_));
+  bytes_used_ = 0;
+  bytes_populated_ = SharedMemory::huge_page_bytes;  // a small run should not wait for a huge page
+}
 
 std::shared_ptr<float> LocalBricks::make_room(Loading& loading) {
   const auto spare = std::ranges::find(dropped_, 1, &std::shared_ptr<float>::use_count);
@@ -42,12 +54,8 @@ std::shared_ptr<float> LocalBricks::make_room(Loading& loading) {
     dropped_.erase(spare);
     return values;
   }
-  const std::size_t bytes = 64 * divide_up(bricks_.floats_max() * sizeof(float), 64);
-  if (!memory_ || bytes_used_ + bytes > memory_->size()) {
-    memory_ = SharedMemory::create(bricks_max_ * bytes);
-    bytes_used_ = 0;
-    bytes_populated_ = SharedMemory::huge_page_bytes;  // a small run should not wait for a huge page
-  }
+  const std::size_t bytes = room_for_one(bricks_);
+  if (bytes_used_ + bytes > memory_->size()) map_memory();
   auto* const values = reinterpret_cast<float*>(memory_->data() + bytes_used_);
   for (bytes_used_ += bytes; bytes_populated_ < bytes_used_;
        bytes_populated_ += SharedMemory::huge_page_bytes)

@@ -42,6 +42,7 @@ class LocalBricks final : public field::BrickProvider {
   void load(const Entry& entry);
   bool has_all_but(field::BrickKey key);  // of its snapshot
   std::shared_ptr<float> make_room(Loading& loading);
+  void map_memory();
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;

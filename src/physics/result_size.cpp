@@ -17,6 +17,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::array<std::uint64_t, 2> sample_sizes{512, 32};
 // So many particles may have gone another way than all of the sample, with a chance of one in 20,000.
 constexpr double unseen_particles = 10, standard_errors = 4;
+constexpr std::size_t kept_bytes_max = 64 * MiB;
 
 // A particle's State is stored at the end of each leg that it outlives.
 double bytes_of(const job::Job& job, std::uint64_t records, std::uint64_t legs_outlived) {
@@ -27,7 +28,7 @@ class Sample final : public Outlet {
  public:
   using Place = std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>;  // window, member, brick
 
-  explicit Sample(const job::Job& job) : job_(job) {}
+  Sample(const job::Job& job, bool keeps_tracks) : job_(job), keeps_tracks_(keeps_tracks) {}
 
   void take(std::uint32_t member, std::uint32_t window, field::BrickIndex brick, ByteView particle) {
     member_ = member;
@@ -37,7 +38,7 @@ class Sample final : public Outlet {
 
   // Of the oldest particles. False if there are none, or it fails.
   bool make_a_visit(Stepper& stepper, field::BrickProvider& bricks) {
-    if (waiting_.empty()) return false;
+    if (waiting_.empty() || kept_bytes_ > kept_bytes_max) return false;
     const auto next = waiting_.extract(waiting_.begin());
     const auto [window, member, brick] = next.key();
     member_ = member;
@@ -47,12 +48,20 @@ class Sample final : public Outlet {
 
   bool have_all_ended() const { return ended_ == lives_.size(); }
 
+  std::map<Trajectory, job::Track> tracks() && { return std::move(tracks_); }
+
+  double share_of_records() const {
+    double records = 0, all = 0;
+    for (const auto& [trajectory, life] : lives_)
+      records += bytes_of(job_, life.records, 0), all += bytes_in(life);
+    return all > 0 ? records / all : 1;
+  }
+
   double bytes_min() const {
     const auto count = static_cast<double>(lives_.size()), all = static_cast<double>(job_.trajectories());
     double sum = 0, squares = 0;
     for (const auto& [trajectory, life] : lives_) {
-      const Step last = std::max(life.last, life.first + 1) - 1;
-      const double bytes = bytes_of(job_, life.records, job_.leg_of(last) - job_.leg_of(life.first));
+      const double bytes = bytes_in(life);
       sum += bytes;
       squares += bytes * bytes;
     }
@@ -70,11 +79,22 @@ class Sample final : public Outlet {
     Step first = 0, last = 0;  // of those
   };
 
-  void record(std::span<const RecordKey> keys, ByteView) override {
+  double bytes_in(const Life& life) const {
+    const Step last = std::max(life.last, life.first + 1) - 1;
+    return bytes_of(job_, life.records, job_.leg_of(last) - job_.leg_of(life.first));
+  }
+
+  void record(std::span<const RecordKey> keys, ByteView values) override {
+    const std::size_t size = job_.record_bytes();
     for (const RecordKey& key : keys) {
       Life& life = lives_[key.trajectory];
       if (life.records++ == 0) life.first = key.step;
       life.last = key.step;
+      if (!keeps_tracks_) continue;
+      job::Track& track = tracks_.try_emplace(key.trajectory, job::Track{key.trajectory}).first->second;
+      track.steps.push_back(key.step);
+      append(track.values, std::exchange(values, values.subspan(size)).first(size));
+      kept_bytes_ += size + sizeof(Step);
     }
   }
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
@@ -84,17 +104,34 @@ class Sample final : public Outlet {
   void add(std::span<const sums::Entry>) override {}
 
   const job::Job& job_;
+  const bool keeps_tracks_;
+  std::map<Trajectory, job::Track> tracks_;
+  std::size_t kept_bytes_ = 0;
   std::uint32_t member_ = 0;
   std::size_t ended_ = 0;
   std::map<Trajectory, Life> lives_;
   std::map<Place, Bytes> waiting_;
 };
 
-SampledSize trace_sample(const job::Submission& submission, std::uint64_t sample_size, double enough_bytes,
-                         std::chrono::duration<double> time_max) {
-  const auto deadline = Clock::now() + time_max;
+// One from each of equal ranges, since seeds often follow a pattern in their ids.
+std::vector<Trajectory> draw_sample(const job::Submission& submission, std::uint64_t sample_size) {
   const std::uint64_t all = submission.job.trajectories(), size = std::min(all, sample_size);
-  Sample sample(submission.job);
+  const auto first_of = [&](std::uint64_t range) { return all / size * range + all % size * range / size; };
+  std::mt19937_64 random(all);
+  std::vector<Trajectory> drawn(size);
+  for (std::uint64_t nth = 0; nth < size; ++nth) {
+    drawn[nth] = std::max(
+        first_of(nth),
+        job::nearest_at_hand(submission, first_of(nth) + random() % (first_of(nth + 1) - first_of(nth))));
+  }
+  return drawn;
+}
+
+// Returns whether they have all ended.
+bool trace_sample(const job::Submission& submission, std::span<const Trajectory> trajectories,
+                  double enough_bytes, std::chrono::duration<double> time_max, Sample& sample) {
+  const auto deadline = Clock::now() + time_max;
+  const std::uint64_t size = trajectories.size();
   auto job = std::make_shared<job::Job>(submission.job);
   job->plan = {
       .bricks = local_shape(job->field, job->timeline.dt, job->field.flow == field::Flow::files ? 1 : size),
@@ -102,23 +139,17 @@ SampledSize trace_sample(const job::Submission& submission, std::uint64_t sample
       .leg_steps = job->timeline.steps};
   job->physics.step_seconds_max = std::min(job->physics.step_seconds_max, time_max.count());
   const auto program = Program::load(job);
-  if (!program) return {sample.bytes_min()};
+  if (!program) return false;
   const std::unique_ptr<Stepper> stepper = (*program)->stepper();
   const field::Bricks bricks(job->field, job->plan.bricks);
   const job::Windows windows(*job);
   LocalBricks provider(bricks, 256 * MiB);
 
-  // One from each of equal ranges, since seeds often follow a pattern in their ids.
-  std::mt19937_64 random(all);
-  for (std::uint64_t nth = 0; nth < size; ++nth) {
-    const auto first_of = [&](std::uint64_t range) { return all / size * range + all % size * range / size; };
-    const Trajectory id = std::max(
-        first_of(nth),
-        job::nearest_at_hand(submission, first_of(nth) + random() % (first_of(nth + 1) - first_of(nth))));
+  for (const Trajectory id : trajectories) {
     Bytes particle;
     if (!stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), provider, particle) ||
         Clock::now() > deadline)
-      return {sample.bytes_min()};
+      return false;
     const auto header = load<job::ParticleHeader>(particle.data());
     sample.take(static_cast<std::uint32_t>(id / job->seeding.count), windows.containing(header.step),
                 bricks.containing(header.position), particle);
@@ -128,7 +159,7 @@ SampledSize trace_sample(const job::Submission& submission, std::uint64_t sample
   while (Clock::now() < (sample.bytes_min() > enough_bytes ? soon : deadline) &&
          sample.make_a_visit(*stepper, provider)) {
   }
-  return {sample.bytes_min(), sample.have_all_ended()};
+  return sample.have_all_ended();
 }
 
 }  // namespace
@@ -142,11 +173,23 @@ SampledSize sample_result_bytes(const job::Submission& submission, double enough
                                 std::chrono::duration<double> time_max) {
   SampledSize best;
   for (const std::uint64_t size : sample_sizes) {
-    const SampledSize found = trace_sample(submission, size, enough_bytes, time_max / sample_sizes.size());
-    best = {std::max(best.bytes_min, found.bytes_min), found.is_whole};
+    Sample sample(submission.job, false);
+    const bool is_whole = trace_sample(submission, draw_sample(submission, size), enough_bytes,
+                                       time_max / sample_sizes.size(), sample);
+    if (sample.bytes_min() > best.bytes_min)
+      best = {.bytes_min = sample.bytes_min(), .share_of_records = sample.share_of_records()};
+    best.is_whole = is_whole;
     if (best.bytes_min > enough_bytes || best.is_whole) break;
   }
   return best;
+}
+
+SampledTracks sample_tracks(const job::Submission& submission, std::span<const Trajectory> trajectories,
+                            std::chrono::duration<double> time_max) {
+  Sample sample(submission.job, true);
+  const bool is_whole =
+      trace_sample(submission, trajectories, std::numeric_limits<double>::infinity(), time_max, sample);
+  return {std::move(sample).tracks(), is_whole};
 }
 
 }  // namespace tidewright::physics

@@ -4,7 +4,7 @@
 
 #include <chrono>
 
-#include "job/job.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::physics {
 
@@ -13,12 +13,22 @@ double result_bytes_if_all_last(const job::Job& job);
 
 struct SampledSize {
   double bytes_min = 0;
-  bool is_whole = false;  // every particle of the sample has ended
+  bool is_whole = false;        // every particle of the sample has ended
+  double share_of_records = 1;  // the rest is States
 };
 
 // From a sample that is traced here. It stops once the bound is over `enough_bytes`, or after
 // `time_max`, or if the physics or the wind fails: the job itself will show that.
 SampledSize sample_result_bytes(const job::Submission& submission, double enough_bytes,
                                 std::chrono::duration<double> time_max);
+
+struct SampledTracks {
+  std::map<Trajectory, job::Track> tracks;  // without their endings
+  bool is_whole = false;
+};
+
+// As far as these get within `time_max`, and a few dozen MiB.
+SampledTracks sample_tracks(const job::Submission& submission, std::span<const Trajectory> trajectories,
+                            std::chrono::duration<double> time_max);
 
 }  // namespace tidewright::physics

@@ -13,7 +13,8 @@ STOPS = """
 #include <tidewright/physics.hpp>
 namespace tw = tidewright;
 struct Stops {
-  void step(tw::Particle<>& p, const tw::Field&, double, tw::Random&) const {
+  void step(tw::Particle<>& p, const tw::Field&, double, tw::Random& random) const {
+    p.position = {random.uniform() / 100, random.uniform() / 100, random.uniform() / 100};
     if (p.id %% %d != 0) p.stop();
   }
 };
@@ -66,7 +67,7 @@ def test_an_urgent_job_passes_a_full_queue_and_keeps_its_share_through_a_fault(l
 
 
 def large_job(trial, name, count, one_lasts_in=1):
-    """A trajectory that lasts has 1,001 records of 24 bytes."""
+    """A trajectory that lasts has 1,001 records of 24 bytes, which packing hardly shrinks."""
     time = {"end": 1.0, "step": 0.001, "record_every": 0.001}
     code = STOPS % one_lasts_in
     return jobs.Job(write_job(trial.folder, name=name, code=code, time=time, particles={"count": count}), count)

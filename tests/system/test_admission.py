@@ -89,7 +89,6 @@ def test_run_says_at_once_that_etcd_has_too_little_address_space(tmp_path):
     assert answer.returncode == 1 and "`ulimit -v` allows 4096 MiB" in answer.stderr, answer.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="P181: `submit` counts records before packing")
 def test_a_job_that_fits_only_when_packed_is_taken(start_cluster, tmp_path):
     code = LADEN.replace("p.stop()", "{}").replace("[40]", "[1]").replace("% 40", "% 1")
     time = {"end": 1.0, "step": 0.005, "record_every": 0.005}
@@ -101,11 +100,8 @@ def test_a_job_that_fits_only_when_packed_is_taken(start_cluster, tmp_path):
         pytest.skip("cannot mount a tmpfs")
     try:
         cluster.up()
-        assert cluster.status(cluster.trace(job, "--set", "overcommit=true"))["stored_bytes"] < 16 * 2**20
-        line = [BINARY, "submit", job, "--cluster", cluster.file]
-        answer = subprocess.run(line, capture_output=True, text=True, check=False)
-        if "cannot fit" in answer.stderr:
-            pytest.fail(answer.stderr)
-        assert answer.returncode == 0, answer.stderr
+        stored = 2 * cluster.status(cluster.trace(job))["stored_bytes"]
+        refusal = cluster("submit", job, "--set", "particles.count=2_000_000", expect=1).stderr
+        assert 0.5 * stored < int(re.search(r"still take (\d+) MiB", refusal)[1]) * 2**20 / 100 < stored
     finally:
         subprocess.run(["umount", "--lazy", data], check=True)

@@ -355,6 +355,12 @@ job::ClusterShape Desk::shape() const {
     shape.field_memory_bytes = std::min(shape.field_memory_bytes, member.field_memory_bytes);
     shape.particle_memory_bytes = std::min(shape.particle_memory_bytes, member.particle_memory_bytes);
   }
+  for (const membership::Member& member : nodes_.view().members) {
+    if (shape.nodes == 0 || member.service == membership::Service::forgotten) continue;
+    // One that has not come since the cluster restarted has told of no memory.
+    shape.all_particle_memory_bytes +=
+        member.particle_memory_bytes > 0 ? member.particle_memory_bytes : shape.particle_memory_bytes;
+  }
   return shape;
 }
 

@@ -154,14 +154,20 @@ TEST(Blocked, TrialsOfManyPausedJobsTakeNoPlace) {
 }
 
 TEST(Blocked, APauseOfAllNodesIsChargedToNoJob) {
-  Scenario scenario = scenario_of(3, on_a_flow(600, 50, 10, 40), 20s);
+  Scenario scenario = scenario_of(3, "name = 'long'" + on_a_flow(300, 50, 20, 100), 20s);
   add_job(scenario, "short", 0, on_a_flow(120, 20, 2, 40), 2s);
+  scenario.costs.task = scenario.costs.task_max = 5ms;
   scenario.extra_time = 10min;
   std::map<std::string, control::JobStatus> jobs;
   bool has_paused = false;
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     stage.cluster.on_work = [&, stage](const traversal::Work& work) {
       if (work.kit->job->name != "short" || work.visits.empty() || std::exchange(has_paused, true)) return;
+      // With its one thread in a task of a minute, a simulated node is as still as a paused one.
+      const auto index = stage.cluster.index_of(stage.onlooker.view().members[work.self].address);
+      EventLoop& loop = stage.cluster.machine(index.value()).running()->loop;
+      loop.slow_down(60s / scenario.costs.task_max);
+      stage.world.after(0s, [&loop] { loop.slow_down(1); });
       for (std::size_t node = 0; node < 3; ++node) {
         stage.world.after(0s, [=] { stage.cluster.machine(node).running()->loop.pause(); });
         stage.world.after(60s, [=] { stage.cluster.machine(node).running()->loop.resume(); });
@@ -170,6 +176,7 @@ TEST(Blocked, APauseOfAllNodesIsChargedToNoJob) {
     };
   }));
   EXPECT_EQ(jobs["short"].state, JobState::done);
+  EXPECT_EQ(jobs["long"].state, JobState::running);
 }
 
 // Node 2 is drained from 10 s on, and is safe to stop within 10 s more.
