@@ -329,7 +329,7 @@ job::Activity Traversal::activity() const {
   }
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
-  recounter_.lower(pending);
+  if (!activity.unfit) recounter_.lower(pending);  // or else the recount is ordered anew, from other nodes
   for (const auto& [member, leg] : pending)
     activity.occupancy.add(member, {kit_->job->leg_begin(leg), kit_->job->leg_begin(leg)});
   sum_homes_.report(activity);

@@ -16,7 +16,8 @@ class Places {
   bool has_free(std::int32_t priority, std::size_t trials = 0) const {
     const auto not_lower =
         static_cast<std::size_t>(std::distance(taken_.lower_bound(priority), taken_.end()));
-    return taken_.count(priority) + trials < traced_jobs_max && not_lower < traced_jobs_of_all_priorities_max;
+    return taken_.count(priority) + trials < traced_jobs_max &&
+           not_lower + trials < traced_jobs_of_all_priorities_max;
   }
   bool is_full() const { return taken_.size() >= traced_jobs_of_all_priorities_max; }
   void take(std::int32_t priority) { taken_.insert(priority); }
@@ -53,11 +54,17 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
   std::set<JobId> chosen;
   Places places;
   std::vector<const Supervisor*> to_try;
+  std::set<std::int32_t>
+      on_trial;  // later jobs of these priorities leave one place free, or they would starve it
   std::size_t blocked = 0;
   for (const auto& [rank, waits, place, id] : line) {
     using enum Blocker::Kind;
     Supervisor& next = jobs.at(id);
     const std::int32_t priority = next.outline().priority;
+    const auto ask_for_a_trial = [&] {
+      to_try.push_back(&next);
+      on_trial.insert(priority);
+    };
     const Blocker blocker = waits ? Blocker() : next.blocker(census, trouble);
     if (blocker.kind == job || blocker.kind == some_nodes) {
       if (blocked < blocked_jobs_max && (open || !next.was_given_up(census))) {
@@ -65,13 +72,13 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
         ++blocked;
       } else if (blocker.kind == some_nodes && next.set_aside_at() &&
                  next.traced_for(census) < trial_elsewhere_max) {
-        to_try.push_back(&next);
+        ask_for_a_trial();
       } else {
         next.set_aside(census, blocker.reason);
       }
     } else if (const std::optional<Duration> since = next.set_aside_at()) {
-      if (!waits || census.now - *since > set_aside_for) to_try.push_back(&next);
-    } else if (waits ? places.has_free(priority) : !places.is_full()) {
+      if (!waits || census.now - *since > set_aside_for) ask_for_a_trial();
+    } else if (waits ? places.has_free(priority, on_trial.count(priority)) : !places.is_full()) {
       chosen.insert(id);
       places.take(priority);
     }

@@ -270,7 +270,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
-  if (outline_.plan.sum_parts > 0)
+  if (outline_.plan.sum_parts > 0 && unfit_.blocker(census.view).kind != Blocker::Kind::job)
     recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier(), headway_.still_for()},
                         seeds, orders);
 }

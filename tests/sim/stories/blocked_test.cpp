@@ -111,6 +111,25 @@ TEST(Blocked, NodesWithoutTheWindLeaveAJobToThoseThatHaveIt) {
   }
 }
 
+TEST(Blocked, NorDoesARecountStayWithSuchANode) {
+  std::string text = on_a_mesh(200, 10) + "\n[[grid]]\nname = 'g'\nx = [0, 90, 4]\ny = [-20, 20, 4]";
+  text.replace(text.find("leg_steps = 10"), 14, "leg_steps = 40");
+  std::map<std::string, control::JobStatus> jobs;
+  Scenario scenario = scenario_of(4, "name = 'sea'" + text, 400ms);
+  add_job(scenario, "late", 0, on_a_flow(1, 1, 1, 1), 31s);
+  for (const Duration at : {1200ms, 1300ms, 1400ms}) {
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      stage.world.after(at, [stage] {
+        stage.cluster.machine(3).kill();
+        unmount(stage, {3});
+      });
+      stage.world.after(at + 700ms, [stage] { stage.cluster.start(3); });
+      look(stage, 30s, jobs);
+    }));
+    EXPECT_EQ(jobs["sea"].state, JobState::done) << at.count();
+  }
+}
+
 TEST(Blocked, IfNoNodeHasTheWindTheJobIsPausedAndKeepsItsLegs) {
   std::map<std::string, control::JobStatus> jobs;
   const Findings findings =

@@ -1,4 +1,4 @@
-// A job that has nothing to step takes no place from one that has.
+// A job that has nothing to step takes no place from one that has, and none is passed over for good.
 #include "unit/control/cluster.hpp"
 
 namespace tidewright::control {
@@ -30,6 +30,19 @@ TEST(Places, JobsThatAwaitAThirdCopyTakeNoneAndEndWhenItCanBeMade) {
     ASSERT_TRUE(cluster.await(id, JobState::done, 30s)) << id;
     EXPECT_EQ(cluster.least_copies(id, 1, 20), 3);
   }
+}
+
+TEST(Places, LaterJobsDoNotStarveOneThatWasSetAside) {
+  Cluster cluster(3);
+  for (JobId id = 1; id <= 10; ++id) {
+    cluster.nodes[1].tracer->troubles[id] = {Error::Kind::unavailable, "cannot read winds.nc"};
+    submit(cluster, id, 30, 0);
+  }
+  cluster.world.run_for(1s);
+  for (JobId id = 11; id <= 80; ++id) submit(cluster, id, 30, 0);
+  cluster.nodes[1].tracer->troubles.clear();
+  ASSERT_TRUE(cluster.await(10, JobState::done, 50s));
+  EXPECT_EQ(cluster.status(80).state, JobState::queued);
 }
 
 }  // namespace
