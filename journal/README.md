@@ -99,6 +99,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [What to pin of a Zarr store](pinning-zarr.md)
 - [Doubt spreads to file and disk](doubt-spreads.md)
 - [One count for chunks, seeds and deeds](one-count.md)
+- [Why a job cannot advance](why-a-job-cannot-advance.md)
+- [A failed sync, and then a restart](a-failed-sync-and-a-restart.md)
+- [Restless nodes](restless-nodes.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)

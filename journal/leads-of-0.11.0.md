@@ -3,7 +3,7 @@
 Independent tests of 0.11.0 left suspicions that had no script. Each is listed under its test's name. A reading of the journal and the manual gave the rest:
 those have an id, `known-NN` if the journal had none, and "(rest)" marks what remained of a bug that was recorded as fixed. [Older leads](leads.md) have their own page.
 
-Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothing for or against a lead.
+Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its test. "Not tried" says nothing for or against a lead.
 
 | From | Lead | Verdict |
 |---|---|---|
@@ -13,74 +13,74 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | cloud | Refusals repeat a password if the URL has `**` or the password a slash, and a token put in `AWS_WEB_IDENTITY_TOKEN_FILE`. | **Fixed:** [cloud-27](bugs/bug-cloud-27-refusals-repeat-a-password-or-a-token.md). |
 | cloud | A nested Zarr 2 store without `dimension_separator` is traced as all fill. | **Fixed:** [cloud-28](bugs/bug-cloud-28-a-nested-zarr-store-is-traced-as.md). |
 | cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Fixed:** [cloud-29](bugs/bug-cloud-29-a-redirect-may-lead-to-a-metadata.md). |
-| cloud | Pins in groups compare only whole seconds. | **Not tried.** |
-| cloud | cloud-02 should also lose `mask_rho`. | **Not tried.** |
+| cloud | Pins in groups compare only whole seconds. | **Fixed:** [client-06](bugs/bug-client-06-groups-miss-a-swapped-store.md). It needs equal sizes, and times within one second. |
+| cloud | cloud-02 should also lose `mask_rho`. | **Did not repeat.** 16 outages (listing, `.zarray`, `.zattrs`, chunk; S3 and HTTP; stale or no consolidation): 14 refused, 2 right. |
 | flow | A repair may meet flow-05's circle when a home's disk is full. | **Not tried.** |
-| flow | If the earlier job is deleted while a continuation uploads, its seeds stay until the sweep. | Seen once. **Not tried** again. |
-| flow | `verify` of a running job with over 100,000 shards did not return in 25 s. | Seen twice. **Not tried** again. |
+| flow | If the earlier job is deleted while a continuation uploads, its seeds stay until the sweep. | Repeats (2 of 2; 128 MB, and 65 in `up`'s `seeds/`). **Breaks no promise:** all were swept between 590 and 650 s. |
+| flow | `verify` of a running job with over 100,000 shards did not return in 25 s. | Repeats (over 45 and 60 s). **Breaks no promise:** it seems only slow. Once the job was cancelled, it reread 835,000 copies in 54 s on crowded cores. |
 | flow | With 993 kept jobs, each node held 800 to 940 descriptors. | **Fixed:** [store-05](bugs/bug-store-05-a-descriptor-for-each-job.md). |
 | flow | Submissions at the same moment passed the limit of unfinished jobs by one. | Seen once. **Not tried** again. |
 | flow | `drain` waits a minute for the shards of even a small paused job. | Seen once. **Not tried** again. |
 | flow | A grid job of 7,000 members was at 86% some 80 s after a disk was emptied, and still moving. | Seen once. **Not tried** again. |
 | flow | 256 members of 4,294,967,295 particles, just within 2⁴⁰, were refused. | Seen once. **Not tried** again. |
-| lead | With three of five disks hung, `submit` exited 0 after 37 s, with no warning. | Seen once. **Not tried** again. |
-| lead | A `cancel` and a `delete` were undone when only etcd's nodes had been up, and all lost their disks. | Seen once. With the other nodes up, both held in 2 of 2 runs. **Not tried** again. |
+| lead | With three of five disks hung, `submit` exited 0 after 37 s, with no warning. | Repeats (34 and 37 s, syncs delayed by strace). **Breaks no promise:** P194's two copies were there. With the three hung disks then destroyed, the job was done and verified. |
+| lead | A `cancel` and a `delete` were undone when only etcd's nodes had been up, and all lost their disks. | **Repeats** (1 of 1): both jobs ended `done`. For `delete` it **breaks no promise**, since P196 needs a surviving note. P44 has no such clause, but every disk that was up was destroyed, so only refusing the `cancel` could help. No script. |
 | lead | Seeds above 4 GiB; a torn write that destroys synced bytes; file systems that lose a synced file in an unsynced folder; a second digest after durable-69. | **Not tried.** |
 | ops | Under Slurm, `cancel` fails. | **Breaks no promise.** It exited 1 after 12 s in 3 of 3 tries, blaming etcd, but the cancel held and the next allocation traced anew. |
 | ops | A first `move` without `--data` keeps the old etcd's 147 MiB, on disks that may be full. | **Did not repeat** as a hang. The files stay, but on filled disks of 4 GB members rejoined singly and after a stop of all. |
-| ops | Clients say "no node answers" of a running older cluster, and `move` takes it for stopped. | Seen once. **Not tried** again. |
+| ops | Clients say "no node answers" of a running older cluster, and `move` takes it for stopped. | **Fixed:** [warden-03](bugs/bug-warden-03-another-version-passes-for-stopped.md). |
 | ops | `move` from `FILE.before` exits 0 with a file that nodes refuse. | **Breaks no promise.** P249 is about a move that was stopped halfway. One more `move` mended it, and the job verified. |
-| ops | `up` exits 0 with a paused node. | Seen once. **Not tried** again. |
+| ops | `up` exits 0 with a paused node. | **Fixed:** [warden-04](bugs/bug-warden-04-up-passes-over-paused-nodes.md). |
 | ops | `init` takes `0.0.0.0`. | Seen again. Nothing is lost or wrong, and it is at most a breach of P52. It has no test. |
 | ops | The systemd unit was never tried. | **Did not repeat**, but no systemd was run. Nodes that were run as the unit runs them left no process after ten ends, and sixteen faults at the start never gave exit 2. |
-| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Fixed:** [record-02](bugs/bug-record-02-an-undo-is-confirmed-and-the-node-drains.md). **Open:** [record-05](bugs/bug-record-05-drain-takes-the-member-that-joins-the-other-two.md). |
+| ops | Partitions during a drain were never tried. | **Did not repeat** in 85 drains with destruction, under 178 cuts, pauses and kills. Once, `drain` exited 1 and yet left a node draining (P227), which has no test. Aimed cuts found two bugs. **Fixed:** [record-02](bugs/bug-record-02-an-undo-is-confirmed-and-the-node-drains.md), [record-05](bugs/bug-record-05-drain-takes-the-member-that-joins-the-other-two.md). |
 | ops | 0.4.0's folders, and real shared file systems. | **Not tried.** |
 | paths | Seeds by `height` differ from 0.8.0's by up to 200 Pa with noisy temperatures. | Seen once. **Not tried** again. |
 | paths | With gaps in the temperature, 7 particles end otherwise than in 0.8.0. | Seen once. **Not tried** again. |
-| paths | Extreme values in Zarr and Parquet, packing under faults, and heights for each point on ring grids, in GRIB or with Python physics. | **Not tried.** |
+| paths | Extreme values in Zarr and Parquet, packing under faults, and heights for each point on ring grids, in GRIB or with Python physics. | **Did not repeat** for 11 doubles, floats and integers in NetCDF, Zarr, Parquet and `job.dataset`, nor in 83 jobs under 133 kills and pauses. Sound heights on HEALPix were right. GRIB's heights were not tried. |
 | query | `~p.flag`, on a recorded truth, matches every record. | **Breaks no promise.** Plain Python does the same (P73). |
 | query | A lazy Dataset shows the values of the export that replaces its own. | **Fixed:** [reader-03](bugs/bug-reader-03-a-result-takes-the-next-runs-values.md). |
 | query | A recorded `id` or `member` hides the condition's own. | **Breaks no promise.** `p.NAME` is documented as a recorded variable. |
 | query | `--member 1 --members 2` gives both. | **Fixed:** the pair is refused. |
 | query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Fixed:** [reader-06](bugs/bug-reader-06-a-recorded-truth-selects-trajectories-0-and-1.md). |
-| query | Two histories of 600 are refused, as "too many keywords". | Seen once. **Not tried** again. |
+| query | Two histories of 600 are refused, as "too many keywords". | **Fixed:** [client-12](bugs/bug-client-12-two-histories-of-600-are-refused.md). |
 | query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
 | query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen again after the fix of query-15, in 11 of 11 tries with five or fewer. The nodes live, and it is not known whether the export ends. It has no test. |
-| query | If all scribes hang in a write, every later parallel export waits without limit. | **Not tried.** |
+| query | If all scribes hang in a write, every later parallel export waits without limit. | **Fixed:** [client-17](bugs/bug-client-17-one-hung-folder-holds-up-all-parallel-exports.md). |
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | **Fixed** for `describe`. `wait` was seen once, and not tried again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
 | query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md), [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md). |
 | query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Fixed:** [record-01](bugs/bug-record-01-a-cut-off-coordinator-hides-reachable-results.md). Lost copies were not tried. |
-| spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Not tried.** |
+| spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Fixed:** [warden-06](bugs/bug-warden-06-squeue-defaults-hide-the-holder.md). Hidden partitions were not tried. |
 | spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
 | spec | `regroup` and `load_burials` rely on files that they have not synced, and `sync_folder` fails on `EINVAL`. | **Not tried.** |
-| spec | No result of `curl_easy_setopt` is checked, so a libcurl before 7.75 would send the AWS secret as a password. | **Not tried.** |
-| spec | Weak ETags are taken for strong ones. | **Not tried.** |
-| spec | ecCodes ignores the decimal scale of a constant field. | Seen once. **Not tried** again. |
-| spec | `ECCODES_DEFINITION_PATH` may give `submit` and the nodes different names. | **Not tried.** |
+| spec | No result of `curl_easy_setopt` is checked, so a libcurl before 7.75 would send the AWS secret as a password. | **Read only, not run.** `configure()` now sets the secret only if `CURLOPT_AWS_SIGV4` is accepted. |
+| spec | Weak ETags are taken for strong ones. | **Fixed:** [client-05](bugs/bug-client-05-a-weak-etag-pins-bytes.md). |
+| spec | ecCodes ignores the decimal scale of a constant field. | **Fixed:** [client-04](bugs/bug-client-04-a-constant-grib-field.md). Only GRIB 2, with D set by hand; no real writer's file was tried. |
+| spec | `ECCODES_DEFINITION_PATH` may give `submit` and the nodes different names. | **Fixed:** [client-16](bugs/bug-client-16-other-grib-tables.md). No wrong answer: tables that swap u and v are refused. |
 | stall | `CheckpointFinder` gives up after 25 ticks, whatever the size. | **Did not repeat.** With each read of seeds taking 6 s on both holders, the job was done in 23 s. Slow links were not tried. |
 | stall | All spares of a deed may go to the zone that has it. | **Did not repeat.** With zones of 14 and 2 nodes, one of the two frozen, all 16 submissions returned within 3 s. |
 | stall | Seeds do not wait for etcd's nodes while those are absent or checking. | **Fixed:** [keeper-04](bugs/bug-keeper-04-seeds-skip-nodes-that-are-checking.md). |
 | stall | A file that is mended in place may be ignored for hours. | **Fixed:** [store-14](bugs/bug-store-14-a-restored-file-goes-unseen.md). |
 | stall | With dear steps and few particles, the balancer cuts twice a second. | Seen once. **Not tried** again. |
-| step | A `seed` may put a particle beyond a side wall, where it is stepped. | **Not tried.** |
-| step | `np.where(n > 0, 5 / n, 0.0)` on numpy's integers, and `np.mod(n, 0)`, fail the job. | **Not tried.** |
+| step | A `seed` may put a particle beyond a side wall, where it is stepped. | **Breaks no promise** as worded. Seen: from x = 2.7 of 2, it stepped back in and reached the end. Walls apply after each step, and P308 names only z. |
+| step | `np.where(n > 0, 5 / n, 0.0)` on numpy's integers, and `np.mod(n, 0)`, fail the job. | **Breaks no promise.** Seen, with the line. P299 lists it. |
 | step | `range` overflows near 2⁶³, and `/` and comparisons round integers beyond 2⁵³ first. | For the integers: **Fixed:** [step-leads](bugs/bug-step-leads-small-differences-from-python.md). `range` was not tried. |
 | step | `self.__name` in a helper's method is not mangled, and `np.maximum(-0.0, 0.0)` gives the other zero. | **Fixed:** [step-leads](bugs/bug-step-leads-small-differences-from-python.md). |
-| step | A constructor that takes a non-const `tw::Parameters&` is passed over, with only a warning. | **Not tried.** |
+| step | A constructor that takes a non-const `tw::Parameters&` is passed over, with only a warning. | **Fixed:** [client-03](bugs/bug-client-03-a-constructor-is-passed-over.md). With default parameters there is not even a warning. |
 | step, sums | Going on from another job was never tried. | It held from a Job, a Dataset and a transposed one. It led to two bugs. **Fixed:** [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md), [reader-13](bugs/bug-reader-13-going-on-from-some-variables-resets-the-mass.md). |
 | store | With hanging reads on the only holder, a repair took 99 s. | It repeats with slow reads. **Fixed:** [record-06](bugs/bug-record-06-a-slow-disk-is-never-copied.md). |
 | store | A deed whose sync failed may count after a restart. | **Fixed:** [spec-05](bugs/bug-spec-05-an-unsynced-deed-counts.md). |
-| store | One unwritable deed may keep a job from being done. | **Fixed in part:** [keeper-05](bugs/bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md). |
+| store | One unwritable deed may keep a job from being done. | **Fixed:** [keeper-05](bugs/bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md). |
 | store | Small chunks are scrubbed at far under 9 GB a day. | **Not tried.** |
 | store | `status --json` gives an empty zone for a node that names none (P219). | Seen again, under `up`. It has no test. |
-| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). **Open:** [paths-03](bugs/bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md). |
-| sums | `tuning.halo`. | **Not tried.** |
+| sums | Paths, heights, mixing and packing were never held against closed forms, nor were releases, concentrations and footprints. | Most held when tried. **Fixed:** [paths-01](bugs/bug-paths-01-a-footprints-classes-go-by-their-columns-name.md), [paths-02](bugs/bug-paths-02-a-redrawn-seed-falls-into-a-hole.md), [paths-03](bugs/bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md), [user-08](bugs/bug-user-08-footprints-of-seeded-receptors-are-too-small.md). |
+| sums | `tuning.halo`. | **Did not repeat.** Four halos, from [1,1,1] to [40,40,40], gave `reference`'s digest on two nodes. |
 | sums, wind | C-grids, coasts and folds were not run since the kernel was rewritten. | 136 random tripolar seas had the same bits on a cluster, and no particle on a C-grid went ashore. One bug was found. **Fixed:** [reader-15](bugs/bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md). |
 | user | `to_netcdf` raises `TypeError` on a padded result in a 360-day calendar. | **Breaks no promise.** xarray fails loudly, and `job.export` works. |
-| user | `out="~/x.nc"` is refused. | Seen once. **Not tried** again. |
+| user | `out="~/x.nc"` is refused. | **Did not repeat** in `tw.trace`. |
 | user | A job file that is not UTF-8 raises `UnicodeDecodeError`. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). |
-| user | A physics file ending in `.PY` goes to the C++ compiler. | Seen once. **Not tried** again. |
+| user | A physics file ending in `.PY` goes to the C++ compiler. | **Breaks no promise.** Seen; it is a loud `BadInput`. |
 | user, wind | Seeds' columns of hemispheres or time zones are ignored, and `2020-01-01_12-05` is 17:00. | **Fixed:** [reader-07](bugs/bug-reader-07-seeds-hemispheres-and-zones-are-ignored.md). |
 | user | The tutorial's backward run traces nothing for three of its five days. | Seen once. **Not tried** again. |
 | user | With 32-bit times in days, a snapshot is a second late, and a run over all the data is refused. | **Fixed:** [reader-14](bugs/bug-reader-14-hours-in-32-bit-days-are-seconds-off.md). The refusal did not repeat in the one file tried. |
@@ -89,9 +89,9 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | wind | A seed's `level` of 55 on model levels is 55 Pa. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | wind | After `ncrcat`, the first file's `valid_max` stills later currents. | **Fixed:** [wind-10](bugs/bug-wind-10-a-packed-valid-range-hides-unpacked-values.md). |
 | wind | GFDL's `phalf`, cut three levels off `pfull`, passes. | **Fixed:** it is refused. `tests/system/test_field_audit.py` shows it. |
-| wind | A global C-grid with u on the poles ends particles there. | Seen once. **Not tried** again. |
+| wind | A global C-grid with u on the poles ends particles there. | **Breaks no promise.** Seen: `left_domain` at 89.01°, beyond the last corners, where `ocean` says that the grid ends. |
 | wind | CAM's and POP's means are dated at their end. | **Fixed:** [reader-09](bugs/bug-reader-09-cams-means-are-traced-half-a-period-late.md). |
-| wind | Geometric w on heights above the ground ignores slopes. Scalars were not run. | **Not tried.** |
+| wind | Geometric w on heights above the ground ignores slopes. Scalars were not run. | **Fixed:** [client-02](bugs/bug-client-02-upward-wind-over-slopes.md). Scalars were not run. |
 | wind | wrf-python's `dm` means decametres. | **Breaks no promise.** In CF's grammar it is decimetres. |
 | wind | ICON's NetCDF was never run. | About 65 variants gave two bugs. **Fixed:** [reader-04](bugs/bug-reader-04-icons-heights-of-another-vertical-grid.md), [reader-05](bugs/bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md). A small region that was remapped to the globe is refused for a false cause, which has no test. |
 | stalling-seeds (a) | In simulator seed `950036285`, after torn files and emptied disks, no living node has part of an acknowledged job's seed file, so it pauses for good; a loss by the system's own fault is not ruled out. | No seeds were lost: a sound copy was forgotten. **Fixed:** [stall-04](bugs/bug-stall-04-a-sound-copy-is-forgotten.md). |
@@ -99,14 +99,14 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-01 | `submit` stops waiting for extra copies of seeds after 30 s without a new one, etcd's nodes get no full copy above 4 GiB, and half-full disks may decline them, so a loss of disks that etcd outlives can still take the seeds. | **Fixed:** [lead-01](bugs/bug-lead-01-half-full-disks-keep-seeds-twice.md). Seeds above 4 GiB were not tried. |
 | known-02 | A job that was not done may be forgotten, and a `cancel` or `delete` undone, if all of etcd's disks are lost within 10 s of it; the promise check lets this pass. | It was not limited to 10 s. **Fixed:** [lead-02](bugs/bug-lead-02-a-job-dies-with-etcds-disks.md). |
 | known-03 | If more than one of three (two of five) of etcd's disks are lost, the latest submissions may be lost. | **Fixed:** [lead-03](bugs/bug-lead-03-two-of-etcds-disks-take-a-job.md). |
-| known-04 | `--trust-etcd-disk` on data that was restored from a copy can undo acknowledged writes. | **Not tried.** |
+| known-04 | `--trust-etcd-disk` on data that was restored from a copy can undo acknowledged writes. | **Did not repeat** as a visible loss (1 run). Two of three members' whole folders were put back from old copies, with `--trust-etcd-disk`. Two later submissions, a deletion and a cancellation all came back from the other two nodes' deeds. |
 | known-05 | `move` leaves the seeds of a job of 0.9.0 or before behind in the old etcd. | **Breaks no promise.** No later version may trace such a job (P246), so nothing reads its seeds. A done job of 0.8.0 was read, verified and exported after a move. |
 | known-06 | `move --data` empties every other data folder under that folder into the nodes' folders, a back-up kept there included. | **Fixed:** [lead-04](bugs/bug-lead-04-move-destroys-a-backup.md). |
-| known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | **Not tried.** |
+| known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | Repeats, for a changed wind and for a job of 0.11.0. **Breaks no promise** (P238, P239): `repairing` with its reason, `read` and `verify` exit 1, and `--partial` gave true values with `tidewright_complete` 0. `verify` says "the cluster makes them again by itself", which is untrue of both. |
 | known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md), [keeper-02](bugs/bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md), [record-03](bugs/bug-record-03-drain-gives-up-copies-that-it-could-not-read.md). |
 | known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
-| durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Open:** [lead-07](bugs/bug-lead-07-two-nodes-of-one-name-stall-a-job.md). |
+| durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Fixed:** [lead-07](bugs/bug-lead-07-two-nodes-of-one-name-stall-a-job.md). |
 | durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
 | science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Fixed:** [reader-08](bugs/bug-reader-08-an-edited-store-is-replaced.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
@@ -114,16 +114,16 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | ocean-40 | Regridded winds that still point along their old map are traced as east and north; the entry left the README's known issues with only a partial fix. | For a file that still names its map: **Fixed:** [wind-18](bugs/bug-wind-18-interpolated-map-winds-pass-for-eastward.md). Without any sign it is still taken on trust. |
 | known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Fixed in part:** [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
-| known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Open:** [lead-12](bugs/bug-lead-12-an-index-too-far-changes-another-particle.md). |
-| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Open:** [lead-11](bugs/bug-lead-11-an-optional-turns-off-the-repeated-step.md). |
-| known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Not tried.** |
+| known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Fixed:** [lead-12](bugs/bug-lead-12-an-index-too-far-changes-another-particle.md). |
+| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Fixed in part:** [lead-11](bugs/bug-lead-11-an-optional-turns-off-the-repeated-step.md). |
+| known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Did not repeat** in one physics with three such signs. Undefined C++ was not tried. |
 | known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Fixed:** [lead-18](bugs/bug-lead-18-an-unconfirmed-runs-grid-is-served.md), [lead-19](bugs/bug-lead-19-another-runs-sums-count.md). |
 | known-16 | A particle was stranded at eORCA1's fold; 40,000 more did not repeat it, and the case is lost. | **Did not repeat** as recorded, but eORCA1 itself was not run. With steps of a day or more, 12 particles in 74 jobs came to rest in corners of a coast. All began beside an end of the fold, so reader-15 is the likely cause. |
 | known-17 | One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. | **Not tried.** |
 | files-66 (rest) | `{**,x}/*.nc` and `**.nc` silently match only one level of folders, and files that lie only more than six levels down are not noticed. | **Breaks no promise.** All three forms miss files, but the manual says that `**` does not recurse. |
 | rings-01 (rest) | GRIB 1 maps from other centres that use NCEP's software are drawn on too small a sphere, which put NCEP's own 4.4 km off at a corner. | **Not tried.** |
 | rings-03 (rest) | A HEALPix order that is contradicted only by an attribute of the whole file is not noticed; a wrong order put particles 1,300 km off or more. | **Fixed:** [reader-10](bugs/bug-reader-10-a-files-own-healpix-order-is-unheard.md). |
-| heights-03 (rest) | `level_heights`, or an earlier job's z, measured from the ground with no sign of it pass for altitudes, and ring grids are not compared with the ground. | **Not tried.** |
+| heights-03 (rest) | `level_heights`, or an earlier job's z, measured from the ground with no sign of it pass for altitudes, and ring grids are not compared with the ground. | **Fixed:** [client-10](bugs/bug-client-10-ring-levels-under-the-ground.md), [client-15](bugs/bug-client-15-going-on-mixes-altitudes-and-heights.md). In both the files carry a sign. |
 | heights-02 (rest) | Faces or half levels that were cut otherwise than their centres are misplaced if no coordinates show it. | For files that carry a sign: **Fixed:** [wind-14](bugs/bug-wind-14-mitgcms-faces-are-cut-a-cell-off.md), [reader-05](bugs/bug-reader-05-icons-w-is-half-a-level-off-after-cdo.md). The rest was not tried. |
 | science-43 (rest) | Renumbered model levels in a file that still names its centre get other levels' coefficients. | **Not tried.** |
 | known-18 | The lowest model levels may have been cut away unnoticed if no variable gives the ground. | For WRF's files, which carry a sign: **Fixed:** [wind-19](bugs/bug-wind-19-wrfs-lowest-layers-are-cut-away-unnoticed.md). The rest was not tried. |
@@ -131,17 +131,17 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-20 | A ring grid without coordinates whose cells were reordered, a Gaussian one that does not start at 0° east, and the first quarter of a finer HEALPix grid are misread. | For a quarter that names its nside: **Fixed:** [wind-30](bugs/bug-wind-30-a-quarter-of-healpix-passes-despite-its-nside.md). The rest was not tried. |
 | known-21 | An unmarked `z` that is a depth, with an unmarked upward `w`, sends particles the wrong way. | For files that carry a sign: **Fixed in part:** [wind-15](bugs/bug-wind-15-a-seas-depths-called-z-point-up.md). The rest was not tried. |
 | known-22 | Lost files that leave an even series, such as the first or every other one, are not noticed. | For means with bounds: **Fixed:** [wind-13](bugs/bug-wind-13-every-other-mean-is-lost-unnoticed.md). The rest was not tried. |
-| clients-24 (rest) | A level, member or vertical wind that is lost under a wildcard, or a file that an index page omits, is not noticed. | **Not tried.** |
+| clients-24 (rest) | A level, member or vertical wind that is lost under a wildcard, or a file that an index page omits, is not noticed. | **Repeats** (1,640 km off, GRIB split by level), against P93. Known and listed in `on-trust`; the files left carry no sign, so there is no new script. |
 | python-59 (rest) | In a Dataset that was joined while packed, or whose later files have their own missing-value markers, marks can be traced as wind or good values misread. | **Breaks no promise.** It was seen (108 km), but xarray made the wrong values, and P292 traces a Dataset's present ones. |
-| clients-25 (rest) | A fill value that arithmetic has changed, an unusual one in a Zarr 3 scalar, and a lost chunk in xarray's copy of an export are taken as data. | **Not tried.** |
+| clients-25 (rest) | A fill value that arithmetic has changed, an unusual one in a Zarr 3 scalar, and a lost chunk in xarray's copy of an export are taken as data. | **Repeats** (a text `missing_value`, times 0.01). Known and listed in `on-trust`; no new script. |
 | science-49 (rest) | A value recorded without units goes on in other units than the next job expects, and only one particle is probed. | **Breaks no promise.** It was seen, but P314 converts no units. |
 | python-81 (rest) | Times written as plain numbers in a seed file are ignored, so all leave at the start, and a row of totals becomes a particle. | For the times: **Fixed:** [wind-17](bugs/bug-wind-17-release-times-in-numbers-are-ignored.md). A row of totals breaks no promise, since P303 makes row n particle n. |
 | known-23 | Seeds named `lon` and `lat` on a flat field are taken as metres. | **Fixed:** [reader-11](bugs/bug-reader-11-seeds-degrees-become-metres.md). |
 | known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Fixed:** [lead-17](bugs/bug-lead-17-one-members-wind-serves-all.md). A plain v without members is as documented. |
-| files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Not tried.** |
+| files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Breaks no promise.** The name decides wrongly, but `check_ground()` then refuses the job. |
 | clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Fixed:** [lead-16](bugs/bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md). |
-| known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Not tried.** |
-| known-26 | A vertical speed on pressure levels is converted without the change of pressure at a fixed height. | **Not tried.** |
+| known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Open:** [client-11](bugs/bug-client-11-map-winds-on-an-ellipsoid.md). 1.9 km in 850, three times the recorded size. |
+| known-26 | A vertical speed on pressure levels is converted without the change of pressure at a fixed height. | **Breaks no promise.** `levels` defines omega = −ρgw, and the run gave that. |
 | known-27 | `ncdump` silently prints wrong numbers for Zarr exports, and plain xarray shows the padding of `time` as 1970-01-01 in a model calendar. | **Breaks no promise.** This `ncdump` prints wrong numbers for xarray's own compressed stores too. The padding was not tried. |
 | science-50, heights-01 | Results that earlier versions stored, and that are still served as done, may be wrong: a sound particle ended as `missing_data` (0.9.0), or a temperature without levels was misread (up to 0.10.0). | **Fixed** for new jobs before 0.12.0. The changelog says which stored results may be wrong. |
 | known-28 | Whoever has the cluster file can read, change or delete every job; there are no accounts, etcd's certificate never expires, and a leak needs a new cluster. | **Breaks no promise.** It is the design that [the manual](../docs/security.md) states. |
@@ -156,8 +156,8 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | durable-73 (rest) | While a stranger holds the name of the file of deletions, the node cannot note any. | **Not tried.** |
 | known-35 | Results are not encrypted on disk, checksums catch only accidents, and OpenSSL is linked in, so a security update needs a rebuild. | **Not tried.** |
 | known-36 | Versions before 0.11.0 could send a `~/.netrc` password to another host after a redirect, or with anonymous S3 requests; it has no entry in `journal/bugs`. | **Fixed** in 0.11.0. A further leak was found. **Fixed:** [cloud-16](bugs/bug-cloud-16-the-password-of-a-user-named-default.md). |
-| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed in part:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md). **Fixed:** [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
-| stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Open:** [stall-05](bugs/bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md). |
+| clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md), [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
+| stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Fixed:** [stall-05](bugs/bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
 | stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |
 | stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Breaks no promise.** Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit the seed passes, at 779 s. |
@@ -171,15 +171,15 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-40 | Under Slurm, if one task with a member of etcd is lost and another restarts, the allocation stalls. | **Fixed:** [keeper-03](bugs/bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md). |
 | known-41 | With `copies = 3` and under three nodes, the Slurm script waits until its time runs out. | **Not tried.** |
 | core-22 (rest) | Two nodes that keep dying could pass a shard between them without end. | **Not tried.** |
-| known-42 | A coordinator that never lives for 3 s may never begin a repair. | **Not tried.** |
-| core-47 (rest) | A node that keeps restarting can put off the retracing of a done job's shard that cannot be copied. | **Open:** [stall-03](bugs/bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md), [stall-10](bugs/bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md). |
+| known-42 | A coordinator that never lives for 3 s may never begin a repair. | **Fixed:** [warden-08](bugs/bug-warden-08-short-lived-coordinators-never-repair.md). |
+| core-47 (rest) | A node that keeps restarting can put off the retracing of a done job's shard that cannot be copied. | **Fixed:** [stall-03](bugs/bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md), [stall-10](bugs/bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md). |
 | scale-03 (rest) | On a crowded machine, replacing a hung coordinator can take twenty minutes. | **Not tried.** |
 | known-43 | On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. | **Not tried.** |
 | known-44 | A coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time; the lead predates the seeds' move out of etcd. | **Not tried.** |
 | core-34 (rest) | A file that crashes nodes can take up to seven of twelve before its job is failed. | **Not tried.** |
 | core-42 (rest) | Beyond 256 full disks in a row a home stops searching, though others have room. | **Not tried.** |
 | races-02 (rest) | At 1,024 hanging reads on a node, other jobs pause too. | **Not tried.** |
-| known-45 | An accepted job may fill the disks and pause every job, since the estimate leaves out grids and running jobs, and counts absent nodes' room. | **Not tried.** |
+| known-45 | An accepted job may fill the disks and pause every job, since the estimate leaves out grids and running jobs, and counts absent nodes' room. | Repeats with `overcommit`, under `up` on 1 GB. **Breaks no promise** (P153): the job paused and said why; `down`, `up`, `verify` and `delete` worked, and jobs ran again. |
 | guest-49 (rest) | If all nodes have a limit on memory, a physics that leaks pauses its job and never fails it. | **Not tried.** |
 | known-46 | A physics can keep its own job from ending, and one that loops for ever held `submit` for 55 s. | **Not tried.** |
 | known-47 | A passing error in reading the cluster file ends a node with exit 2, which neither systemd's unit nor Slurm's script restarts. | **Fixed:** [lead-14](bugs/bug-lead-14-a-passing-error-ends-a-node.md). |
@@ -191,23 +191,23 @@ Trials were made on 0.11.0. A bug's entry names its test. "Not tried" says nothi
 | known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
 | promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Not tried.** |
 | known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |
-| promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Open:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
+| promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Fixed:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
 | core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
-| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Fixed in part:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
 | known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
-| known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Not tried.** |
+| known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Did not repeat** (1 run): a job without `record_every`, three of five nodes away, a Zarr chunk changed with its size and time kept, and the job finished. After they returned `verify` passed 3 of 3, and reads stayed equal through a drain. It was not confirmed that the leftovers' positions differed. |
 | guest-49 (rest, 2) | Under strict overcommit, or on a null from `malloc`, a busy machine's lack of memory is blamed on the physics and fails a sound job. | **Not tried.** |
 | guest-26 (rest) | A node whose clock is set while it is down misjudges the age of its note of a crash. | **Not tried.** |
 | known-57 | A job is still taken while a minority of etcd has no room; its expected failure was dropped and not mended. | **Not tried.** |
 | known-58 | A lasting partition between a few nodes and most of the rest has healthy nodes called absent for some seconds, as may full links. | **Not tried.** |
 | known-59 | Wandering slowness, short pauses, or one node that loses a quarter of its packets hold up all the others. | **Not tried.** |
 | known-60 | With 4,790 kept jobs on crowded cores the lead changed 70 times, though all jobs ended. | **Not tried.** |
-| known-61 | Five large uploads at once, with room for one, were all refused and kept their room for ten minutes; the lead predates the seeds' move out of etcd. | **Not tried.** |
+| known-61 | Five large uploads at once, with room for one, were all refused and kept their room for ten minutes; the lead predates the seeds' move out of etcd. | **Did not repeat** (1 run): of five uploads with room for one, one was taken and four refused. Their room was freed. |
 | known-62 | A check of the disk that takes over a minute may cause needless copying, and third copies may take a disk past half full. | **Not tried.** |
 | operating-01, operating-02 (rest) | After a stop of all, a one-zone cluster gets a false warning and `forget --zone` misses absent nodes; two drains of etcd's members at once both exit 1 and leave their nodes draining. | The two drains **break no promise**: they do so in 3 of 3 runs, as P227 says. The first was not tried. |
-| known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Open:** [keeper-07](bugs/bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
+| known-63 | The Slurm script does not check who owns STATE, cannot resume a job with `from` once the earlier job is deleted, and was never run twice at once on a new STATE. | **Fixed:** [keeper-07](bugs/bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md). Two first runs on one STATE did no harm in one try. STATE's owner was not tried. |
 | known-64 | A C++ physics from g++ 13 or later, or from a newer glibc, may not load on the nodes, so its job pauses. | **Not tried.** |
 | known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). The rest was not tried. |
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |

@@ -38,7 +38,7 @@ Worst class first. Each entry names its test in full.
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
-| [fourth-02](bug-fourth-02-out-still-destroys-seeds-and-joined-winds.md) | `out=` in Python may replace the file behind the seeds, or a later file of a joined wind | lost data | `bugs/fourth-02-out-still-destroys-seeds-and-joined-winds.py` | open |
+| [fourth-02](bug-fourth-02-out-still-destroys-seeds-and-joined-winds.md) | `out=` in Python may replace the file behind the seeds, or a later file of a joined wind | lost data | `system/test_inputs_kept.py` | fixed |
 | [keeper-01](bug-keeper-01-opening-a-backup-erases-a-job.md) | opening a back-up erased a job that was deleted while it was copied | lost data | `system/test_moving_safely.py` | fixed |
 | [keeper-02](bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md) | nodes that cannot read the only copies are called safe to stop | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [keeper-04](bug-keeper-04-seeds-skip-nodes-that-are-checking.md) | seeds skip the nodes that are checking their disks | lost data | `unit/control/safety_test.cpp` | fixed |
@@ -49,17 +49,24 @@ Worst class first. Each entry names its test in full.
 | [lead-05](bug-lead-05-drain-gives-up-the-only-sound-copy.md) | `drain` calls the only sound copy safe to stop | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [lead-06](bug-lead-06-up-keeps-no-seeds-with-etcd.md) | under `up`, emptied data folders lose the seeds of a job that etcd keeps | lost data | `system/test_seeds_beside_etcd.py` | fixed |
 | [lead-19](bug-lead-19-another-runs-sums-count.md) | a job is done and verified with only another run's sums | lost data | `unit/control/safety_test.cpp` | fixed |
+| [ledger-01](bug-ledger-01-a-pause-lets-drain-skip-the-rereading.md) | `drain` skipped its rereading while the leaving node was away | lost data | `sim/stories/bystanders_test.cpp` | fixed |
+| [ledger-02](bug-ledger-02-a-late-undo-ends-a-later-drain.md) | a late copy of `drain --undo` ended a later drain | lost data | `unit/control/late_words_test.cpp` | fixed |
+| [ledger-03](bug-ledger-03-drain-gives-up-files-that-are-out-of-sight.md) | `drain` gave up files that were out of sight | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [ops-01](bug-ops-01-a-linked-backup-erases-the-live-job.md) | deleting a job in a back-up of hard links erased it from the running cluster | lost data | `system/test_moving_safely.py` | fixed |
 | [ops-04](bug-ops-04-a-move-ends-drains.md) | a move ended every drain | lost data | `system/test_moving_safely.py` | fixed |
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
 | [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erased a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
+| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | a node that stops after a deletion erases the job from a back up | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | open |
+| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | a move erases a job from restored folders | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | open |
+| [sim-01](bug-sim-01-submit-counted-a-copy-that-was-gone.md) | `submit` counted a copy that was gone before the next was made | lost data | `sim/stories/submission_test.cpp` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
+| [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -293,6 +300,20 @@ Worst class first. Each entry names its test in full.
 | [rings-03](bug-rings-03-unheard-evidence-of-order.md) | HEALPix is traced in an order that its file contradicts | wrong answer | `system/test_ring_grids_refused.py` | fixed |
 | [queries-01](bug-queries-01-a-list-of-ids-is-misread.md) | a list of ids selects other trajectories | wrong answer | `system/test_selections.py` | fixed |
 | [queries-02](bug-queries-02-a-shortened-date-is-taken-for-seconds.md) | `--time 2020-01-02/05` gives what lies before the 2nd | wrong answer | `system/test_selections.py` | fixed |
+| [client-01](bug-client-01-cams-means-after-a-selection.md) | CAM's means are misdated after a selection or a shift | wrong answer | `system/test_doubtful_winds.py` | fixed |
+| [client-02](bug-client-02-upward-wind-over-slopes.md) | an upward wind is taken for the rate of the height above sloping ground | wrong answer | `system/test_doubtful_winds.py` | fixed |
+| [client-03](bug-client-03-a-constructor-is-passed-over.md) | a constructor is passed over | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
+| [client-04](bug-client-04-a-constant-grib-field.md) | a constant GRIB field loses its decimal scale | wrong answer | `system/test_doubtful_winds.py` | fixed |
+| [client-05](bug-client-05-a-weak-etag-pins-bytes.md) | a weak ETag pins bytes | wrong answer | `system/test_odd_answers.py` | fixed |
+| [client-06](bug-client-06-groups-miss-a-swapped-store.md) | groups of chunks miss a store that was written in the same second | wrong answer | `system/test_doubtful_winds.py` | fixed |
+| [client-07](bug-client-07-a-datasets-packed-nodata-is-traced-as-wind.md) | a Dataset's packed `nodata` is traced as wind | wrong answer | `system/test_harmless_gaps.py` | fixed |
+| [client-08](bug-client-08-a-dataset-hides-nemos-true-depths.md) | a Dataset hides NEMO's true depths | wrong answer | `system/test_harmless_gaps.py` | fixed |
+| [client-09](bug-client-09-units-of-releases-and-listed-seeds-are-lost.md) | units of releases and of listed seeds are lost | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [client-10](bug-client-10-ring-levels-under-the-ground.md) | a ring grid's levels lie under its ground | wrong answer | `system/test_doubtful_winds.py` | fixed |
+| [client-11](bug-client-11-map-winds-on-an-ellipsoid.md) | winds along a map on an ellipsoid are turned by up to 0.2 degrees | wrong answer | `bugs/client-11-map-winds-on-an-ellipsoid-are-turned.py` | open |
+| [client-13](bug-client-13-a-releases-kilograms-become-grams.md) | a release's kilograms become grams | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [client-14](bug-client-14-convection-misreads-cape-and-cloud-tops.md) | convection misreads CAPE and cloud tops | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [client-15](bug-client-15-going-on-mixes-altitudes-and-heights.md) | going on mixes altitudes and heights | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [cloud-01](bug-cloud-01-a-failed-read-of-true-longitudes-leaves.md) | a failed read of true longitudes leaves nominal axes | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-02](bug-cloud-02-an-outage-drops-the-vertical-wind-of.md) | an outage drops the vertical wind of a store with stale metadata | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-03](bug-cloud-03-an-outage-drops-a-grib-file-with.md) | an outage drops a GRIB file with another level | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
@@ -305,15 +326,15 @@ Worst class first. Each entry names its test in full.
 | [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed in part |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-28](bug-cloud-28-a-nested-zarr-store-is-traced-as.md) | a nested Zarr store is traced as all fill | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [fourth-01](bug-fourth-01-a-footprint-depends-on-record-every.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `bugs/fourth-01-a-footprint-depends-on-record-every.py` | open |
-| [fourth-04](bug-fourth-04-going-on-forgets-a-keywords-type.md) | going on forgets that a keyword is one of numpy's truths | wrong answer | `bugs/fourth-04-going-on-forgets-a-keywords-type.py` | open |
-| [fourth-05](bug-fourth-05-a-mask-of-the-winds-members-selects-the-next.md) | a mask made from a wind whose members count from 1 selects the next member | wrong answer | `bugs/fourth-05-a-mask-of-the-winds-members-selects-the-next.py` | open |
+| [fourth-01](bug-fourth-01-a-footprint-depends-on-record-every.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [fourth-04](bug-fourth-04-going-on-forgets-a-keywords-type.md) | going on forgets that a keyword is one of numpy's truths | wrong answer | `system/test_python_types.py` | fixed |
+| [fourth-05](bug-fourth-05-a-mask-of-the-winds-members-selects-the-next.md) | a mask made from a wind whose members count from 1 selects the next member | wrong answer | `system/test_typed_selections.py` | fixed |
 | [keeper-09](bug-keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.md) | a new coordinator calls the cluster healthy while etcd lacks a member | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-08](bug-lead-08-done-is-taken-back-beside-living-witnesses.md) | a done job runs again, though nodes that saw it end never stopped | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-09](bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md) | two stale nodes of four vouch that a done job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
-| [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `bugs/lead-11-an-optional-turns-off-the-repeated-step.py` | open |
-| [lead-12](bug-lead-12-an-index-too-far-changes-another-particle.md) | an index beyond an array changes another particle | wrong answer | `bugs/lead-12-an-index-too-far-changes-another-particle.py` | open |
+| [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed in part |
+| [lead-12](bug-lead-12-an-index-too-far-changes-another-particle.md) | an index beyond an array changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [lead-17](bug-lead-17-one-members-wind-serves-all.md) | one member's wind serves all | wrong answer | `system/test_field_audit.py` | fixed |
 | [lead-18](bug-lead-18-an-unconfirmed-runs-grid-is-served.md) | the grid of a run that was never confirmed is exported | wrong answer | `unit/control/safety_test.cpp` | fixed |
@@ -352,7 +373,12 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01-a-cut-off-coordinator-hides-reachable-results.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [record-02](bug-record-02-an-undo-is-confirmed-and-the-node-drains.md) | `drain --undo` is confirmed by a coordinator that was replaced | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
-| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `bugs/second-01-a-back-up-revives-a-job-deleted-before-it-began.py` | open |
+| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | fixed |
+| [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `bugs/sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.py` | open |
+| [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of east and west is ignored again | wrong answer | `bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py` | open |
+| [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index beyond an array of vecs changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
+| [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms still become milligrams and tonnes | wrong answer | `bugs/sixth-06-kilograms-still-become-milligrams-and-tonnes.py` | open |
+| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | a slope in a file of constants is missed | wrong answer | `bugs/sixth-07-a-slope-in-a-file-of-constants-is-missed.py` | open |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -380,7 +406,7 @@ Worst class first. Each entry names its test in full.
 | [store-11](bug-store-11-healthy-while-a-cancelled-job-is-lost.md) | healthy while a cancelled job's results have no living copy (also ops-07) | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [third-01](bug-third-01-a-stale-nodata-makes-packed-winds-missing.md) | a stale `nodata` makes packed winds missing | wrong answer | `system/test_harmless_signs.py` | fixed |
 | [third-03](bug-third-03-bounds-in-their-own-units-are-misread.md) | bounds of time in their own units are misread | wrong answer | `system/test_harmless_signs.py` | fixed |
-| [third-04](bug-third-04-an-interpolated-marker-is-traced-as-wind.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `bugs/third-04-an-interpolated-marker-is-traced-as-wind.py` | open |
+| [third-04](bug-third-04-an-interpolated-marker-is-traced-as-wind.md) | an undeclared marker that was interpolated is traced as wind | wrong answer | `system/test_judged_values.py` | fixed |
 | [user-01](bug-user-01-a-duration-in-days-becomes-seconds.md) | a duration in days becomes seconds | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-03](bug-user-03-minutes-are-taken-for-a-time-zone.md) | minutes are taken for a time zone | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [user-04](bug-user-04-columns-of-dates-in-unknown-forms-are-ignored.md) | columns of dates in unknown forms are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -390,6 +416,8 @@ Worst class first. Each entry names its test in full.
 | [user-08](bug-user-08-footprints-of-seeded-receptors-are-too-small.md) | footprints of seeded receptors are too small | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-09](bug-user-09-the-units-of-cape-are-not-read.md) | the units of CAPE are not read | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-13](bug-user-13-receptors-names-are-garbled.md) | receptors' names are garbled | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [warden-02](bug-warden-02-the-cache-outlives-an-upgrade.md) | the disk cache keeps an older version's wrong bytes | wrong answer | see the entry | fixed |
+| [warden-07](bug-warden-07-healthy-without-a-known-job.md) | the cluster was healthy though it knew of a done job that no living node had | wrong answer | `system/test_lost_jobs.py` | fixed |
 | [wind-01](bug-wind-01-a-seed-files-x-and-y-beat-its-lon.md) | a seed file's x and y beat its lon and lat | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-02](bug-wind-02-grib-that-lacks-a-message-loses-its.md) | GRIB that lacks a message loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [wind-03](bug-wind-03-grib-that-is-split-by-height-loses.md) | GRIB that is split by height loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
@@ -441,7 +469,7 @@ Worst class first. Each entry names its test in full.
 | [clouds-01](bug-clouds-01-a-proxy-sees-metadata-credentials.md) | a proxy sees a container's token and an instance's keys | security | `system/test_credentials.py` | fixed |
 | [clouds-02](bug-clouds-02-an-endpoint-under-s3-is-ignored.md) | signed requests go past the endpoint under a profile's `s3` | security | `system/test_credentials.py` | fixed |
 | [clouds-03](bug-clouds-03-googles-token-in-the-clear.md) | Google's token goes in the clear to an endpoint without a scheme | security | `system/test_credentials.py` | fixed |
-| [cloud-09](bug-cloud-09-secrets-in-urls-reach-readers.md) | secrets in URLs reach readers | security | `system/test_credentials_stay.py` | fixed in part |
+| [cloud-09](bug-cloud-09-secrets-in-urls-reach-readers.md) | secrets in URLs reach readers | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-10](bug-cloud-10-an-unreadable-aws-config-changes-the-server.md) | an unreadable AWS config changes the server | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-11](bug-cloud-11-aws-tokens-travel-in-the-clear.md) | AWS tokens travel in the clear | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-16](bug-cloud-16-the-password-of-a-user-named-default.md) | the password of a user named default goes everywhere | security | `system/test_credentials_stay.py` | fixed |
@@ -451,6 +479,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
+| [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a urls parameters | security | `bugs/sixth-09-a-local-export-shows-a-urls-parameters.py` | open |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
@@ -522,40 +551,49 @@ Worst class first. Each entry names its test in full.
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
 | [science-52](bug-science-52-an-endless-loop-in-turns.md) | an endless loop that reads the field never times out | hang or crash | `system/test_turns.py` | fixed |
 | [science-53](bug-science-53-a-late-table-for-each-lane.md) | a table of 40 MiB fails a job for lack of memory | hang or crash | `system/test_turns.py` | fixed |
+| [client-17](bug-client-17-one-hung-folder-holds-up-all-parallel-exports.md) | one hung folder holds up all parallel exports | hang or crash | `unit/export/parallel_test.cpp` | fixed |
 | [cloud-14](bug-cloud-14-a-listing-that-goes-round-never-ends.md) | a listing that goes round never ends | hang or crash | `system/test_odd_answers.py` | fixed |
 | [cloud-18](bug-cloud-18-a-changed-file-pauses-a-job-for.md) | a changed file pauses a job for ever | hang or crash | `system/test_odd_answers.py` | fixed |
 | [cloud-22](bug-cloud-22-a-large-chunk-without-ranges-pauses-for.md) | a large chunk without ranges pauses for ever | hang or crash | `system/test_odd_answers.py` | fixed |
-| [flow-01](bug-flow-01-drain-never-ends-beside-a-paused-job.md) | `drain` never ends beside a paused job | hang or crash | `bugs/flow-01-drain-never-ends-beside-a-paused-job.py` | open |
-| [flow-02](bug-flow-02-paused-jobs-take-all-sixteen-places.md) | paused jobs take all sixteen places | hang or crash | `bugs/flow-02-paused-jobs-take-all-sixteen-places.py` | open |
-| [flow-05](bug-flow-05-a-node-without-workers-deadlocks-a-large-job.md) | a node without workers deadlocks a large job | hang or crash | `bugs/flow-05-a-node-without-workers-deadlocks-a-large-job.py` | open |
+| [fifth-01](bug-fifth-01-later-jobs-starve-a-job-that-was-set-aside.md) | later jobs starve a job that was set aside | hang or crash | `unit/control/places_test.cpp` | fixed |
+| [fifth-02](bug-fifth-02-a-recount-is-left-with-a-node-without-the-mesh.md) | a recount is left with a node that lacks the mesh | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [flow-01](bug-flow-01-drain-never-ends-beside-a-paused-job.md) | `drain` never ends beside a paused job | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [flow-02](bug-flow-02-paused-jobs-take-all-sixteen-places.md) | paused jobs take all sixteen places | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [flow-05](bug-flow-05-a-node-without-workers-deadlocks-a-large-job.md) | a node without workers deadlocks a large job | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
 | [keeper-03](bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md) | under Slurm, a lost task and then a crash stalled the allocation | hang or crash | `system/test_slurm.py` | fixed |
-| [keeper-05](bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md) | a job whose deed cannot be written stays `running` with no reason | hang or crash | `unit/control/safety_test.cpp` | fixed in part |
-| [lead-07](bug-lead-07-two-nodes-of-one-name-stall-a-job.md) | two nodes of one name stall a job | hang or crash | `bugs/lead-07-two-nodes-of-one-name-stall-a-job.py` | open |
+| [keeper-05](bug-keeper-05-one-unwritable-deed-keeps-a-job-running.md) | a job whose deed cannot be written stays `running` with no reason | hang or crash | `unit/control/safety_test.cpp` | fixed |
+| [lead-07](bug-lead-07-two-nodes-of-one-name-stall-a-job.md) | two nodes of one name stall a job | hang or crash | `faults/test_names_and_links.py` | fixed |
 | [lead-14](bug-lead-14-a-passing-error-ends-a-node.md) | a passing error in reading the cluster file ended a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [ops-08](bug-ops-08-a-restarting-node-keeps-a-cluster-empty.md) | one restarting node kept a moved cluster from restoring its jobs | hang or crash | `unit/control/arrivals_test.cpp` | fixed |
 | [ops-13](bug-ops-13-slurm-waits-for-a-lost-task.md) | the Slurm script waited for a lost task until its time ran out | hang or crash | `system/test_slurm.py` | fixed |
-| [ops-17](bug-ops-17-drain-does-not-hand-over-a-long-jobs-work.md) | `drain` does not hand over a long job's work | hang or crash | `bugs/ops-17-drain-does-not-hand-over-a-long-jobs-work.py` | open |
-| [ops-20](bug-ops-20-up-stalls-a-minute-after-a-port-was-busy.md) | `up` stalls for a minute after a port was busy | hang or crash | `bugs/ops-20-up-stalls-a-minute-after-a-port-was-busy.py` | open |
+| [ops-17](bug-ops-17-drain-does-not-hand-over-a-long-jobs-work.md) | `drain` does not hand over a long job's work | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [ops-20](bug-ops-20-up-stalls-a-minute-after-a-port-was-busy.md) | `up` stalls for a minute after a port was busy | hang or crash | `system/test_busy_port.py` | fixed |
 | [query-10](bug-query-10-a-parallel-export-ends-nodes.md) | one parallel export ends every node | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [query-11](bug-query-11-a-long-dotted-key-crashes-the-client.md) | a long dotted key crashes the client | hang or crash | `system/test_odd_arguments.py` | fixed |
 | [query-12](bug-query-12-growing-histories-hang-a-scan.md) | growing histories hang a scan | hang or crash | `system/test_recorded_names.py` | fixed |
 | [query-15](bug-query-15-a-parallel-export-without-descriptors.md) | a parallel export ends a node that lacks descriptors | hang or crash | `unit/export/parallel_test.cpp` | fixed |
+| [query-18](bug-query-18-a-parallel-export-starves-nodes-of-descriptors.md) | a parallel export crawls when nodes have few descriptors to spare | hang or crash | `system/test_export_descriptors.py` | fixed |
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08-one-slow-disk-keeps-seeds-from-being-copied.md) | one slow disk keeps a large seed file from being copied | hang or crash | `unit/control/many_seeds_test.cpp` | fixed |
-| [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `bugs/second-02-a-bystanders-hung-disk-holds-up-drain.py` | open |
-| [stall-01](bug-stall-01-jobs-awaiting-a-third-copy-block-the-queue.md) | eight jobs that await a third copy block the queue | hang or crash | `bugs/stall-01-jobs-awaiting-a-third-copy-block-the-queue.py` | open |
-| [stall-02](bug-stall-02-dear-steps-hold-every-other-job.md) | a job whose steps turn dear holds every other | hang or crash | `bugs/stall-02-dear-steps-hold-every-other-job.py` | open |
-| [stall-03](bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md) | an only copy on a restarting node is never copied | hang or crash | `bugs/stall-03-an-only-copy-on-a-restarting-node-is-never-copied.py` | open |
+| [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `sim/stories/bystanders_test.cpp` | fixed |
+| [silent-end](bug-silent-end.md) | a coordinator ended without a word as it woke from a pause | hang or crash | `system/test_last_words.py` | open |
+| [sim-02](bug-sim-02-a-restarting-coordinator-keeps-the-lead.md) | a restarting coordinator kept the lead, and nothing ran | hang or crash | `sim/stories/restless_test.cpp` | fixed |
+| [sim-03](bug-sim-03-a-node-that-never-reports-stays-present.md) | a node that kept dying before its first report stayed present | hang or crash | `sim/stories/restless_test.cpp` | fixed |
+| [stall-01](bug-stall-01-jobs-awaiting-a-third-copy-block-the-queue.md) | eight jobs that await a third copy block the queue | hang or crash | `unit/control/places_test.cpp` | fixed |
+| [stall-02](bug-stall-02-dear-steps-hold-every-other-job.md) | a job whose steps turn dear holds every other | hang or crash | `system/test_dear_steps.py` | fixed |
+| [stall-03](bug-stall-03-an-only-copy-on-a-restarting-node-is-never-copied.md) | an only copy on a restarting node is never copied | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [stall-04](bug-stall-04-a-sound-copy-is-forgotten.md) | a node forgot its second copy of a chunk | hang or crash | `unit/store/doubt_test.cpp` | fixed |
-| [stall-05](bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md) | after a suspension, lost particles wait for minutes | hang or crash | `bugs/stall-05-after-a-suspension-lost-particles-wait-minutes.py` | open |
-| [stall-06](bug-stall-06-one-node-without-the-mesh-pauses-the-job.md) | one node without the mesh pauses the job | hang or crash | `bugs/stall-06-one-node-without-the-mesh-pauses-the-job.py` | open |
-| [stall-07](bug-stall-07-a-pause-is-charged-to-the-job-in-hand.md) | a pause of all nodes is charged to the job in hand | hang or crash | `bugs/stall-07-a-pause-is-charged-to-the-job-in-hand.py` | open |
-| [stall-08](bug-stall-08-drain-waits-for-a-jobs-second-leg.md) | `drain` waits for a job's second leg | hang or crash | `bugs/stall-08-drain-waits-for-a-jobs-second-leg.py` | open |
-| [stall-09](bug-stall-09-one-restarting-node-blocks-drain-and-answers.md) | one restarting node blocks `drain` | hang or crash | `bugs/stall-09-one-restarting-node-blocks-drain-and-answers.py` | open |
-| [stall-10](bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md) | a repair never ends beside a restarting node | hang or crash | `bugs/stall-10-a-repair-never-ends-beside-a-flapping-node.py` | open |
+| [stall-05](bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md) | after a suspension, lost particles wait for minutes | hang or crash | `unit/exchange/exchange_test.cpp` | fixed |
+| [stall-06](bug-stall-06-one-node-without-the-mesh-pauses-the-job.md) | one node without the mesh pauses the job | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [stall-07](bug-stall-07-a-pause-is-charged-to-the-job-in-hand.md) | a pause of all nodes is charged to the job in hand | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [stall-08](bug-stall-08-drain-waits-for-a-jobs-second-leg.md) | `drain` waits for a job's second leg | hang or crash | `sim/stories/blocked_test.cpp` | fixed |
+| [stall-09](bug-stall-09-one-restarting-node-blocks-drain-and-answers.md) | one restarting node blocks `drain` | hang or crash | `sim/stories/restless_test.cpp` | fixed |
+| [stall-10](bug-stall-10-a-repair-never-ends-beside-a-flapping-node.md) | a repair never ends beside a restarting node | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [step-11](bug-step-11-an-endless-python-loop.md) | an endless Python loop holds the cluster | hang or crash | `system/test_no_request_holds_a_node.py` | fixed |
 | [store-05](bug-store-05-a-descriptor-for-each-job.md) | a node kept a file open for each stored job | hang or crash | `unit/platform/disk_test.cpp` | fixed |
-| [store-17](bug-store-17-scattered-damage-stalls-the-cluster.md) | scattered damage in a long job stalls the cluster | hang or crash | `bugs/store-17-scattered-damage-stalls-the-cluster.py` | open |
+| [store-17](bug-store-17-scattered-damage-stalls-the-cluster.md) | scattered damage in a long job stalls the cluster | hang or crash | `unit/control/catalog_test.cpp` | fixed |
+| [warden-08](bug-warden-08-short-lived-coordinators-never-repair.md) | short-lived coordinators never repair | hang or crash | `sim/stories/restless_test.cpp` | fixed |
+| [warden-09](bug-warden-09-an-export-hangs-on-the-winds-file-system.md) | an export hangs on the wind's file system | hang or crash | `system/test_hung_inputs.py` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -654,21 +692,25 @@ Worst class first. Each entry names its test in full.
 | [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
 | [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |
 | [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `system/test_stalling_seeds.py` | open |
+| [client-12](bug-client-12-two-histories-of-600-are-refused.md) | two histories of 600 are refused | other promise | `system/test_python_types.py` | fixed |
+| [client-16](bug-client-16-other-grib-tables.md) | other GRIB tables fail a job as changed | other promise | `system/test_doubtful_winds.py` | fixed |
 | [cloud-12](bug-cloud-12-a-cache-fills-its-own-disk.md) | a cache fills its own disk | other promise | `unit/platform/cached_ranges_test.cpp` | fixed |
 | [cloud-13](bug-cloud-13-a-files-second-restoration-fails-a-job.md) | a file's second restoration fails a job at once | other promise | `unit/platform/file_store_test.cpp` | fixed |
 | [cloud-19](bug-cloud-19-a-throttled-token-service-refuses-the-job.md) | a throttled token service refuses the job | other promise | `system/test_credentials_stay.py` | fixed |
 | [cloud-21](bug-cloud-21-a-second-of-odd-answers-fails-a.md) | a second of odd answers fails a job | other promise | `system/test_odd_answers.py` | fixed |
 | [field-14](bug-field-14-axes-named-unlike-their-dimensions.md) | axes named unlike their dimensions | other promise | `system/test_signs_in_conflict.py` | fixed |
 | [field-15](bug-field-15-the-year-0-names-the-wrong-key.md) | the year 0 names the wrong key | other promise | `system/test_signs_in_conflict.py` | fixed |
-| [flow-03](bug-flow-03-a-node-away-at-submit-fails-a-grid-job.md) | a node that is away at `submit` fails a job with a large grid | other promise | `bugs/flow-03-a-node-away-at-submit-fails-a-grid-job.py` | open |
-| [flow-04](bug-flow-04-grids-within-the-limits-are-refused.md) | grids within the limits are refused | other promise | `bugs/flow-04-grids-within-the-limits-are-refused.py` | open |
-| [fourth-03](bug-fourth-03-sound-seed-tables-are-refused.md) | some sound seed tables are refused for their headings | other promise | `bugs/fourth-03-sound-seed-tables-are-refused.py` | open |
+| [fingerprint](bug-fingerprint-of-a-parameters-file.md) | a Slurm job was traced anew once a file that its parameters name had appeared | other promise | `system/test_slurm.py` | fixed |
+| [flow-03](bug-flow-03-a-node-away-at-submit-fails-a-grid-job.md) | a node that is away at `submit` fails a job with a large grid | other promise | `system/test_large_grids.py` | fixed |
+| [flow-04](bug-flow-04-grids-within-the-limits-are-refused.md) | grids within the limits are refused | other promise | `system/test_large_grids.py` | fixed |
+| [fourth-03](bug-fourth-03-sound-seed-tables-are-refused.md) | some sound seed tables are refused for their headings | other promise | `system/test_seed_meanings.py` | fixed |
 | [keeper-06](bug-keeper-06-an-unreadable-deed-stops-a-move.md) | one unreadable deed made every `move --data` fail | other promise | `system/test_moving_safely.py` | fixed |
-| [keeper-07](bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `bugs/keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.py` | open |
+| [keeper-07](bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `system/test_earlier_ends.py` | fixed |
 | [keeper-08](bug-keeper-08-a-damaged-member-is-a-stranger.md) | `up` took a damaged member of etcd for another cluster's | other promise | `system/test_moving_safely.py` | fixed |
 | [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
-| [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `bugs/lead-13-a-long-repair-is-given-up-at-once.py` | open |
-| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `bugs/lead-15-a-deleted-job-is-served-again.py` | open |
+| [lead-06b](bug-lead-06b-a-users-file-called-seeds.md) | a user's own `seeds` in a folder of `up` broke `submit` or `up` | other promise | `system/test_seeds_beside_etcd.py` | fixed |
+| [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `sim/stories/restless_test.cpp` | fixed |
+| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | fixed in part |
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
@@ -676,25 +718,37 @@ Worst class first. Each entry names its test in full.
 | [ops-18](bug-ops-18-slurm-submits-twice.md) | the Slurm script submitted a job twice | other promise | `system/test_slurm.py` | fixed |
 | [ops-19](bug-ops-19-an-old-node-is-restarted-for-ever.md) | a node with the old cluster file exited 1 if its folder was in use | other promise | `system/test_moving_safely.py` | fixed |
 | [outside-06](bug-outside-06-s3s-temporary-redirect-is-not-followed.md) | S3's temporary redirect is not followed | other promise | `system/test_credentials_stay.py` | fixed |
-| [paths-03](bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md) | winds masked under the ground end particles above it | other promise | `bugs/paths-03-winds-masked-under-the-ground-end-particles-above-it.py` | open |
+| [paths-03](bug-paths-03-winds-masked-under-the-ground-end-particles-above-it.md) | winds masked under the ground end particles above it | other promise | `system/test_harmless_gaps.py` | fixed |
 | [query-13](bug-query-13-scan-and-export-refuse-a-mask-of-members.md) | scan and export refuse a mask of members | other promise | `system/test_typed_selections.py` | fixed |
 | [query-14](bug-query-14-alike-names-cannot-be-exported.md) | alike names cannot be exported | other promise | `system/test_recorded_names.py` | fixed |
 | [query-17](bug-query-17-an-exports-times-are-rounded.md) | an export's times are rounded | other promise | `system/test_typed_selections.py` | fixed |
 | [reader-02](bug-reader-02-a-jobs-dataset-denies-its-nan.md) | a job's Dataset denies its NaN | other promise | `system/test_recorded_names.py` | fixed |
 | [reader-16](bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md) | failures in Python that are no TidewrightError | other promise | `system/test_odd_arguments.py` | fixed |
-| [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `bugs/record-05-drain-takes-the-member-that-joins-the-other-two.py` | open |
+| [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `faults/test_names_and_links.py` | fixed |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
+| [room-01](bug-room-01-a-job-that-fits-when-packed-is-refused.md) | `submit` refuses a job that fits on the disks once it is packed | other promise | `system/test_admission.py` | fixed |
+| [room-02](bug-room-02-workers-take-the-descriptor-of-the-wind.md) | `reference` with few descriptors fails now and then | other promise | `system/test_workers.py` | fixed |
+| [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `system/test_stalling_seeds.py` | open |
+| [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | altitudes are taken for heights above the ground | other promise | `bugs/sixth-04-altitudes-are-taken-for-heights-above-the-ground.py` | open |
+| [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | sound masses are refused with releases | other promise | `bugs/sixth-05-sound-masses-are-refused-with-releases.py` | open |
+| [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with an optional fails in record | other promise | `bugs/sixth-08-a-sound-physics-with-an-optional-fails-in-record.py` | open |
+| [sixth-10](bug-sixth-10-a-fast-jet-is-taken-for-a-marker.md) | a fast jet is taken for a marker | other promise | `bugs/sixth-10-a-fast-jet-is-taken-for-a-marker.py` | open |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04-a-nan-in-the-state.md) | a NaN in the State fails a sound job | other promise | `system/test_compiled_rightly.py` | fixed |
-| [step-13](bug-step-13-a-gap-far-from-a-grid-fails-the-job.md) | missing temperatures far from a grid fail the job | other promise | `bugs/step-13-a-gap-far-from-a-grid-fails-the-job.py` | open |
+| [step-13](bug-step-13-a-gap-far-from-a-grid-fails-the-job.md) | missing temperatures far from a grid fail the job | other promise | `system/test_harmless_gaps.py` | fixed |
 | [store-12](bug-store-12-verify-does-not-wait-for-a-check.md) | `verify` does not wait for a node that is checking its disk | other promise | `sim/stories/rereading_test.cpp` | fixed |
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
-| [store-16](bug-store-16-no-spares-on-a-host-with-several-disks.md) | a host with several disks gets no spares | other promise | `bugs/store-16-no-spares-on-a-host-with-several-disks.py` | open |
+| [store-16](bug-store-16-no-spares-on-a-host-with-several-disks.md) | a host with several disks gets no spares | other promise | `unit/control/spares_test.cpp` | fixed |
 | [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `system/test_harmless_signs.py` | fixed in part |
 | [third-06](bug-third-06-bystanders-make-sound-winds-refused.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `system/test_harmless_signs.py` | fixed |
 | [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-12](bug-user-12-files-that-only-one-reader-takes.md) | files that only one reader takes | other promise | `system/test_odd_arguments.py` | fixed |
 | [user-14](bug-user-14-a-plot-of-a-selection-raises-keyerror.md) | a plot of a selection raises KeyError | other promise | `system/test_odd_arguments.py` | fixed |
+| [warden-03](bug-warden-03-another-version-passes-for-stopped.md) | `move` took a running cluster of another version for stopped | other promise | `system/test_unready_nodes.py` | fixed |
+| [warden-04](bug-warden-04-up-passes-over-paused-nodes.md) | `up` exited 0 with paused nodes | other promise | `system/test_unready_nodes.py` | fixed |
+| [warden-05](bug-warden-05-slurm-behind-mirrors.md) | Slurm never resumes a wind behind mirrors | other promise | `system/test_odd_answers.py` | fixed |
+| [warden-06](bug-warden-06-squeue-defaults-hide-the-holder.md) | a user's defaults for `squeue` hid the allocation that had the folder | other promise | `system/test_slurm.py` | fixed |
 | [wind-31](bug-wind-31-sound-files-are-refused-for-false-causes.md) | sound files are refused for false causes | other promise | `system/test_field_audit.py` | fixed |
+| [wind-40](bug-wind-40-new-checks-refuse-sound-input.md) | new checks refuse input that 0.11.0 read rightly | other promise | `system/test_sound_input.py` | fixed |

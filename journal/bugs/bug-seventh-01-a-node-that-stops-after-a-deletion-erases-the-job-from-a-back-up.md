@@ -1,0 +1,19 @@
+# seventh-01: a node that stops after a deletion erases the job from a back up
+
+- Class: lost data
+- State: open
+- Test: `tests/bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py`, expected to fail
+- Found by: an independent test (seventh)
+
+**How it showed.** A job that is deleted after its files were copied is erased from the back-up, if the copied nodes stop just afterwards.
+
+Two of three folders have been copied, and so every chunk and a deed. The job is deleted while all three nodes are present, and all
+note it. The two nodes are then stopped, and the third folder is copied. Opened with `move --backup`, the back-up has no such
+job, and its nodes remove the job's files. In the control the two are stopped seven seconds later.
+
+Promises: P186, P253; docs/moving.md excepts only a node that "was away at the deletion".
+
+**Cause.** Papers::set_roll (src/store/papers.cpp) writes a new roll for 5 s after a deletion, and rolls_in keeps only the last.
+So keep_done_jobs (src/store/regroup.cpp) gives no say to folders whose nodes did note the deletion.
+
+**Fix.** None yet. The plan is to mend the function that the cause names.

@@ -1,0 +1,19 @@
+# seventh-02: a move erases a job from restored folders
+
+- Class: lost data
+- State: open
+- Test: `tests/bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py`, expected to fail
+- Found by: an independent test (seventh)
+
+**How it showed.** A job that was deleted by mistake is erased again from folders that were restored from a copy, by the list beside the cluster file.
+
+The stopped cluster's file and folders are copied. Later the job is deleted. The cluster is stopped, the file and all the folders
+are put back on the machines' own disks, and `move` gives them a new etcd. No disk and no etcd knows of the deletion, yet the
+nodes erase the job as they start, and nothing says so. 0.11.0 brings it back. In the control the file is put back under another name.
+
+Promises: P186, P253 (a back-up holds every job that was done before it began, even one that is deleted later).
+
+**Cause.** known_deletions (src/client/deletions.cpp) is sealed by the keys, which the copy of the cluster file shares.
+move_cluster (src/deploy/move.cpp) writes the list into the new file, and Control::Parts buries every job in it.
+
+**Fix.** None yet. The plan is to mend the function that the cause names.

@@ -1,0 +1,48 @@
+"""Nodes whose files are out of sight for a while are called safe to stop, though they hold a done job's only copies.
+
+Nodes 1 and 2 hold a done job whose wind is gone. Their chunk files are out of sight, as P145 allows, while the two are drained onto new
+nodes. `drain` exits 0, with `status` counting missing chunks. The files are back, the machines are destroyed, and the job is lost.
+In the control the files are back before the drain. With read errors in their place, `drain` waits (keeper-02).
+
+Promises: P173, P226 (`drain` exits 0 only once the others hold enough copies), P145.
+Cause: Shelf::compare (src/store/shelf_doubts.cpp) drops a missing file's chunks and notes no doubt, so Shelf::has_unread_files is false,
+and Departures::hindrance (src/control/coordinator/departures.cpp) then overlooks job.legs_missing().
+"""
+
+import signal
+
+from lead_lib import Lab, brief, file_job, judge, must_do, need, say, send, until
+
+
+def trial(folder, fault):
+    lab = Lab(folder, etcd=(0,)).in_order(range(3))
+    send([lab.running[0].pid], signal.SIGSTOP)  # its member of etcd goes on
+    need(until(lambda: lab.ready() == 2 and lab.coordinator() in (1, 2), 30), "node 0 is not absent")
+    job = lab.finish(file_job(folder))
+    (folder / "wind.nc").unlink()
+    moves = [(file, folder / f"{node}-{file.name}") for node in (1, 2) for file in lab.files(node, job, "chunks")]
+    for here, away in moves:
+        here.rename(away)
+    need(until(lambda: lab.status(job).get("chunks_missing"), 30), "the files were not missed")
+    send([lab.running[0].pid], signal.SIGCONT)
+    lab.start([3]).settle()
+
+    def bring_back():
+        for here, away in moves:
+            away.rename(here)
+
+    if not fault:
+        bring_back()
+        must_do(lab.call("wait", job, "--timeout", 40))
+    drained = lab.call("drain", lab.address(1), lab.address(2), "--timeout", 20)
+    say("drain:", drained.stdout.splitlines(), brief(drained))
+    if drained.returncode != 0:
+        return None if fault else "drain failed"
+    if fault:
+        bring_back()
+    lab.kill([1, 2], wipe=True)
+    if missing := until(lambda: lab.status(job).get("chunks_missing"), 8):
+        return f"drain exited 0, the nodes were destroyed, and {missing} chunks of a done job have no copy"
+
+
+judge(trial)
