@@ -15,6 +15,8 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | cloud | Nothing limits where a redirect may lead, so it could reach a metadata service. | **Fixed:** [cloud-29](bugs/bug-cloud-29-a-redirect-may-lead-to-a-metadata.md). |
 | cloud | Pins in groups compare only whole seconds. | **Fixed:** [client-06](bugs/bug-client-06-groups-miss-a-swapped-store.md). It needs equal sizes, and times within one second. |
 | cloud | cloud-02 should also lose `mask_rho`. | **Did not repeat.** 16 outages (listing, `.zarray`, `.zattrs`, chunk; S3 and HTTP; stale or no consolidation): 14 refused, 2 right. |
+| fifth | A hung mount leaks a node's threads. | Left by a test of 0.12.0. **Not tried** again. |
+| fifth | Sixteen jobs of one priority ran at once, where P225 says eight. | Seen on 0.12.0. **Not tried** again. |
 | flow | A repair may meet flow-05's circle when a home's disk is full. | **Not tried.** |
 | flow | If the earlier job is deleted while a continuation uploads, its seeds stay until the sweep. | Repeats (2 of 2; 128 MB, and 65 in `up`'s `seeds/`). **Breaks no promise:** all were swept between 590 and 650 s. |
 | flow | `verify` of a running job with over 100,000 shards did not return in 25 s. | Repeats (over 45 and 60 s). **Breaks no promise:** it seems only slow. Once the job was cancelled, it reread 835,000 copies in 54 s on crowded cores. |
@@ -45,7 +47,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | query | A mask of 0 and 1 is taken for ids, and truths in `time=` for times. | **Fixed:** [reader-06](bugs/bug-reader-06-a-recorded-truth-selects-trajectories-0-and-1.md). |
 | query | Two histories of 600 are refused, as "too many keywords". | **Fixed:** [client-12](bugs/bug-client-12-two-histories-of-600-are-refused.md). |
 | query | `read` of 156 records in 113,000 chunks took 20 s. | Seen once. **Not tried** again. |
-| query | With five descriptors to spare, parallel exports had not ended after 12 s. | Seen again after the fix of query-15, in 11 of 11 tries with five or fewer. The nodes live, and it is not known whether the export ends. It has no test. |
+| query | With five descriptors to spare, parallel exports had not ended after 12 s. | **Fixed:** [query-18](bugs/bug-query-18-a-parallel-export-starves-nodes-of-descriptors.md). |
 | query | If all scribes hang in a write, every later parallel export waits without limit. | **Fixed:** [client-17](bugs/bug-client-17-one-hung-folder-holds-up-all-parallel-exports.md). |
 | query | `describe` accepts an unknown top-level key, and `wait --timeout nan` blames the cluster. | **Fixed** for `describe`. `wait` was seen once, and not tried again. |
 | query | Some calls raise errors that are no `TidewrightError`, and a lazy Dataset cannot be pickled. | **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md), [user-14](bugs/bug-user-14-a-plot-of-a-selection-raises-keyerror.md). Pickling was not tried. |
@@ -115,7 +117,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-11 | A wind file that changes but keeps its size and time is not seen, so its new bytes are used. | **Fixed in part:** [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). |
 | known-12 | A server that gives wrong bytes with the right length, range and ETag is guarded by no test. | **Not tried.** |
 | known-13 | A C++ physics' write past the end of an array may go unnoticed and spoil its job's results. | **Fixed:** [lead-12](bugs/bug-lead-12-an-index-too-far-changes-another-particle.md). |
-| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Fixed in part:** [lead-11](bugs/bug-lead-11-an-optional-turns-off-the-repeated-step.md). |
+| guest-01 (rest) | Physics that differs between runs can pass as done: only about one step in a thousand is repeated, and States with a union, no `constexpr` constructor or a `long double` are compared in part or not at all. | **Fixed:** [lead-11](bugs/bug-lead-11-an-optional-turns-off-the-repeated-step.md). |
 | known-14 | Nodes and `reference` may give other bits if C++ leaves a result undefined or the physics uses the sign of a NaN. | **Did not repeat** in one physics with three such signs. Undefined C++ was not tried. |
 | known-15 | A node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums, given sums that are not deterministic and several faults. | **Fixed:** [lead-18](bugs/bug-lead-18-an-unconfirmed-runs-grid-is-served.md), [lead-19](bugs/bug-lead-19-another-runs-sums-count.md). |
 | known-16 | A particle was stranded at eORCA1's fold; 40,000 more did not repeat it, and the case is lost. | **Did not repeat** as recorded, but eORCA1 itself was not run. With steps of a day or more, 12 particles in 74 jobs came to rest in corners of a coast. All began beside an end of the fold, so reader-15 is the likely cause. |
@@ -160,10 +162,10 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Fixed:** [stall-05](bugs/bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
 | stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |
-| stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Breaks no promise.** Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit the seed passes, at 779 s. |
+| stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Open:** [stalling-seeds](bugs/bug-stalling-seeds.md). Failed submissions leave hundreds of duplicate jobs on slow disks. |
 | durable-58 | Five members of etcd do not come back from a stop of all if the fullest log is linked only to one that was rejoining; unfixed, and relabelled an allowed pause. | **Open:** [durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md). |
 | durable-66 | If a machine is lost for good while another member rejoins, `--trust-etcd-disk` does not bring etcd back; unfixed, and relabelled an allowed pause. | **Open:** [durable-66](bugs/bug-durable-66-trust-with-a-learner.md). |
-| core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Not tried.** |
+| core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Open:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md). |
 | durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | It repeats by way of `move`. **Fixed in part:** [keeper-10](bugs/bug-keeper-10-no-room-for-a-new-member.md). |
 | known-37 | After a stop of all, etcd waits until every member is there, so one lost machine, or one that cannot run etcd and has the fullest log, pauses the cluster until an operator acts. | **Not tried.** |
 | known-38 | If all of etcd is killed in its first second and only one of five members keeps its log, it gets no quorum. | **Not tried.** |
@@ -187,7 +189,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-49 | `verify` keeps an entry for every shard and leg, and waits long for a frozen disk. | **Breaks no promise.** P37 gives no time. A frozen disk did not delay `verify`, and hanging reads on one holder kept it over 40 s. |
 | durable-41 | Nodes that start while etcd is down serve no results; unfixed, and relabelled an allowed pause. | **Open:** [durable-41](bugs/bug-durable-41-nodes-that-start-without-etcd.md). |
 | core-46 | A node exceeds its stated memory with very many shards (159 MiB for 133 at 150,000), very large grids, or a large mesh beside other jobs. | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). |
-| P181 | `submit` refuses a job that would fit once packed; the promise was narrowed to excuse this, and then restored. | **Open:** `tests/system/test_admission.py`. |
+| P181 | `submit` refuses a job that would fit once packed; the promise was narrowed to excuse this, and then restored. | **Fixed:** [room-01](bugs/bug-room-01-a-job-that-fits-when-packed-is-refused.md). |
 | known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
 | promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Not tried.** |
 | known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |

@@ -57,14 +57,19 @@ Worst class first. Each entry names its test in full.
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
+| [rest-07](bug-rest-07-a-later-export-replaces-the-file-behind-arrays.md) | an export may replace the file that a job's seed arrays came from, if they no longer name it, as after `.values` | lost data | `bugs/rest-07-a-later-export-replaces-the-file-behind-arrays.py` | open |
+| [rest-08](bug-rest-08-out-replaces-a-result-that-gave-bare-numbers.md) | `out=` may replace the earlier result whose values were passed as bare numbers | lost data | `bugs/rest-08-out-replaces-a-result-that-gave-bare-numbers.py` | open |
 | [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erased a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
-| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | a node that stops after a deletion erases the job from a back up | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | open |
-| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | a move erases a job from restored folders | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | open |
+| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | open |
+| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | open |
+| [seventh-03](bug-seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion | lost data | `bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py` | open |
 | [sim-01](bug-sim-01-submit-counted-a-copy-that-was-gone.md) | `submit` counted a copy that was gone before the next was made | lost data | `sim/stories/submission_test.cpp` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
+| [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | a restart forgets files that are out of sight | lost data | `bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py` | open |
+| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | a back up erases a job whose holders were away | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | open |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
@@ -333,7 +338,7 @@ Worst class first. Each entry names its test in full.
 | [lead-08](bug-lead-08-done-is-taken-back-beside-living-witnesses.md) | a done job runs again, though nodes that saw it end never stopped | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-09](bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md) | two stale nodes of four vouch that a done job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
-| [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed in part |
+| [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [lead-12](bug-lead-12-an-index-too-far-changes-another-particle.md) | an index beyond an array changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [lead-17](bug-lead-17-one-members-wind-serves-all.md) | one member's wind serves all | wrong answer | `system/test_field_audit.py` | fixed |
@@ -373,12 +378,19 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01-a-cut-off-coordinator-hides-reachable-results.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [record-02](bug-record-02-an-undo-is-confirmed-and-the-node-drains.md) | `drain --undo` is confirmed by a coordinator that was replaced | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
+| [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `bugs/rest-01-receptors-that-cpp-computes-are-taken-for-parts.py` | open |
+| [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `bugs/rest-02-an-optional-hides-a-difference-until-it-is-recorded.py` | open |
+| [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `bugs/rest-03-a-write-through-a-pointer-changes-another-particle.py` | open |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `bugs/rest-04-going-on-flips-the-sign-of-a-zero.py` | open |
+| [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | numeric times, or a lone column of S and N, are ignored under a heading that says nothing | wrong answer | `bugs/rest-06-times-and-hemispheres-under-bare-headings-are-ignored.py` | open |
+| [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `bugs/rest-10-a-seeds-altitude-is-taken-for-a-height.py` | open |
+| [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `bugs/rest-11-a-marker-averaged-below-400-is-traced-as-wind.py` | open |
 | [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | fixed |
-| [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `bugs/sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.py` | open |
-| [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of east and west is ignored again | wrong answer | `bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py` | open |
-| [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index beyond an array of vecs changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
-| [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms still become milligrams and tonnes | wrong answer | `bugs/sixth-06-kilograms-still-become-milligrams-and-tonnes.py` | open |
-| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | a slope in a file of constants is missed | wrong answer | `bugs/sixth-07-a-slope-in-a-file-of-constants-is-missed.py` | open |
+| [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | in C++, an unused column of seeds can make receptors of classes such as land and sea | wrong answer | `bugs/sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.py` | open |
+| [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py` | open |
+| [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
+| [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms are taken for mg or tonnes, if `seed` changes the mass | wrong answer | `bugs/sixth-06-kilograms-still-become-milligrams-and-tonnes.py` | open |
+| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | an upward wind on heights ignores the slope of a ground that is in another file | wrong answer | `bugs/sixth-07-a-slope-in-a-file-of-constants-is-missed.py` | open |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -479,7 +491,8 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
-| [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a urls parameters | security | `bugs/sixth-09-a-local-export-shows-a-urls-parameters.py` | open |
+| [rest-09](bug-rest-09-an-unrecognised-secret-is-stored-with-the-job.md) | a secret in a URL that is not recognised is stored with the job, on the nodes and in etcd | security | `bugs/rest-09-an-unrecognised-secret-is-stored-with-the-job.py` | open |
+| [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | an export that is made without a cluster shows a URL's parameters | security | `bugs/sixth-09-a-local-export-shows-a-urls-parameters.py` | open |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
@@ -500,7 +513,7 @@ Worst class first. Each entry names its test in full.
 | [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
-| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail) | closed |
+| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `bugs/core-51-etcd-dies-when-another-program-fills-its-disk.py` | open |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -726,13 +739,15 @@ Worst class first. Each entry names its test in full.
 | [reader-16](bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md) | failures in Python that are no TidewrightError | other promise | `system/test_odd_arguments.py` | fixed |
 | [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `faults/test_names_and_links.py` | fixed |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
+| [rest-05](bug-rest-05-a-conditions-passing-complex-value-fails-the-scan.md) | a scan fails if a condition's keyword is complex for a moment | other promise | `bugs/rest-05-a-conditions-passing-complex-value-fails-the-scan.py` | open |
 | [room-01](bug-room-01-a-job-that-fits-when-packed-is-refused.md) | `submit` refuses a job that fits on the disks once it is packed | other promise | `system/test_admission.py` | fixed |
 | [room-02](bug-room-02-workers-take-the-descriptor-of-the-wind.md) | `reference` with few descriptors fails now and then | other promise | `system/test_workers.py` | fixed |
+| [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | drain refuses during an election of etcd | other promise | `bugs/seventh-04-drain-refuses-during-an-election-of-etcd.py` | open |
 | [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `system/test_stalling_seeds.py` | open |
-| [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | altitudes are taken for heights above the ground | other promise | `bugs/sixth-04-altitudes-are-taken-for-heights-above-the-ground.py` | open |
-| [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | sound masses are refused with releases | other promise | `bugs/sixth-05-sound-masses-are-refused-with-releases.py` | open |
-| [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with an optional fails in record | other promise | `bugs/sixth-08-a-sound-physics-with-an-optional-fails-in-record.py` | open |
-| [sixth-10](bug-sixth-10-a-fast-jet-is-taken-for-a-marker.md) | a fast jet is taken for a marker | other promise | `bugs/sixth-10-a-fast-jet-is-taken-for-a-marker.py` | open |
+| [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | some levels above the sea are taken for heights above the ground, and refused | other promise | `bugs/sixth-04-altitudes-are-taken-for-heights-above-the-ground.py` | open |
+| [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | some sound masses are refused, such as those in `kg CO2` | other promise | `bugs/sixth-05-sound-masses-are-refused-with-releases.py` | open |
+| [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with a `std::optional` in its State may fail an assert in `record` | other promise | `bugs/sixth-08-a-sound-physics-with-an-optional-fails-in-record.py` | open |
+| [sixth-10](bug-sixth-10-a-fast-jet-is-taken-for-a-marker.md) | a narrow jet of over 400 m/s may be refused as a marker | other promise | `bugs/sixth-10-a-fast-jet-is-taken-for-a-marker.py` | open |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04-a-nan-in-the-state.md) | a NaN in the State fails a sound job | other promise | `system/test_compiled_rightly.py` | fixed |
 | [step-13](bug-step-13-a-gap-far-from-a-grid-fails-the-job.md) | missing temperatures far from a grid fail the job | other promise | `system/test_harmless_gaps.py` | fixed |

@@ -1,8 +1,8 @@
 # core-51: a member of etcd can die when its log needs a file that its disk has no room for
 
 - Class: hang or crash
-- State: closed. Seeds have left etcd, and no job is taken unless most members have room for it in their logs, or for another file. Other programs can still fill a disk: see [the manual](../../docs/cluster.md#room)
-- Test: `Jobs.NothingIsTakenThatMayFillAMembersDisk`
+- State: open. Seeds have left etcd, and no job is taken unless most members have room for it in their logs, or for another file. Other programs can still fill a disk: see [the manual](../../docs/cluster.md#room)
+- Test: `tests/bugs/core-51-etcd-dies-when-another-program-fills-its-disk.py`, expected to fail; `Jobs.NothingIsTakenThatMayFillAMembersDisk`
 - Found by: an independent tester of the fix of core-48
 
 **How it showed.** With 58 MiB free, small seed files killed two of three members. In one run of ten there was no quorum after a restart, so nothing could be read or deleted. That way is closed ([core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md)). The ways below are known by reading, and the test shows that the first two kinds of job are taken.

@@ -1,7 +1,7 @@
 # lead-11: a `std::optional` in the State turns off the check that steps repeat
 
 - Class: wrong answer
-- State: fixed in part
+- State: fixed, but for rest-02
 - Test: `tests/system/test_unnoticed_mistakes.py`, `test_a_repeated_step_is_compared_whatever_else_the_state_holds`
 - Found by: an independent test (lead)
 

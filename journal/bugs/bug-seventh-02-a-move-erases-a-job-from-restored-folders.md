@@ -1,4 +1,4 @@
-# seventh-02: a move erases a job from restored folders
+# seventh-02: `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first
 
 - Class: lost data
 - State: open
@@ -16,4 +16,4 @@ Promises: P186, P253 (a back-up holds every job that was done before it began, e
 **Cause.** known_deletions (src/client/deletions.cpp) is sealed by the keys, which the copy of the cluster file shares.
 move_cluster (src/deploy/move.cpp) writes the list into the new file, and Control::Parts buries every job in it.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to tell a restored cluster file from the one that made the deletion.

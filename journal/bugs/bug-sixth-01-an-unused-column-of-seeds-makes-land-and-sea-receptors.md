@@ -1,4 +1,4 @@
-# sixth-01: an unused column of seeds makes land and sea receptors
+# sixth-01: in C++, an unused column of seeds can make receptors of classes such as land and sea
 
 - Class: wrong answer
 - State: open
@@ -15,4 +15,4 @@ Promises: P66, P285; grids.md: "land and sea are parts", and in C++ only "the se
 **Cause.** src/export/footprint.cpp, kind_of_steady_classes(): may_be_given holds for any column of the seeds, whatever its values, and with
 a record at every step that decides for receptors without asking.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to judge a class by what every step gives it.

@@ -1,4 +1,4 @@
-# sixth-02: a column of east and west is ignored again
+# sixth-02: a column of E and W is ignored under a heading such as `LongDir`
 
 - Class: wrong answer
 - State: open

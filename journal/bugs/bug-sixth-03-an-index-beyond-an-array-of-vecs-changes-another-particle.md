@@ -1,4 +1,4 @@
-# sixth-03: an index beyond an array of vecs changes another particle
+# sixth-03: an index just beyond a plain array of `tw::Vec` changes another particle
 
 - Class: wrong answer
 - State: open
@@ -13,4 +13,4 @@ Promises: P77, P5; physics.md: "an index beyond a plain array or a std::array" f
 **Cause.** src/physics/compile/compiler.cpp: -fsanitize=bounds-strict lets index N pass wherever the element is of a class, and its operator= or
 operator[] is called. A Bunch still keeps States end to end, with no guard between them.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to trap that index too.

@@ -1,4 +1,4 @@
-# sixth-04: altitudes are taken for heights above the ground
+# sixth-04: some levels above the sea are taken for heights above the ground, and refused
 
 - Class: other promise
 - State: open
@@ -17,4 +17,4 @@ Promises: P93, P103. Regressions.
 **Cause.** src/dataset/audit/audit.cpp, check_slopes() asks is_from_the_ground(), for which the word "ground" or "terrain" anywhere beats the
 standard name, and not datum_of(). src/dataset/cf/datum.cpp, datum_of() has other phrases than that check, and does not read `comment`.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to have one function say what a height is counted from.

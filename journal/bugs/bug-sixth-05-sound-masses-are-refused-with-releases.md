@@ -1,4 +1,4 @@
-# sixth-05: sound masses are refused with releases
+# sixth-05: some sound masses are refused, such as those in `kg CO2`
 
 - Class: other promise
 - State: open

@@ -1,4 +1,4 @@
-# sixth-06: kilograms still become milligrams and tonnes
+# sixth-06: kilograms are taken for mg or tonnes, if `seed` changes the mass
 
 - Class: wrong answer
 - State: open

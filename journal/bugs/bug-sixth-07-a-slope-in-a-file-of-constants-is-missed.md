@@ -1,4 +1,4 @@
-# sixth-07: a slope in a file of constants is missed
+# sixth-07: an upward wind on heights ignores the slope of a ground that is in another file
 
 - Class: wrong answer
 - State: open
@@ -13,4 +13,4 @@ Promises: P93, P103.
 
 **Cause.** src/dataset/audit/audit.cpp, check_slopes() looks only in the wind's own file and the mesh, and has its own list of names.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to have one function say what a height is counted from.

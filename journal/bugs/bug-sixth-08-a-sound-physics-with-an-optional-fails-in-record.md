@@ -1,4 +1,4 @@
-# sixth-08: a sound physics with an optional fails in record
+# sixth-08: a sound physics with a `std::optional` in its State may fail an assert in `record`
 
 - Class: other promise
 - State: open
@@ -14,4 +14,4 @@ Promises: P12, P77 (only bad physics fails), P310. A regression, by the fix of l
 **Cause.** src/physics/calls/runner.cpp, same_record() calls `record` on a particle that never was: the State from after the step, with
 the position from before it. It forgives an exception, but an assert or a trapped index ends the worker, and so the job.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to record only particles as a step left them.

@@ -1,4 +1,4 @@
-# sixth-09: a local export shows a urls parameters
+# sixth-09: an export that is made without a cluster shows a URL's parameters
 
 - Class: security
 - State: open
@@ -12,4 +12,4 @@ Promise: reading.md, "Credentials"; cloud-09 is marked as fixed.
 
 **Cause.** only src/control/links.cpp, Links::reply() hides them. Exports copy job.text as it is.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to hide them in every export.

@@ -1,4 +1,4 @@
-# sixth-10: a fast jet is taken for a marker
+# sixth-10: a narrow jet of over 400 m/s may be refused as a marker
 
 - Class: other promise
 - State: open

@@ -23,3 +23,5 @@ None gave a wrong record. An independent test (stall) found their causes on 0.11
   The smaller side, which has the seeds, could finish the job if it were left to lead. It is not: the job pauses, and says why.
 - For the fifth, the trial now remembers seeds from when they are written, and not only from their sync.
 - `3000930000029` is the product's, and now fails sooner. With syncs of 0.16 s on three nodes, its 135 errands become 489 jobs, since a `submit` that fails may leave its job, and is tried again. They end at about one a second, so 32 are left at the limit. The limit stays.
+
+Seed `1200019713`, with 122 nodes and full disks, failed on 0.12.0. It is unexplained. Neither it nor `3000930000029` has a test.

@@ -1,11 +1,10 @@
-"""Row guest-01 (rest). One std::optional in a State turns off the comparison of all of it, so a physics that differs at every later step is done.
+"""With a std::optional in the State, steps that differ when repeated pass, as long as `record` does not show the difference at once.
 
-The physics keeps a static counter, against the rules, and from halfway adds it to a plain double that it records. The job is done with
-other records than `reference` gives. In the control the State lacks the optional, which is never used, and the job fails as it should.
+The physics keeps a static counter, against the rules, which from halfway reaches the recorded mass one step later. The job is done
+with other records than `reference` gives. In the control the State lacks the optional, and the job fails as it should.
 
-Promises: P310 (the job fails if a repeated step's State differs), P90, P2.
-Cause: compared_bytes (include/tidewright/detail/entry.hpp) returns no byte at all if the State cannot be bit_cast at compile time, so
-Runner::same_outcome (src/physics/calls/runner.cpp) compares nothing. Nothing warns of that.
+Promises: P310, P2.
+Cause: such a State's bytes cannot be compared, so Runner::same_outcome (src/physics/calls/runner.cpp) compares its records (lead-11).
 """
 
 import sys
@@ -15,11 +14,12 @@ from lead_lib import *
 
 PHYSICS = """#include <optional>
 struct Counting {
-  struct State { double mass; %s };
+  struct State { double mass, next; %s };
   void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random&) const {
     static long calls = 0;
     tw::rk4(p, field, dt);
-    if (p.time > 1) p.state.mass += ++calls;
+    p.state.mass += p.state.next;
+    if (p.time > 1) p.state.next = ++calls;
   }
   void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const { out("mass", p.state.mass); }
 };

@@ -1,0 +1,19 @@
+# tail-01: a restart forgets files that are out of sight
+
+- Class: lost data
+- State: open
+- Test: `tests/bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py`, expected to fail
+- Found by: an independent test (tail)
+
+**How it showed.** Nodes that restart while their files are out of sight are called safe to stop, though those are a done job's only copies.
+
+Nodes 1 and 2 hold a done job whose wind is gone. Their chunk files are out of sight, as P145 allows, and the two restart and are
+drained. `drain` exits 0. The files are back, the machines are destroyed, and the job is lost. In the control they do not restart:
+`drain` waits until the files are back and copied.
+
+Promises: P173, P226 (`drain` exits 0 only once the others hold enough copies), P145.
+
+**Cause.** Shelf::vanished_ (src/store/shelf_doubts.cpp) is only in memory, so Shelf::has_unread_files is false after a restart,
+and Departures::hindrance (src/control/coordinator/departures.cpp) then overlooks job.legs_missing().
+
+**Fix.** None yet. The plan is to mend the function that the cause names.
