@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/system/test_busy_port.py`, `test_up_blames_a_busy_port_and_not_etcd`
+- Test: `tests/system/test_busy_port.py`, `test_up_still_reaches_etcd_once_it_has_asked_who_has_a_port`
 - Found by: an independent test (ops)
 
 **How it showed.** If another program has a node's port as `up` begins, `up` starts no node for 60 s, and then blames a sound etcd.

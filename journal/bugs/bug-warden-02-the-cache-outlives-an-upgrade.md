@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: none of its own, since it needs 0.11.0
+- Test: `tests/unit/platform/disk_cache_test.cpp`, `DiskCacheTest.ServesNothingThatAnotherVersionKept`
 - Found by: an independent test (warden)
 
 **How it showed.** Ranges that 0.11.0 had taken wrongly (cloud-04) were served after the upgrade.

@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_unready_nodes.py`, `test_a_move_is_refused_while_a_node_of_another_version_runs` and `test_up_starts_nothing_beside_nodes_of_another_version`
+- Test: `tests/system/test_unready_nodes.py`, `test_a_move_is_refused_while_a_node_of_another_version_runs`, `test_up_starts_nothing_beside_nodes_of_another_version` and `test_a_client_of_another_version_is_refused_and_names_both`
 - Found by: an independent test (warden)
 
 **How it showed.** `move` exited 0 and replaced the keys while 0.11.0 ran. Clients said that no node answers, and `up` waited for three minutes.

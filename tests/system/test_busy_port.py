@@ -1,7 +1,8 @@
 import socket
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, tidewright
+from harness import PATIENCE_S, Cluster, tidewright
 
 
 def test_up_blames_a_busy_port_and_not_etcd(tmp_path):
@@ -15,3 +16,14 @@ def test_up_blames_a_busy_port_and_not_etcd(tmp_path):
         assert f"{port} keeps stopping" in told and "etcd" not in told
     finally:
         cluster.down()
+
+
+def test_up_still_reaches_etcd_once_it_has_asked_who_has_a_port(start_cluster):
+    cluster = start_cluster(2)
+    cluster.down()
+    port = int(tomllib.loads(cluster.file.read_text())["contacts"][0].split(":")[1])
+    with ThreadPoolExecutor() as pool, socket.create_server(("127.0.0.1", port)) as other:
+        other.settimeout(PATIENCE_S)
+        up = pool.submit(tidewright, "up", "--dir", cluster.folder)
+        other.accept()[0].close()
+    assert "no vote" not in up.result().stderr

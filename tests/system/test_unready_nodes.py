@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import BINARY, Cluster, tidewright, until
+from harness import BINARY, PATIENCE_S, Cluster, tidewright, until, write_job
 from ports import free_ports
 
 
@@ -53,3 +53,13 @@ def test_a_move_is_refused_while_a_node_of_another_version_runs(tmp_path, other_
         finally:
             node.kill()
     assert cluster.file.read_bytes() == before
+
+
+def test_a_client_of_another_version_is_refused_and_names_both(start_cluster, tmp_path, other_version):
+    cluster = start_cluster(2)
+    job, version = cluster.trace(write_job(tmp_path)), tidewright("--version").stdout.split()[-1]
+    line = [other_version, "delete", job, "--cluster", cluster.file]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert done.returncode == 1
+    assert f"runs Tidewright {version}/" in done.stderr and f"this program is 9{version[1:]}/" in done.stderr
+    assert cluster.wait(job)["state"] == "done"

@@ -1,8 +1,10 @@
 #include "platform/real/objects/disk_cache.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <fstream>
@@ -105,6 +107,26 @@ TEST_F(DiskCacheTest, FetchesOnlyWhatItLacksAlsoAfterARestart) {
   restart(1000);
   EXPECT_EQ(read(a, 0, 400'000), 100'000U);
   EXPECT_EQ(read(a, 0, 9 * MiB), 0U);
+}
+
+TEST_F(DiskCacheTest, ServesNothingThatAnotherVersionKept) {
+  const auto keep_as = [&](const std::string& prefix, const Object& object) {
+    cache.reset();
+    const std::string name =
+        fmt::format("{}{} {} {} {}", prefix, object.bytes, object.stamp, object.edition, object.path);
+    const XXH128_hash_t hash = XXH3_128bits(name.data(), name.size());
+    Bytes range(piece);
+    ASSERT_TRUE(MadeUp().read(object, 0, range));
+    Loan loan;
+    CachedRanges(folder.path / "cache", {GiB}).keep({{hash.low64, hash.high64}, 0}, range, pass, loan);
+    restart(10);
+  };
+  keep_as("", a);  // as 0.11.0 named it
+  keep_as("0.0.1 ", a);
+  ASSERT_EQ(files().size(), 2U);
+  EXPECT_EQ(scan(a, 0, 1), 1U);
+  keep_as(TIDEWRIGHT_VERSION " ", b);
+  EXPECT_EQ(scan(b, 0, 1), 0U);
 }
 
 TEST_F(DiskCacheTest, NeverServesAChangedSource) {
