@@ -191,12 +191,12 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | core-46 | A node exceeds its stated memory with very many shards (159 MiB for 133 at 150,000), very large grids, or a large mesh beside other jobs. | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). |
 | P181 | `submit` refuses a job that would fit once packed; the promise was narrowed to excuse this, and then restored. | **Fixed:** [room-01](bugs/bug-room-01-a-job-that-fits-when-packed-is-refused.md). |
 | known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
-| promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Not tried.** |
+| promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Open:** [rest-13](bugs/bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md). |
 | known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |
 | promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Fixed:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
 | core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
-| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Fixed in part:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Fixed:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
 | known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
 | known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Did not repeat** (1 run): a job without `record_every`, three of five nodes away, a Zarr chunk changed with its size and time kept, and the job finished. After they returned `verify` passed 3 of 3, and reads stayed equal through a drain. It was not confirmed that the leftovers' positions differed. |

@@ -68,8 +68,8 @@ Worst class first. Each entry names its test in full.
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
-| [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | a restart forgets files that are out of sight | lost data | `bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py` | open |
-| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | a back up erases a job whose holders were away | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | open |
+| [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | restarted nodes are called safe to stop while their files, the only copies, are out of sight | lost data | `bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py` | open |
+| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | open |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
@@ -428,7 +428,7 @@ Worst class first. Each entry names its test in full.
 | [user-08](bug-user-08-footprints-of-seeded-receptors-are-too-small.md) | footprints of seeded receptors are too small | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-09](bug-user-09-the-units-of-cape-are-not-read.md) | the units of CAPE are not read | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [user-13](bug-user-13-receptors-names-are-garbled.md) | receptors' names are garbled | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [warden-02](bug-warden-02-the-cache-outlives-an-upgrade.md) | the disk cache keeps an older version's wrong bytes | wrong answer | see the entry | fixed |
+| [warden-02](bug-warden-02-the-cache-outlives-an-upgrade.md) | the disk cache keeps an older version's wrong bytes | wrong answer | `unit/platform/disk_cache_test.cpp` | fixed |
 | [warden-07](bug-warden-07-healthy-without-a-known-job.md) | the cluster was healthy though it knew of a done job that no living node had | wrong answer | `system/test_lost_jobs.py` | fixed |
 | [wind-01](bug-wind-01-a-seed-files-x-and-y-beat-its-lon.md) | a seed file's x and y beat its lon and lat | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-02](bug-wind-02-grib-that-lacks-a-message-loses-its.md) | GRIB that lacks a message loses its vertical wind | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
@@ -723,7 +723,7 @@ Worst class first. Each entry names its test in full.
 | [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
 | [lead-06b](bug-lead-06b-a-users-file-called-seeds.md) | a user's own `seeds` in a folder of `up` broke `submit` or `up` | other promise | `system/test_seeds_beside_etcd.py` | fixed |
 | [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `sim/stories/restless_test.cpp` | fixed |
-| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | fixed in part |
+| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
@@ -740,9 +740,12 @@ Worst class first. Each entry names its test in full.
 | [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `faults/test_names_and_links.py` | fixed |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [rest-05](bug-rest-05-a-conditions-passing-complex-value-fails-the-scan.md) | a scan fails if a condition's keyword is complex for a moment | other promise | `bugs/rest-05-a-conditions-passing-complex-value-fails-the-scan.py` | open |
+| [rest-12](bug-rest-12-a-job-deleted-from-another-machine-is-served-again.md) | after `move` without `--data`, a job that was deleted with another copy of the cluster file is served again, until a node that noted the deletion joins | other promise | `bugs/rest-12-a-job-deleted-from-another-machine-is-served-again.py` | open |
+| [rest-13](bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md) | a cluster is healthy, and a job with `copies = 3` gives no reason, while a full third zone has no copy | other promise | `bugs/rest-13-a-job-is-done-in-two-zones-of-three-unannounced.py` | open |
 | [room-01](bug-room-01-a-job-that-fits-when-packed-is-refused.md) | `submit` refuses a job that fits on the disks once it is packed | other promise | `system/test_admission.py` | fixed |
 | [room-02](bug-room-02-workers-take-the-descriptor-of-the-wind.md) | `reference` with few descriptors fails now and then | other promise | `system/test_workers.py` | fixed |
-| [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | drain refuses during an election of etcd | other promise | `bugs/seventh-04-drain-refuses-during-an-election-of-etcd.py` | open |
+| [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | it refuses, for a false cause, while etcd elects a leader | other promise | `bugs/seventh-04-drain-refuses-during-an-election-of-etcd.py` | open |
+| [seventh-06](bug-seventh-06-submit-takes-a-job-ten-times-too-large.md) | `submit` may take a job that is ten times too large, with only a warning | other promise | `bugs/seventh-06-submit-takes-a-job-ten-times-too-large.py` | open |
 | [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `system/test_stalling_seeds.py` | open |
 | [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | some levels above the sea are taken for heights above the ground, and refused | other promise | `bugs/sixth-04-altitudes-are-taken-for-heights-above-the-ground.py` | open |
 | [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | some sound masses are refused, such as those in `kg CO2` | other promise | `bugs/sixth-05-sound-masses-are-refused-with-releases.py` | open |

@@ -1,7 +1,7 @@
 # lead-15: a deleted job is served again after a move
 
 - Class: other promise
-- State: fixed in part: only for the deletions that `move` can reach
+- State: fixed, but for rest-12
 - Test: `tests/system/test_moving_safely.py`, `test_a_deletion_outlives_a_move_though_the_only_node_that_noted_it_does_not_come`
 - Found by: an independent test (lead)
 

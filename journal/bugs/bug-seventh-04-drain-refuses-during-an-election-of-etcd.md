@@ -1,4 +1,4 @@
-# seventh-04: drain refuses during an election of etcd
+# seventh-04: it refuses, for a false cause, while etcd elects a leader
 
 - Class: other promise
 - State: open
@@ -15,4 +15,4 @@ Promises: P15, P38 (two of five members may be away with no effect), P173.
 
 **Cause.** call_roll (src/cli/departures.cpp) asks once, and a read that is asked during an election is never answered.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to ask again until the election is over.

@@ -1,4 +1,4 @@
-# tail-01: a restart forgets files that are out of sight
+# tail-01: restarted nodes are called safe to stop while their files, the only copies, are out of sight
 
 - Class: lost data
 - State: open
@@ -16,4 +16,4 @@ Promises: P173, P226 (`drain` exits 0 only once the others hold enough copies), 
 **Cause.** Shelf::vanished_ (src/store/shelf_doubts.cpp) is only in memory, so Shelf::has_unread_files is false after a restart,
 and Departures::hindrance (src/control/coordinator/departures.cpp) then overlooks job.legs_missing().
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to remember vanished files through a restart.

@@ -1,4 +1,4 @@
-# tail-02: a back up erases a job whose holders were away
+# tail-02: opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion
 
 - Class: lost data
 - State: open
@@ -16,4 +16,4 @@ Promises: P186, P253 (a back-up holds every job that was done before it began, e
 **Cause.** since the fix of second-01, keep_done_jobs (src/store/regroup.cpp) gives no say to a folder whose disk is not on the
 deletion's roll. Such a folder is the same whether it was copied before the deletion or after.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Fix.** None yet. The plan is to have `move --backup` obey only the deletions that every folder has noted.

@@ -1,13 +1,13 @@
-"""Row known-53. A job that `delete` confirmed is `done` and readable again after a move, though no disk was lost.
+"""A job that was deleted with another copy of the cluster file is `done` and readable again after a move, though no disk was lost.
 
 Two of five nodes are away as the job is deleted, and the three others note that. The cluster is moved without `--data`, and those three
 are over a minute late. In the control one of them is on time.
 
-Promises: P196 (a job stays deleted while any node's note survives), P45, P144.
-Cause: Coordinator::have_all_arrived (src/control/coordinator/coordinator.cpp) stops waiting after a minute, and Deeds::restore then
-believes the old deeds. move_cluster (src/deploy/move.cpp) carries no list of deletions over.
+Promises: P196, P45, P144.
+Cause: without `--data`, `move` knows only the deletions that are listed beside its own cluster file (lead-15).
 """
 
+import shutil
 import sys
 
 sys.dont_write_bytecode = True
@@ -20,7 +20,8 @@ def trial(folder, fault):
     records = need(cluster.records(job), "read failed")
     time.sleep(2)
     cluster.stop([3, 4])
-    cluster.settle().must("delete", job)
+    cluster.settle()
+    must_do(tw("delete", job, "--cluster", shutil.copy(cluster.file, folder / "copy.toml")))
     time.sleep(2)
     cluster.stop()
     cluster.move([3, 4, 5, 0, 1, 2]).start([3, 4, 5] if fault else [3, 4, 5, 0]).settle()
