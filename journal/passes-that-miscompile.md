@@ -31,3 +31,18 @@ The commands are `bench/member/run PROGRAM slice`, `bench/dispersion/run PROGRAM
 | `co2` in Python, ns a step | 23.2, 24.2, 23.4 | 29.8, 27.9, 27.9 | **1.19** |
 
 The commits were f18a6377 and c30b315a. So the figures include every other fix between them; the flags were not timed alone. The dispersion's small check job had the same digest in all six runs.
+
+**The later fixes** added no cost that three runs can show. f18a6377 and 86864e58 were timed by the same method, on the same kind of machine.
+
+| Measured, each run | 0.11.0 | 0.12.0 at 86864e58 | Ratio of medians | Ratio above |
+|---|---|---|---|---|
+| The main job's `slice`, s | 9.88, 10.03, 9.95 | 13.15, 12.75, 11.98 | **1.28** | 1.27 |
+| Dispersion with RK4 alone, s | 1.36, 1.37, 1.39 | 1.48, 1.47, 1.40 | **1.07** | 1.03 |
+| With mixing, s | 3.35, 3.71, 3.67 | 5.41, 5.82, 5.19 | **1.47** | 1.55 |
+| With mixing and a grid, s | 4.28, 4.95, 4.60 | 8.20, 8.07, 7.34 | **1.75** | 1.62 |
+| `co2` in C++, ns a step | 20.9, 25.6, 22.0 | 25.6, 24.4, 23.7 | 1.11 | 1.11 |
+| `co2` in Python, ns a step | 22.6, 24.7, 23.0 | 29.3, 28.2, 27.9 | **1.23** | 1.19 |
+
+Each median of c30b315a lies within the range of 86864e58's runs, so `docs/performance.md` keeps the first table. Those two commits were not timed in turn with each other.
+The grid's ratio is worse mostly because 0.11.0's median fell from 4.90 to 4.60 s. Over both tables' runs it is 1.69, and that of mixing is 1.53. The runs of RK4 no longer overlap, by 0.01 s.
+Every run passed its checks of the answers, and the small check job again had one digest in all six.
