@@ -218,8 +218,8 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Not tried.** |
 | known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Not tried.** |
 | known-69 | Only three of the six stalling seeds have a test, any nonzero exit satisfies it, and `make test` runs the same first few thousand seeds, of which none is passed over. | **Not tried.** |
-| known-70 | `test_connections_are_reset_with_data_in_them[synthetic]` gave up after two minutes under load on a fresh Debian 12, as long resets cost etcd its quorum; it was not changed. | **Not tried.** |
-| known-71 | `test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again` failed in CI; commit 6d65fef3 mends two possible causes, by either of which the rig could pass a real crash as a kill. | **Not tried.** |
+| known-70 | `test_connections_are_reset_with_data_in_them[synthetic]` gave up after two minutes under load on a fresh Debian 12, as long resets cost etcd its quorum; it was not changed. | **The cause is not confirmed.** Two copies on one crowded core passed. Four did not end in 9 minutes, as resets took over 20 s. With nft slowed by 0.45 s a call, 2 of 2 passed. With the kernel ending each cut after 2 s, 4 of 4 still failed on one core, so the test is unchanged. It passed in a run of all fault tests at a load of about 170 on 32 cores. |
+| known-71 | `test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again` failed in CI; commit 6d65fef3 mends two possible causes, by either of which the rig could pass a real crash as a kill. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
 | durable-22 | Its old script gave no verdict. | **Not tried.** |
 | scale-01 | Its script never ran on 0.11.0, for want of 12 cores; on 0.8.0 it had 4 changes of coordinator and 73 living nodes called absent, against one and none on 0.5.0. | **Not tried.** |
 | known-72 | Six scripts of old bugs (ocean-12, ocean-13, python-08, durable-09, durable-15, guest-17) pass only with a changed set-up, four of them because the product now refuses their jobs. | **Not tried.** |
@@ -228,8 +228,8 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-75 | The tests of harmed members now take seed files that they demanded be refused, and a test of power loss needs `overcommit=true`; the reviews judge them as strict. | **Not tried.** |
 | known-76 | The promise check counts zones only for jobs begun 5 s after all disks were mended, and never takes slowness for a failure. | **Not tried.** |
 | known-77 | The promise check is run by hand, has no `move`, Parquet, grids of records or Python queries, and judges by `reference`, which shares the kernel and the readers. | **Not tried.** |
-| known-78 | `test_meshes` failed once, and which of two causes it was is not known. | **Not tried.** |
-| known-79 | The test of a store that answers 503 failed once, and now allows for a stall of etcd. | **Not tried.** |
+| known-78 | `test_meshes` failed once, and which of two causes it was is not known. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
+| known-79 | The test of a store that answers 503 failed once, and now allows for a stall of etcd. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
 | known-80 | Simulator seed `3000075070172` ran out of its processor time on 0.8.0, and passed alone. | **Not tried.** |
 | known-81 | Without root, the tests of namespaces, disks, other users and Slurm are skipped; so are 1,000 nodes under 24 cores and 60 GiB, and a refusal of seeds on a large free disk. | **Not tried.** |
 | known-82 | `make test` does not run the soaks, `large_clusters.py`, `odd_inputs.py` or `odd_jobs.py`, and the rig excuses a member of etcd that crashes while joining or on a harmed disk. | **Not tried.** |

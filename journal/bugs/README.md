@@ -589,6 +589,7 @@ Worst class first. Each entry names its test in full.
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08-one-slow-disk-keeps-seeds-from-being-copied.md) | one slow disk keeps a large seed file from being copied | hang or crash | `unit/control/many_seeds_test.cpp` | fixed |
 | [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `sim/stories/bystanders_test.cpp` | fixed |
+| [seventh-05](bug-seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.md) | a node may take its dead predecessor for a living node of the same name | hang or crash | `bugs/seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.py` | open |
 | [silent-end](bug-silent-end.md) | a coordinator ended without a word as it woke from a pause | hang or crash | `system/test_last_words.py` | open |
 | [sim-02](bug-sim-02-a-restarting-coordinator-keeps-the-lead.md) | a restarting coordinator kept the lead, and nothing ran | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [sim-03](bug-sim-03-a-node-that-never-reports-stays-present.md) | a node that kept dying before its first report stayed present | hang or crash | `sim/stories/restless_test.cpp` | fixed |
