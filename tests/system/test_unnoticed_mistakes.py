@@ -1,7 +1,7 @@
 """Mistakes in C++ physics that would give a wrong answer fail the job, and what only looks like them does not."""
 
 import pytest
-from harness import Reference, tidewright
+from harness import Reference, tidewright, write_job
 from test_guest import write_mine
 
 SHORT = {"time": {"end": 0.5}, "particles": {"count": 200}}
@@ -11,6 +11,33 @@ def test_a_repeated_step_is_compared_whatever_else_the_state_holds(cluster, tmp_
     step = "static long calls = 0; if (p.time > 0.1) p.state.x += ++calls"
     job = write_mine(tmp_path, step, SHORT, state="std::optional<double> landed_at")
     assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
+
+
+KEEPS_ITS_PLACE = """#include <cassert>
+#include <cstring>
+#include <optional>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct P {
+  struct State { std::optional<double> beached_at; double x = -1; };
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const {
+    static long litter = 0;  // as the stack leaves in an empty optional
+    std::memcpy(&p.state.beached_at, &++litter, sizeof litter);
+    p.state.x = p.position[0] = 0.5 + 0.1 * p.time;
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    assert(p.state.x < 0 || p.state.x == p.position[0]);
+    out.position(p);
+  }
+};
+TIDEWRIGHT_PHYSICS(P)
+"""
+
+
+def test_the_comparison_records_no_particle_that_never_was(cluster, tmp_path):
+    (tmp_path / "keeps.cpp").write_text(KEEPS_ITS_PLACE)
+    job = write_job(tmp_path, physics={"name": None, "source": "keeps.cpp"}, **SHORT)
+    assert cluster.read(cluster.trace(job)) == Reference(job).csv
 
 
 @pytest.mark.parametrize("bins", ["double bins[4]", "std::array<double, 4> bins"])

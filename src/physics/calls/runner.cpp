@@ -6,6 +6,7 @@
 #include <bit>
 #include <chrono>
 
+#include "field/edges.hpp"
 #include "field/maths/randoms.hpp"
 #include "physics/calls/float_mode.hpp"
 
@@ -382,15 +383,22 @@ Result<> Runner::check_missing(const Bunch& bunch, LaneMask missing) {
 }
 
 // For a lane whose step alone_ has repeated. Bytes that may be padding can differ harmlessly, but what is
-// recorded of them cannot. The step's end has not met the walls yet, so the records are made where it began.
+// recorded of them cannot. record() may rely on its particle, so the step's end first meets the walls.
 bool Runner::same_record(const Bunch& bunch, int lane) {
   const std::size_t size = entry_.state_size;
   const bool has_unknown_layout =
       entry_.compared && std::count(entry_.compared, entry_.compared + size, true) == 0;
   if (size == 0 || !has_unknown_layout || std::memcmp(bunch.state(lane), alone_.state(0), size) == 0)
     return true;
-  for (int axis = 0; axis < 3; ++axis) alone_.position[axis][0] = before_.position[axis][lane];
+  if (!is_finite(lane_of(alone_.position, 0))) return true;
   alone_.time[0] = job_.timeline.time_at(++alone_.step[0]);
+  if (job_.field.vertical.has_uneven_walls()) {
+    const Result<field::Sampler::Grounded> grounded = meet_ground(alone_, 1);
+    if (!grounded || (grounded->left | grounded->missing) != 0) return true;
+  }
+  Vec position = lane_of(alone_.position, 0);
+  if (!field::Edges(sampler_->bricks()).settle(position)) return true;
+  set_lane(alone_.position, 0, position);
   std::array<Bytes, 2> records;
   for (Bytes& record : records) {
     field_.for_records(alone_, 1);
