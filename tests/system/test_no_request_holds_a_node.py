@@ -1,5 +1,7 @@
 """Requests that are too large or endless fail, and leave the nodes free."""
 
+import time
+
 import model_levels
 import psutil
 from harness import Reference, tidewright, until, write_job
@@ -53,10 +55,23 @@ def test_a_long_walk_counts_by_its_hops(tmp_path):
 def test_cancel_interrupts_a_loop_in_python(start_cluster, tmp_path):
     cluster = start_cluster(2)
     nodes = [psutil.Process(pid) for pid in cluster.pids()]
+
+    def busy_s(since=(0, 0)):
+        return [node.cpu_times().user - earlier for node, earlier in zip(nodes, since, strict=True)]
+
+    def are_at_rest():
+        earlier = busy_s()
+        time.sleep(1)
+        return max(busy_s(earlier)) < 0.1
+
+    before = busy_s()
     job_id = cluster.submit(mixing(tmp_path, "while p.id > 0", 5000))
-    until(
-        lambda: sum(node.cpu_times().user for node in nodes) > 2 or cluster.status(job_id)["state"] == "failed",
-        "the nodes are in the loop, or have been",
-    )
-    cluster("cancel", job_id, expect=None)
-    cluster("wait", cluster.submit(write_job(tmp_path, name="sound")), "--timeout", 60)
+    until(lambda: max(busy_s(before)) > 0.4, "a node is in the loop")
+    cluster("cancel", job_id)
+    at_cancel = busy_s()
+    assert cluster.status(job_id)["state"] == "cancelled"
+    sound = write_job(tmp_path, name="sound", particles={"count": 200}, time={"end": 0.5})
+    cluster("wait", cluster.submit(sound), "--timeout", 60)
+    until(are_at_rest, "no node is in the loop")
+    # Left alone, the loop takes about seven seconds of processor time to reach its limit.
+    assert max(busy_s(at_cancel)) < 3
