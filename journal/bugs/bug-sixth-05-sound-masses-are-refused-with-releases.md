@@ -1,18 +1,14 @@
 # sixth-05: some sound masses are refused, such as those in `kg CO2`
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/sixth-05-sound-masses-are-refused-with-releases.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_kinds_of_quantity.py`, `test_a_mass_of_the_physics_own_or_in_kilograms_of_something_is_taken`
 - Found by: an independent test (sixth)
 
-**How it showed.** With releases, these sound physics are refused, which 0.11.0 traced rightly:
+**How it showed.** With releases, a physics was refused if its `seed` set its own mass of 0.02 g, or if its mass was in "kg CO2", "kgC" or "Kg". 0.11.0 traced them rightly.
 
-- one whose `seed` gives each particle its own mass in grams (a raindrop's 0.02 g), where the release has no mass at all. With 50 g it passes;
-- one whose mass is in kilograms, spelt "kg CO2", "kgC" or "Kg".
+**Cause.** The fix of client-13 judged by the size of one record, and knew few spellings.
 
-Promises: P86, P312. Regressions.
+**Fix.** Before a refusal, the particle is seeded again with twice the release's mass. If its record stays the same, the mass is the physics' own. A unit of mass may name its substance.
 
-**Cause.** src/physics/seeds/released_mass.cpp, check_released_mass() takes every Python keyword `mass` as taken up from the release, even from its
-default of 1 kg, and judges by the size of one record. A second probe with another mass would show whether it depends on it.
-
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Cost.** A physics that records 0 at first, and only later takes up the kilograms as grams, is not noticed.

@@ -1,16 +1,14 @@
 # sixth-06: kilograms are taken for mg or tonnes, if `seed` changes the mass
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/sixth-06-kilograms-still-become-milligrams-and-tonnes.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_kinds_of_quantity.py`, `test_a_share_of_a_mass_is_no_conversion`
 - Found by: an independent test (sixth)
 
-**How it showed.** A physics' mass is in mg, ug or t, and its `seed` takes a share of it (p.mass *= 0.5). A release of 2 kg is recorded as 1 mg, or 1 t.
-The same physics in g is refused, as client-13's test shows.
+**How it showed.** A physics' mass was in mg, ug or t, and its `seed` halved it. A release of 2 kg was recorded as 1 mg, or 1 t.
 
-Promises: P86, P312, P268; atmosphere.md: a physics must convert it "or is refused".
+**Cause.** Only kg and g were known as masses. For other units, any change passed for a conversion.
 
-**Cause.** src/job/unit_spellings.cpp, product_in() knows no mass but kg and g. For other units, is_converted() in
-src/physics/seeds/released_mass.cpp takes any change for a conversion.
+**Fix.** The check knows masses from picograms to gigatonnes. For units such as mol or Bq, whose factor only the physics knows, any change still passes.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Cost.** Newly refused: such a mass that is scaled but not converted.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "job/carried_values.hpp"
@@ -48,6 +49,9 @@ std::optional<bool> may_vary(const job::Physics& physics, const std::string& nam
   }
   return std::nullopt;
 }
+
+// As parts, at submission: see physics/seeds/footprint_classes.hpp.
+bool marks_worked_out_classes(const std::string& engine) { return strverscmp(engine.c_str(), "0.12.0") >= 0; }
 
 }  // namespace
 
@@ -146,6 +150,7 @@ job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const
   const bool may_be_given = is_given || (!varies && release_ends_.empty() && !job_.seeding.columns.empty());
   // That nobody happened to cross a coast does not make land and sea receptors.
   if (!may_be_given && !are_the_releases_) return Kind::part;
+  if (!is_given && (is_of_records || !marks_worked_out_classes(job_.engine))) return Kind::unstated;
   if (!varies && (has_every_step_ || is_of_records || (is_given && name == "source"))) return Kind::receptor;
   return Kind::unstated;
 }

@@ -10,6 +10,7 @@
 #include "physics/local_bricks.hpp"
 #include "physics/program/python.hpp"
 #include "physics/seeds/carry_over.hpp"
+#include "physics/seeds/footprint_classes.hpp"
 #include "physics/seeds/release_check.hpp"
 #include "physics/seeds/released_mass.hpp"
 #include "physics/worker/pool.hpp"
@@ -153,12 +154,15 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   TW_TRY(check_releases(submission.job, bricks, source));
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
+  const auto first_released = [&](const job::Submission& of) {
+    return probe(of, of.job.seeding.continued, confinement, bricks, source, false).map_error(blame);
+  };
   if (!is_native(physics) || findings->seeds_with_start) {
     const auto first_record = [&](Trajectory trajectory) {
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
     };
     TW_TRY(check_carry_over(submission, first_record));
-    TW_TRY(check_released_mass(submission.job, first_record));
+    TW_TRY(check_released_mass(submission.job, first_released));
   }
   TW_TRY(job::complete_grids(submission.job));
   for (const auto& [name, value] : physics.parameters) {
@@ -180,7 +184,9 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   if (submission.job.seeding.columns.size() > starting_values_max)
     return bad_input(
         fmt::format("particles.values: it names over {} columns; use fewer", starting_values_max));
-  if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
+  if (!is_native(physics)) return {};
+  mark_worked_out_classes(submission, first_released);
+  physics.trial = trial_of(submission, confinement, bricks, source);
   return {};
 }
 

@@ -116,10 +116,41 @@ TIDEWRIGHT_PHYSICS(P)
 """)
     assert footprints(source, "land", 2, releases=RELEASES) == pytest.approx([0.7, 0.3])
     run = {"releases": [RELEASES[3], RELEASES[0]], "record_every": "1h"}  # as the releases' numbers would be
+    assert footprints(source, "land", 2, **run) == pytest.approx([0.8, 0.2])
+    source.write_text(source.read_text().replace("p.position[0] < 35", "p.id > 3"))
     with pytest.raises(tw.BadInput, match="class_is"):
         footprints(source, "land", 2, **run)
     assert footprints(source, "land", 2, class_is="part", **run) == pytest.approx([0.8, 0.2])
     assert footprints(source, "land", 2, class_is="receptor", **run) == pytest.approx([1, 1])
+
+
+LAND_AND_TOWER = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct P {
+  struct State { int tower; };
+  void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
+    p.state.tower = int(start.number("source", start.number("mast", 0)));
+  }
+  void step(tw::Particle<State>&, const tw::Field&, double, tw::Random&) const {}
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out("land", int(p.position[0] < 35));
+    out("tower", p.state.tower);
+  }
+};
+TIDEWRIGHT_PHYSICS(P)
+"""
+
+
+@pytest.mark.parametrize("by_release", [False, True])
+@pytest.mark.parametrize(("name", "expected"), [("land", [0.8, 0.2]), ("tower", [1, 1])])
+def test_land_in_cpp_is_a_part_though_its_records_are_those_of_a_receptor(tmp_path, by_release, name, expected):
+    (source := tmp_path / "mine.cpp").write_text(LAND_AND_TOWER)
+    if by_release:
+        got = footprints(source, name, 2, releases=[RELEASES[3], RELEASES[0]], record_every="10min")
+    else:
+        seeds = {"lon": [50.0] * 4 + [20.0], "lat": 0, "z": 500, "mast": [0] * 4 + [1]}
+        got = footprints(source, name, 2, seeds, record_every="10min")
+    assert got == pytest.approx(expected)
 
 
 def lifted(value, units):

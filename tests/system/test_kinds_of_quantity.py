@@ -56,6 +56,28 @@ def test_a_releases_kilograms_are_no_grams(plain):
             released(physics)
 
 
+def first_mass(units, factor, own=0.0):
+    physics = tw.physics(tw.rk4, mass=(1.0, units))
+
+    @physics.seed
+    def _(p, field):
+        p.mass = factor * p.mass + own
+
+    return float(trace(physics, calm(), releases=STACK, step="1d").mass[0, 0])
+
+
+def test_a_mass_of_the_physics_own_or_in_kilograms_of_something_is_taken():
+    assert [first_mass("g", 0, own) for own in (0.02, 0.0)] == [0.02, 0]
+    assert [first_mass(units, 1) for units in ("kg CO2", "kgC", "Kg")] == [2, 2, 2]
+
+
+@pytest.mark.parametrize(("units", "ratio"), [("mg", 1e6), ("ug", 1e9), ("tonnes", 1e-3), ("g SO2", 1e3)])
+def test_a_share_of_a_mass_is_no_conversion(units, ratio):
+    assert first_mass(units, 0.5 * ratio) == ratio
+    with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
+        first_mass(units, 0.5)
+
+
 def test_nor_are_they_in_cpp(tmp_path):
     physics = cpp(
         tmp_path,

@@ -2,10 +2,32 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "job/unit_spellings.hpp"
 
 namespace tidewright::physics {
 namespace {
+
+// How many of these make a kilogram. They may name their substance, as "kg CO2" and "gC" do.
+std::optional<double> per_kilogram(const std::string& units) {
+  static const std::map<std::string, double> masses = {
+      {"kg", 1},        {"Kg", 1},        {"KG", 1},          {"kgs", 1},           {"kilogram", 1},
+      {"g", 1e3},       {"gram", 1e3},    {"mg", 1e6},        {"milligram", 1e6},   {"ug", 1e9},
+      {"\u00b5g", 1e9}, {"\u03bcg", 1e9}, {"microgram", 1e9}, {"ng", 1e12},         {"nanogram", 1e12},
+      {"pg", 1e15},     {"t", 1e-3},      {"tonne", 1e-3},    {"metric_ton", 1e-3}, {"Mg", 1e-3},
+      {"kt", 1e-6},     {"Gg", 1e-6},     {"Mt", 1e-9},       {"Tg", 1e-9},         {"Gt", 1e-12},
+      {"Pg", 1e-12}};
+  static const std::regex substance(R"(s?( of [a-z]+|( of)?[ _-]?\(?[A-Z][A-Za-z0-9.]*\)?)?)");
+  constexpr std::size_t letters_max = 100;
+  if (const std::optional<double> ratio = job::ratio_of_units("kg", units)) return ratio;
+  for (const auto& [symbol, ratio] : masses) {
+    if (units.size() <= letters_max && units.starts_with(symbol) &&
+        std::regex_match(units.substr(symbol.size()), substance))
+      return ratio;
+  }
+  return std::nullopt;
+}
 
 // A seed may also scale the mass a little, so what counts is which reading the record is nearer to.
 bool is_converted(double given, double recorded, std::optional<double> ratio) {
@@ -15,17 +37,19 @@ bool is_converted(double given, double recorded, std::optional<double> ratio) {
 
 }  // namespace
 
-Result<> check_released_mass(const job::Job& job, const std::function<Result<Findings>(Trajectory)>& probe) {
+Result<> check_released_mass(const job::Job& job,
+                             const std::function<Result<Findings>(const job::Submission&)>& probe) {
   const job::Physics& physics = job.physics;
   const job::Seeding& seeding = job.seeding;
   const auto column = std::ranges::find(physics.columns, "mass", &job::Column::name);
   const auto declared = physics.keyword_units.find("mass");
   const std::string recorded_units = column == physics.columns.end() ? "" : column->units,
                     units = declared == physics.keyword_units.end() ? recorded_units : declared->second;
-  const std::optional<double> ratio = job::ratio_of_units("kg", units);
+  const std::optional<double> ratio = per_kilogram(units);
   if (seeding.releases.empty() || units.empty() || units == "1" || ratio == 1) return {};
 
-  const Result<Findings> found = probe(seeding.continued);
+  job::Submission trial{.job = job};
+  const Result<Findings> found = probe(trial);
   TW_TRY(found);
   if (found->record.size() != job.record_bytes() || found->values_taken.size() != seeding.columns.size())
     return failure("the physics' first records differ in their columns");
@@ -36,8 +60,14 @@ Result<> check_released_mass(const job::Job& job, const std::function<Result<Fin
   if (column != physics.columns.end()) {
     std::size_t offset = 0;
     for (auto before = physics.columns.begin(); before != column; ++before) offset += before->bytes();
-    if (is_converted(given, column->number_at(&found->record[offset]),
-                     recorded_units.empty() ? ratio : job::ratio_of_units("kg", recorded_units)))
+    const double recorded = column->number_at(&found->record[offset]);
+    if (is_converted(given, recorded, recorded_units.empty() ? ratio : per_kilogram(recorded_units)))
+      return {};
+    // A mass that does not follow the release's is the physics' own.
+    trial.job.seeding.releases[0].mass *= 2;
+    const Result<Findings> heavier = probe(trial);
+    if (heavier && heavier->record.size() == job.record_bytes() &&
+        column->number_at(&heavier->record[offset]) == recorded)
       return {};
   }
   return bad_input(fmt::format(

@@ -5,7 +5,8 @@
 
 namespace tidewright::physics {
 
-// Once the columns are known.
-Result<> check_released_mass(const job::Job& job, const std::function<Result<Findings>(Trajectory)>& probe);
+// Once the columns are known. `probe` is for the first particle of a submission's releases.
+Result<> check_released_mass(const job::Job& job,
+                             const std::function<Result<Findings>(const job::Submission&)>& probe);
 
 }  // namespace tidewright::physics
