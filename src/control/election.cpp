@@ -144,9 +144,9 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   const Registry::Revision latest = std::max(lead_revision, vigil_revision);
   // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.
   if (vigil_seen_ == 0 && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
-  if (std::exchange(vigil_seen_, latest) != latest) {
+  if (const Registry::Revision before = std::exchange(vigil_seen_, latest); before != latest) {
     vigil_since_ = now;
-    ++vigils_seen_;
+    if (before != 0 || vigils_seen_ == 0) ++vigils_seen_;  // after a failed look it may be the same one
   }
   is_namesake |= lead.address == self_.address && lead.incarnation != self_.incarnation &&
                  vigils_seen_ >= vigils_of_the_living;

@@ -1,4 +1,5 @@
 // Failure detection and election, on virtual time.
+#include "control/election.hpp"
 #include "control/keys.hpp"
 #include "control/route.hpp"
 #include "unit/control/cluster.hpp"
@@ -274,6 +275,34 @@ TEST(Election, AThousandNodesDoNotStampedeARegistryThatFails) {
   cluster.world.run_for(30s);
   const auto arrived = cluster.world.registry.load().gets - before;  // three in five of those that fail do
   EXPECT_LE(arrived, 30 * 15U);
+}
+
+TEST(Election, OnlyNewVigilsProveALivingNamesake) {
+  sim::World world(1);
+  sim::Process& process = world.add_machine("host:1").start();
+  const auto put = [&](const std::string& key, const auto& value) {
+    ASSERT_TRUE(world.registry.commit({.put = {{key, wire::encode(value)}}}));
+  };
+  const Vigil vigil{.period = 1h, .reached = 2, .nodes = 2};
+  put(keys::lead, Lead{"host:1", 77});
+  put(keys::vigil, vigil);
+  Watch watch(process.clock);
+  bool is_namesake = false;
+  Election election(
+      process.platform(), watch, membership::Member{"host:1", "host"}, [](const Lead&, Epoch) {}, [] {},
+      [&] { is_namesake = true; });
+  int looks = 0;
+  world.registry.fails_to_read = [&](std::size_t, const std::string&) {
+    return ++looks < 20 && looks % 2 == 0;
+  };
+  const auto tick = [&] {
+    election.tick(true, {});
+    world.run_for(100ms);
+  };
+  while (looks < 20) tick();
+  EXPECT_FALSE(is_namesake);
+  for (; looks < 26; tick()) put(keys::vigil, vigil);
+  EXPECT_TRUE(is_namesake);
 }
 
 TEST(Election, ASilentCoordinatorIsReplacedAndMisleadsNobodyWhenItWakes) {
