@@ -1,8 +1,8 @@
 # seventh-04: it refuses, for a false cause, while etcd elects a leader
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/seventh-04-drain-refuses-during-an-election-of-etcd.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_departures.py`, `test_drain_counts_the_sound_members_just_after_etcds_leader_hangs`
 - Found by: an independent test (seventh)
 
 **How it showed.** `drain` is refused for a false reason if etcd's leader has just hung.
@@ -15,4 +15,6 @@ Promises: P15, P38 (two of five members may be away with no effect), P173.
 
 **Cause.** call_roll (src/cli/departures.cpp) asks once, and a read that is asked during an election is never answered.
 
-**Fix.** None yet. The plan is to ask again until the election is over.
+**Fix.** If a roll misses most members, `drain` calls it again, up to three times in all. It passes over such a roll of the coordinator's, and goes by its own.
+
+**Cost.** If most members really hang, the refusal may come 8 s later.

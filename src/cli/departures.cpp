@@ -69,12 +69,25 @@ Result<Addresses> members_among(const Addresses& leaving, const platform::Cluste
                   fmt::join(members, " and "), staying, file.etcd.size()));
 }
 
+// A read that is asked while etcd elects a leader is never answered, so such a roll may miss sound members.
+bool lacks_most(const Addresses& lacking, const platform::ClusterFile& file) {
+  return 2 * lacking.size() > file.etcd.size();
+}
+
 // The members of etcd that serve no read now. The coordinator takes seconds to miss one that hangs.
-Result<Addresses> call_roll(client::Connection& connection) {
+Result<Addresses> call_roll_once(client::Connection& connection) {
   const auto lacking = std::make_shared<Result<Addresses>>(unavailable("etcd's members do not answer"));
   connection.registry().call_roll([lacking](Addresses members) { *lacking = std::move(members); });
   connection.run_until([&] { return lacking->has_value(); }, 1min);
   return *lacking;
+}
+
+Result<Addresses> call_roll(client::Connection& connection) {
+  constexpr int calls_max = 3;
+  Result<Addresses> lacking = call_roll_once(connection);
+  for (int calls = 1; calls < calls_max && lacking && lacks_most(*lacking, connection.cluster()); ++calls)
+    lacking = call_roll_once(connection);
+  return lacking;
 }
 
 Result<> await_drained(client::Client& client, const Addresses& addresses, std::optional<double> timeout_s) {
@@ -103,6 +116,7 @@ Result<> await_drained(client::Client& client, const Addresses& addresses, std::
 Result<> drain(client::Client& client, const Addresses& addresses, const Options& options) {
   const auto check_etcd = [&](const Addresses& also_lacking) {
     return client.cluster_status().and_then([&](control::ClusterStatus cluster) {
+      if (lacks_most(cluster.etcd_lacks, client.connection().cluster())) cluster.etcd_lacks.clear();
       cluster.etcd_lacks.insert(cluster.etcd_lacks.end(), also_lacking.begin(), also_lacking.end());
       return members_among(addresses, client.connection().cluster(), cluster);
     });

@@ -230,3 +230,20 @@ def test_a_member_of_etcd_is_not_safe_to_stop_just_after_another_hangs(add_nodes
     (member,) = (int(pid) for pid in children if b"--data-dir" in command_line(pid))
     os.kill(member, signal.SIGSTOP)
     assert "no quorum" in cluster("drain", addresses[0], expect=1).stderr
+
+
+def test_drain_counts_the_sound_members_just_after_etcds_leader_hangs(add_nodes, tmp_path):
+    cluster, ports = Cluster(tmp_path), free_ports(3)
+    leaver, *others = addresses = [f"127.0.0.1:{port}" for port in ports]
+    cluster("init", "--etcd", ",".join(addresses))
+    nodes = add_nodes(cluster, 3, ports=ports)
+    for address in others:  # a drain leaves the lead with one of them
+        until(lambda: cluster("drain", leaver, expect=None).returncode == 0, "the other two members answer")
+        until(lambda: "etcd lacks" not in str(cluster.status()["warnings"]), "the coordinator knows it")
+        children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(nodes[address][0].pid)], text=True)
+        (member,) = (int(pid) for pid in children.split() if b"--data-dir" in command_line(pid))
+        os.kill(member, signal.SIGSTOP)
+        try:
+            assert "would have 1 of its 3 members" in cluster("drain", leaver, expect=1).stderr
+        finally:
+            os.kill(member, signal.SIGCONT)
