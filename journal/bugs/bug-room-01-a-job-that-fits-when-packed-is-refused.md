@@ -10,7 +10,7 @@
 **Cause.** `submit` counted records at their full size. An earlier attempt packed the usual sample, and was four times too high, since its particles are not neighbours.
 
 **Fix.** Records are packed a slice at a time. So `submit` also traces 4 to 32 whole slices, packs them with the code that a home uses, and goes by the one that shrinks most. For that job it finds 27 MiB.
-Records that the slices had no time to reach count as shrinking 147 times, which is the most that any can.
+Records that the slices had no time to reach count as shrinking 147 times, which is the most that any can. Since seventh-06 that holds only while the slices have under 32 MiB.
 
 The fault test of refusals had particles that stood still, so by this estimate its job of 4.5 GiB fits in 867 MiB. Its particles now take random positions, and it asserts what it did.
 

@@ -1,8 +1,8 @@
 # seventh-06: `submit` may take a job that is ten times too large, with only a warning
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/seventh-06-submit-takes-a-job-ten-times-too-large.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_admission.py`, `test_a_few_long_tracks_that_are_far_too_large_are_refused`
 - Found by: an independent test (seventh)
 
 **How it showed.** `submit` takes a job whose results are many times the disks' room, and says that it fits if its records pack well.
@@ -15,4 +15,9 @@ Promise: P181 (`submit` refuses a job that surely cannot fit on the disks).
 **Cause.** check_room (src/client/room.cpp) has sample_result_bytes stop once the unpacked size passes the room, and then shrinks
 that figure by packing. So no job is refused whose sample takes over a second to get there.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+Also, the slices that are packed stop at 64 MiB, and all later records counted as shrinking 147 times.
+
+**Fix.** If the first sample passes the room only before packing, a second goes as far as the packing calls for. Once the slices hold 32 MiB, later records count as packing like them.
+
+**Cost.** A doubtful job's `submit` may take twice as long. A job whose long tracks pack far better late than early may be refused though it fits, as in 0.11.0; `overcommit = true` takes it.
+A job whose sample cannot pass the room in its time is still taken with a warning.

@@ -8,7 +8,8 @@ namespace tidewright::client {
 namespace {
 
 constexpr std::uint64_t slices_min = 4, slices_max = 32, trajectories_wanted = 512;
-constexpr double shrinking_max = 147;  // as in unpacked_bytes_max()
+constexpr double shrinking_max = 147;         // as in unpacked_bytes_max()
+constexpr double telling_bytes = 32.0 * MiB;  // less than sample_tracks() keeps
 
 std::vector<job::TrajectoryRange> draw_slices(const job::Submission& submission) {
   const job::Job& job = submission.job;
@@ -84,10 +85,11 @@ double packed_bytes_min(const job::Submission& submission, double unpacked_bytes
       share = std::min(share, static_cast<double>(packed_bytes(submission.job, slice, tracks)) / bytes);
     sampled_bytes += bytes;
   }
-  // Records that the slices did not get to may shrink as far as any can.
+  if (is_whole || sampled_bytes >= telling_bytes) return share * unpacked_bytes;
+  // Records that a small sample did not get to may shrink as far as any can.
   const double scale =
       static_cast<double>(submission.job.trajectories()) / static_cast<double>(trajectories.size());
-  const double seen_bytes = is_whole ? unpacked_bytes : std::min(unpacked_bytes, scale * sampled_bytes);
+  const double seen_bytes = std::min(unpacked_bytes, scale * sampled_bytes);
   return share * seen_bytes + (unpacked_bytes - seen_bytes) / shrinking_max;
 }
 

@@ -22,6 +22,28 @@ std::chrono::duration<double> sampling_time(const job::Job& job) {
   return 1s * std::clamp(steps / steps_for_each_second, 1.0, 20.0);
 }
 
+struct Estimate {
+  double least = 0, packed = 0;  // bytes of one copy
+  bool is_whole = false;
+};
+
+Estimate sample_up_to(const job::Submission& submission, double enough_bytes) {
+  const auto time = sampling_time(submission.job);
+  const auto [least, is_whole, share_of_records] =
+      physics::sample_result_bytes(submission, enough_bytes, time);
+  const double records = least * share_of_records;
+  return {least, least - records + packed_bytes_min(submission, records, time / 2), is_whole};
+}
+
+// A sample that stopped as it passed the room must go further, to pass it when packed too.
+Estimate estimate(const job::Submission& submission, double room) {
+  constexpr double margin = 1.25;
+  const Estimate first = sample_up_to(submission, room);
+  if (first.is_whole || first.least <= room || first.packed > room) return first;
+  const Estimate second = sample_up_to(submission, margin * room * first.least / std::max(first.packed, 1.0));
+  return second.least > first.least ? second : first;
+}
+
 }  // namespace
 
 Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
@@ -45,11 +67,8 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
   if (seeds + most <= usable) return {};
-  const auto [least, is_whole, share_of_records] =
-      physics::sample_result_bytes(submission, usable - seeds, sampling_time(job));
+  const auto [least, packed, is_whole] = estimate(submission, usable - seeds);
   const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
-  const double records = least * share_of_records;
-  const double packed = least - records + packed_bytes_min(submission, records, sampling_time(job) / 2);
   if (seeds + packed <= usable) {
     if (seeds + least > usable)
       fmt::print(

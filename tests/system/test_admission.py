@@ -105,3 +105,20 @@ def test_a_job_that_fits_only_when_packed_is_taken(start_cluster, tmp_path):
         assert 0.5 * stored < int(re.search(r"still take (\d+) MiB", refusal)[1]) * 2**20 / 100 < stored
     finally:
         subprocess.run(["umount", "--lazy", data], check=True)
+
+
+def test_a_few_long_tracks_that_are_far_too_large_are_refused(start_cluster, tmp_path):
+    time = {"end": 20_000.0, "step": 0.01, "record_every": 0.01}
+    job = write_job(tmp_path, time=time, particles={"count": 500}, field={"interval": 100.0})
+    cluster = start_cluster(2)
+    cluster.down()
+    data = cluster.node_folder(1) / "data"
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=500m", "tmpfs", data], check=False).returncode != 0:
+        pytest.skip("cannot mount a tmpfs")
+    try:
+        cluster.up()
+        least, most, room = figures(cluster("submit", job, expect=1))
+        assert room < least <= most == pytest.approx(2 * 500 * 2e6 * 24, rel=0.01)
+        assert not cluster.status()["jobs"]
+    finally:
+        subprocess.run(["umount", "--lazy", data], check=True)
