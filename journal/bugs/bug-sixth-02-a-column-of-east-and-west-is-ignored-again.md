@@ -1,16 +1,14 @@
 # sixth-02: a column of E and W is ignored under a heading such as `LongDir`
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_seed_meanings.py::test_a_column_that_would_move_a_seed_is_not_ignored`
 - Found by: an independent test (sixth)
 
-**How it showed.** A seed file gives unsigned longitudes, and beside them a column of E and W. Under headings such as GPSLongitudeRef (EXIF's own),
-LongDir, EorW or hemis, that column is ignored, and the seed at 10 W starts at 10 E. The fix of fourth-03 opened this again.
+**How it showed.** Under a heading such as `GPSLongitudeRef` or `EorW`, a seed at 10 W started at 10 E.
 
-Promises: P52; job-file.md: a column of hemispheres is refused.
+**Cause.** The fix of fourth-03 needed a heading from a short list.
 
-**Cause.** src/job/unused_columns.cpp, gives_hemispheres() now needs a heading from a list (Heading::may_name_a_hemisphere), and headings are not
-split at capitals. That the column holds both E and W and nothing else, right after the longitudes, counts for nothing.
+**Fix.** Unless its heading names a label, a column also gives hemispheres if it holds both letters, or if a file has it between its own degrees and the others. More headings are known.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Cost.** Such a column is refused even if it means something else. A column of W alone, away from the longitudes and under an unknown heading, is still ignored.

@@ -105,15 +105,19 @@ bool Heading::names_a_time_zone() const {
 }
 
 bool Heading::names_a_hemisphere() const {
-  return has_any("hemisphere hemispheres hemisferio halbkugel hem hemi ns ew") || has_only("n s e w") ||
-         names_degrees(0) || names_degrees(1);
+  return has_any(
+             "hemisphere hemispheres hemisferio halbkugel hem hemi hemis ns ew eorw gpslongitude "
+             "gpslatitude") ||
+         has_only("n s e w") || (has_any("long") && has_any("dir direction ref sign")) || names_degrees(0) ||
+         names_degrees(1);
 }
 
 bool Heading::may_name_a_hemisphere() const {
   return names_a_hemisphere() || words_.empty() ||
-         has_only(
-             "side sign ref dir direction orientation cardinal compass quadrant indicator suffix pole north "
-             "south east west or sn we h x y unnamed column col");
+         (!has_only("flag") &&
+          has_only(
+              "side sign ref dir direction orientation cardinal compass quadrant indicator suffix pole north "
+              "south east west n s e w or eor nor sn we flag h x y unnamed column col"));
 }
 
 bool Heading::names_a_label() const {

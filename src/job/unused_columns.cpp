@@ -148,15 +148,21 @@ void UnusedColumns::note_hemisphere(Watched& watched, std::string_view text) con
   };
   for (int a = 0; a < 2; ++a) {
     watched.has_only_hemispheres[a] &= is(sides[a][0]) || is(sides[a][1]);
+    watched.has_east_or_north[a] |= is(sides[a][0]);
     if (is(sides[a][1]) && watched.west_or_south[a].text.empty())
       watched.west_or_south[a] = {std::string(text), table_.line()};
   }
 }
 
-// A lone W or S may mean anything, unless its heading agrees, or the other axis has such a column too.
+// A lone W or S may mean anything, unless its heading agrees, its opposite is there too, it follows the
+// degrees, or the other axis has such a column.
 bool UnusedColumns::gives_hemispheres(const Watched& watched, int axis) const {
+  // Only between the two, since Python moves unused columns to the end.
+  const bool follows_degrees =
+      columns_.place[axis] == watched.column - 1 && columns_.place[1 - axis] > watched.column;
   return watched.has_only_hemispheres[axis] &&
-         (watched.heading.may_name_a_hemisphere() || std::ranges::any_of(watched_, [&](const Watched& other) {
+         (watched.heading.may_name_a_hemisphere() || watched.has_east_or_north[axis] || follows_degrees ||
+          std::ranges::any_of(watched_, [&](const Watched& other) {
             return !other.last.empty() && other.has_only_hemispheres[1 - axis];
           }));
 }

@@ -34,6 +34,7 @@ class UnusedColumns {
     double last_number = 0;
     Sighting clock;
     std::array<Sighting, 2> west_or_south;
+    std::array<bool, 2> has_east_or_north{};
     std::array<bool, 2> has_only_hemispheres = {true, true};
   };
 

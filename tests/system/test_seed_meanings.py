@@ -61,6 +61,11 @@ REFUSED = {
     "lon,EW,lat,z\n10,E,20,500\n10,W,20,500": "hemisphere",
     "lon,a,lat,b,z\n10,E,20,S,500": "hemisphere",
     "lon,lat,side,z\n10,20,S,500": "hemisphere",
+    "lon,lat,z,q\n10,20,500,W\n11,20,500,E": "hemisphere",
+    **{
+        f"lon,lat,z,{name}\n10,20,500,W": "hemisphere"
+        for name in ("GPSLongitudeRef", "LongDir", "EorW", "hemis", "WE_flag")
+    },
     "lon,lat,z,time\n10,20,500,2020 01 02 06 10": "cannot be read",
     "lon,lat,z,time\n10,20,500,2020-01-02_06-10": "cannot be read",
     "lon,lat,z,time\n10,20,500,2020-01-02 06:00 10": "cannot be read",
@@ -111,6 +116,11 @@ def test_a_column_that_would_move_a_seed_is_not_ignored(either, table):
 )
 def test_ordinary_columns_change_nothing(either, headings, cells, time):
     assert either(f"lon,lat,z,{headings}\n10,20,500,{cells}\n") == [(10, 20, 500, time)]
+
+
+def test_a_letter_between_the_degrees_is_a_hemisphere(from_file):
+    with pytest.raises(tw.BadInput, match="like a hemisphere"):
+        from_file("lon,q,lat,z\n10,W,20,500\n")
 
 
 def test_the_job_chooses_between_rivals(from_file):
