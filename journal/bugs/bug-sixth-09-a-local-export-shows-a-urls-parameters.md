@@ -1,15 +1,14 @@
-# sixth-09: an export that is made without a cluster shows a URL's parameters
+# sixth-09: a local export shows a URL's parameters
 
 - Class: security
-- State: open
-- Test: `tests/bugs/sixth-09-a-local-export-shows-a-urls-parameters.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_credentials_stay.py::test_an_export_made_without_a_cluster_hides_a_urls_parameters`
 - Found by: an independent test (sixth)
 
-**How it showed.** reading.md says that a URL's parameters are shown as `?...` in exports. An export of `reference`, and so of tw.trace() without a cluster,
-has the whole URL in its attribute tidewright_job, with any secret that was not recognised. The control is `run`.
+**How it showed.** An export of `reference` had the whole URL in `tidewright_job`.
 
-Promise: reading.md, "Credentials"; cloud-09 is marked as fixed.
+**Cause.** Only a node's replies hid the parameters.
 
-**Cause.** only src/control/links.cpp, Links::reply() hides them. Exports copy job.text as it is.
+**Fix.** The export hides them too.
 
-**Fix.** None yet. The plan is to hide them in every export.
+**Cost.** None.

@@ -9,6 +9,7 @@
 
 #include "job/grids.hpp"
 #include "job/times.hpp"
+#include "platform/url.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -202,7 +203,7 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
       {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
                               TIDEWRIGHT_VERSION)},
       {"tidewright_version", job.engine},
-      {"tidewright_job", job.text},
+      {"tidewright_job", platform::without_secrets(job.text)},
       {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
       {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
       {"tidewright_start", job.timeline.start},

@@ -236,6 +236,12 @@ def test_a_stale_link_for_a_folder_of_settings_is_no_folder(job, server, tmp_pat
     assert "=/dev/null" in complaint(job("s3://wind/w.nc"), server.env | AT_HOME)
 
 
+def test_an_export_made_without_a_cluster_hides_a_urls_parameters(job, server, tmp_path):
+    tidewright("reference", job(f"{server.url}/wind/w.nc?k={WORD}"), "-o", tmp_path / "out.nc")
+    said = str(xr.load_dataset(tmp_path / "out.nc").attrs)
+    assert "w.nc?..." in said and WORD not in said
+
+
 def test_a_secret_that_is_not_recognised_reaches_no_reader_or_log(job, server, start_cluster, tmp_path):
     cluster, reader = start_cluster(2), ["--cluster", tmp_path / "reader.toml"]
     cluster("share", "-o", reader[1])
