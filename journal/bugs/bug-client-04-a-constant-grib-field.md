@@ -11,4 +11,5 @@
 
 **Fix.** Writers follow either reading, so it is refused, unless the constant is 0.
 
-**Cost.** Such a message must be written with a `decimalScaleFactor` of 0.
+**Cost.** Such a message must be written with a `decimalScaleFactor` of 0, and the refusal gives the `grib_set` command.
+That includes the constants that ecCodes writes with `decimalPrecision`, which 0.11.0 read rightly. Its 50 m/s and the WMO's 5 m/s are the same bytes, so to accept one is to misread the other.

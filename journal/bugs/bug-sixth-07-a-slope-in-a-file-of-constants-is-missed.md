@@ -1,16 +1,14 @@
-# sixth-07: an upward wind on heights ignores the slope of a ground that is in another file
+# sixth-07: a slope in a file of constants is missed
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/sixth-07-a-slope-in-a-file-of-constants-is-missed.py`, expected to fail
+- State: fixed in part: a ground in a file from which the job reads nothing is unseen
+- Test: `tests/system/test_doubtful_winds.py::test_a_slope_is_seen_in_any_file_that_is_read`
 - Found by: an independent test (sixth)
 
-**How it showed.** client-02 remains if the ground is in a file of its own, as CMIP's, CORDEX's and ICON's are, though the job lists that file and even
-reads `orog` from it. So it does if the ground is called HGT or topography_c, which levels.md knows as grounds.
-Air that keeps 500 m above a slope ends at 1,364 m.
+**How it showed.** client-02 remained if the ground was in a file of its own, or was called `HGT` or `topography_c`.
 
-Promises: P93, P103.
+**Cause.** The check looked only in the wind's file and the mesh, and lacked those names.
 
-**Cause.** src/dataset/audit/audit.cpp, check_slopes() looks only in the wind's own file and the mesh, and has its own list of names.
+**Fix.** It knows them, and looks in the first file of each variable that the job reads.
 
-**Fix.** None yet. The plan is to have one function say what a height is counted from.
+**Cost.** Those jobs are refused as in client-02.

@@ -1,16 +1,14 @@
 # sixth-10: a narrow jet of over 400 m/s may be refused as a marker
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/sixth-10-a-fast-jet-is-taken-for-a-marker.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_judged_values.py::test_a_narrow_jet_is_traced_in_either_order`
 - Found by: an independent test (sixth)
 
-**How it showed.** A smooth zonal jet of 480 m/s, some 10 degrees wide, as the thermosphere has them, on a grid of 5 degrees. It is traced if the file's order is
-(lat, lon), and refused as an interpolated marker if it is (lon, lat). No key accepts it. 0.11.0 traces both rightly.
-values.cpp itself says that the thermosphere's storms reach 1,500 m/s.
+**How it showed.** A zonal jet of 480 m/s was refused if the file was in the order (lon, lat).
 
-Promise: P93. A regression, by the fix of third-04.
+**Cause.** The fix of third-04 looked for an islet along one dimension only.
 
-**Cause.** src/dataset/audit/values.cpp, is_peak(): any extreme over 400 m/s is an islet, if weather lies within three values on both sides in memory.
+**Fix.** A peak of up to 1,500 m/s is a jet if it is no usual marker, both of its neighbours are fast, and it goes on through three more rows. The check does not know a slab's shape, so it tries each length of row.
 
-**Fix.** None yet. The plan is to mend the function that the cause names.
+**Cost.** An undeclared marker on a long, thin island passes if it was smoothed into that form. A jet over 400 m/s that is only one or two points wide is still refused if it runs across the rows.

@@ -4,12 +4,13 @@ import os
 from pathlib import Path
 
 import closed_forms
+import eccodes
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
 from closed_forms import DEGREE, HOURS, SPEED, blown_east, box
-from harness import until
+from harness import tidewright, until
 from plain_winds import end_of, flat, grib_message, job_for, last_place, write_grib
 from test_grib_codes import moved_at, with_octets
 
@@ -39,6 +40,36 @@ def test_an_upward_wind_on_heights_above_sloping_ground(bench):
     assert bench.end(data, (10, 0, 500), level_heights="total") == blown_east(10, (10, 0, 1364))
 
 
+def over_hills(ground="orog", **said):
+    levels = "level", [10.0, 500, 1000, 4000], {"units": "m", "standard_name": "height", "positive": "up"} | said
+    data = box(levels=levels, lon=range(9, 20), lat=range(-2, 3), u=10, v=0, w=0.01)
+    data.w.attrs["standard_name"] = "upward_air_velocity"
+    return data.assign({ground: (("lat", "lon"), np.tile(10 * data.lon.values, (5, 1)), {"units": "m"})})
+
+
+@pytest.mark.parametrize("ground", ["orog", "HGT", "topography_c"])
+def test_a_slope_is_seen_in_any_file_that_is_read(bench, ground):
+    data = over_hills(ground)
+    bench.refusal(f'slopes by "{ground}"', data, (10, 0, 500))
+    air = data.drop_vars(ground)
+    bench.refusal(f'slopes by "{ground}"', [air, data[[ground]]], (10, 0, 500), scalars=[ground])
+    data[ground].values[:] = 100
+    assert bench.end([air, data[[ground]]], (10, 0, 500), scalars=[ground]) == blown_east(10, (10, 0, 1364))
+
+
+@pytest.mark.parametrize(
+    "said",
+    [
+        {"standard_name": "altitude", "comment": "values below the ground are extrapolated"},
+        {"long_name": "height above geoid"},
+        {"long_name": "height a.s.l."},
+        {"comment": "above the geoid"},
+    ],
+)
+def test_altitudes_over_hills_are_traced(bench, said):
+    assert bench.end(over_hills(**said), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
+
+
 def test_levels_under_the_ground_of_a_ring_grid(bench):
     heights = np.outer([10.0, 500, 1000, 2000, 4000], np.ones(768))
     data = xr.Dataset(coords={"time": ("time", [0.0, 24], HOURS), "lev": np.arange(1, 6)})
@@ -59,6 +90,23 @@ def test_a_constant_grib_field_with_a_decimal_scale(tmp_path, scale):
     write_grib(tmp_path / "w.grib", [with_octets(each, 5, 18, bytes([0, its])) for each, its in messages])
     end = end_of(job_for(tmp_path, "w.grib", seed=(2, 0, 500)), may_fail=True)
     assert end is None if scale else end[0] == moved_at(50)
+
+
+def test_a_constant_that_eccodes_wrote_is_not_called_damaged(tmp_path):
+    def write(*settings):
+        messages = []
+        for hour in (0, 2):
+            handle = eccodes.codes_new_from_message(grib_message("u", 100, 50_000, hour, 5))
+            for setting in settings:
+                eccodes.codes_set(handle, *setting)
+            messages += [eccodes.codes_get_message(handle), grib_message("v", 100, 50_000, hour, 0)]
+            eccodes.codes_release(handle)
+        write_grib(tmp_path / "w.grib", messages)
+        return job_for(tmp_path, "w.grib", seed=(2, 0, 500))
+
+    said = tidewright("reference", write(("decimalPrecision", 2)), expect=2).stderr
+    assert "-s decimalScaleFactor=0" in said and "is damaged" not in said
+    assert end_of(write(("decimalPrecision", 2), ("decimalScaleFactor", 0)))[0] == moved_at(5)
 
 
 def test_groups_of_chunks_tell_fractions_of_a_second(start_cluster, tmp_path):

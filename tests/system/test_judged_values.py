@@ -94,6 +94,13 @@ def test_a_thermospheres_winds_are_traced(bench):
     assert bench.end(data, (10, 20, 0)) == blown_east(10, (10, 20, 0))
 
 
+@pytest.mark.parametrize("order", [("lat", "lon"), ("lon", "lat")])
+def test_a_narrow_jet_is_traced_in_either_order(bench, order):
+    axes = {"lon": range(0, 360, 5), "lat": range(-85, 86, 5)}
+    data = box(**axes, u=lambda d: 30 + 450 * np.exp(-(((d.lat - 60) / 7) ** 2)), v=0)
+    assert bench.end(data.transpose("time", *order)) == blown_east(30)
+
+
 def test_nor_is_it_in_a_later_snapshot_on_a_cluster(bench, start_cluster):
     data = box(hours=(0, 12, 24), u=lambda d: xr.where((d.time > 12) & (d.lon > 12), -9999, 10), v=0)
     assert "no wind blows" in bench.run(data, (10, 20), 1).stderr

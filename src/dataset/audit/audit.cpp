@@ -140,24 +140,19 @@ Result<> check_labels_of_levels(const Finished& it) {
   return {};
 }
 
-// Over a slope, an upward speed is not the rate at which the height above the ground changes.
-Result<> check_slopes(const Finished& it) {
+// Some call the heights of all their levels HGT.
+bool is_the_ground(const Array& array) {
+  return array.text("standard_name") == "surface_altitude" ||
+         cf::is_any_of(array.name, {"orog", "orography", "hsurf", "terrain", "topography", "topography_c"}) ||
+         (array.name == "HGT" && array.dimensions.size() <= 3);
+}
+
+Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
   constexpr double level_metres = 10;
   const cf::Coordinate& axis = it.wind().axes[2];
-  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
-      it.field.rings || it.field.wind_components < 3 || !cf::conversion(axis.units, "m"))
-    return {};
-  SheetFiles files(it.objects, it.request, it.wind());
-  TW_TRY(files.open());
-  const auto level = files.variable(axis.name);
-  if (!level || !is_from_the_ground(level->array()) ||
-      !cf::description_with(level->array(), {" sea level", " msl ", " amsl ", " asl "}).empty())
-    return {};
   for (const std::string& name : files.names()) {
     const auto ground = files.variable(name);
-    if (!ground || (ground->array().text("standard_name") != "surface_altitude" &&
-                    !cf::is_any_of(name, {"orog", "orography", "hsurf", "terrain", "topography"})))
-      continue;
+    if (!ground || !is_the_ground(ground->array())) continue;
     Result<Plane> plane = files.read_plane(*ground);
     TW_TRY(plane);
     std::erase_if(plane->values, looks_like_a_mark);
@@ -168,6 +163,29 @@ Result<> check_slopes(const Finished& it) {
           R"("{0}" is measured from the ground, which slopes by "{1}", so an upward speed is not its rate; add "{0}" )"
           R"(and "{1}", and name the sum in [field] level_heights, or if it is that rate, set [field] levels = "as labelled")",
           axis.name, name));
+  }
+  return {};
+}
+
+// Over a slope, an upward speed is not the rate at which the height above the ground changes.
+Result<> check_slopes(const Finished& it) {
+  const cf::Coordinate& axis = it.wind().axes[2];
+  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
+      it.field.rings || it.field.wind_components < 3 || !cf::conversion(axis.units, "m"))
+    return {};
+  SheetFiles files(it.objects, it.request, it.wind());
+  TW_TRY(files.open());
+  const auto level = files.variable(axis.name);
+  if (!level || axis.datum == field::Datum::sea || !is_from_the_ground(level->array()) ||
+      !cf::description_with(level->array(), {" sea level", " msl ", " amsl ", " asl "}).empty())
+    return {};
+  TW_TRY(check_ground_is_level(it, files));
+  std::set<std::string> seen = {it.wind().path};
+  for (const std::optional<Survey>& other : it.surveys) {
+    if (!other || !seen.insert(other->path).second) continue;
+    SheetFiles its(it.objects, it.request, *other);
+    TW_TRY(its.open(false));
+    TW_TRY(check_ground_is_level(it, its));
   }
   return {};
 }

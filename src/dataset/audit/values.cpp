@@ -16,6 +16,7 @@ constexpr std::size_t block = 512;
 // In m/s or Pa/s. Storms in the thermosphere reach half of the first.
 constexpr double on_earth_max = 3000, anywhere_max = 3e8, weather_max = 90;
 constexpr double gust_max = 400;  // in m/s, where weather lies on both sides
+constexpr double jet_max = 1500;
 
 [[gnu::target_clones("avx2", "default")]] bool are_all_small(const float* values) {
   int large = 0;
@@ -58,6 +59,20 @@ bool is_peak(float extreme, std::span<const float> values, const auto& is_weathe
          std::ranges::any_of(after.first(std::min(reach, after.size())), is_weather);
 }
 
+// A jet is as narrow, but has flanks, and goes on through the next rows, of at most `row_max` values.
+bool is_jet(float extreme, std::span<const float> values, std::ptrdiff_t row_max, const auto& is_weather) {
+  const std::ptrdiff_t at = std::ranges::find(values, extreme) - values.begin();
+  const auto is_fast = [&](std::ptrdiff_t offset) {
+    const std::ptrdiff_t n = at + offset;
+    return n >= 0 && n < std::ssize(values) && values[n] / extreme > 0 && !is_weather(values[n]);
+  };
+  if (looks_like_a_mark(extreme) || !is_fast(-1) || !is_fast(1)) return false;
+  for (std::ptrdiff_t row = 4; row <= row_max; ++row)
+    for (const std::ptrdiff_t step : {row, -row})
+      if (is_fast(step) && is_fast(2 * step) && is_fast(3 * step)) return true;
+  return false;
+}
+
 Result<> check_speeds(const field::Description& field, std::uint32_t variable,
                       std::span<const float> values) {
   const float extreme = variable < field.wind_components ? extreme_of(values) : 0;
@@ -81,10 +96,13 @@ Result<> check_speeds(const field::Description& field, std::uint32_t variable,
                     "under [field.units]",
                     extreme, units));
   const auto weather = static_cast<std::size_t>(std::ranges::count_if(values, is_weather));
+  const std::ptrdiff_t row_max =
+      std::max(std::ssize(field.axes[0].points), std::ssize(field.axes[1].points)) + 1;
   if (((weather > 0 || is_unearthly(extreme)) && has_plateau(values, may_be_mark)) ||
       (is_unearthly(extreme) && 4 * weather > values.size()) ||
       (is_on_earth && to_metres && speed(extreme) > gust_max && 4 * weather > 3 * values.size() &&
-       is_peak(extreme, values, is_weather)))
+       is_peak(extreme, values, is_weather) &&
+       (speed(extreme) > jet_max || !is_jet(extreme, values, row_max, is_weather))))
     return bad_input(fmt::format(
         "it has the value {} {}, at which no wind blows there, as when a mark of what is missing is "
         "interpolated "

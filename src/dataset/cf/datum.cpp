@@ -14,8 +14,10 @@ std::optional<Datum> datum_in(const std::string& text) {
   const std::string words = boost::replace_all_copy(words_of(text), " the ", " ");
   const bool sea =
       has_any_of(words, {" above sea level ", " above sealevel ", " above mean sea ", " above msl ", " asl ",
-                         " amsl ", " above geoid ", " above reference ellipsoid ", " geopotential datum "});
-  const bool ground = has_any_of(words, {" above ground ", " above surface ", " above terrain ", " agl "});
+                         " amsl ", " a s l ", " a m s l ", " above geoid ", " above reference ellipsoid ",
+                         " geopotential datum "});
+  const bool ground =
+      has_any_of(words, {" above ground ", " above surface ", " above terrain ", " agl ", " a g l "});
   return sea == ground ? std::nullopt : std::optional(sea ? Datum::sea : Datum::ground);
 }
 
@@ -31,7 +33,14 @@ std::optional<Datum> datum_of(const Array& array) {
   // Tools give the standard names below to heights of either kind.
   if (const auto datum = datum_in(array.text("long_name") + " " + array.text("description"))) return datum;
   if (meaning.starts_with("geopotential_height")) return Datum::sea;
-  return meaning == "height" ? std::optional(Datum::ground) : std::nullopt;
+  if (meaning != "height") return std::nullopt;
+  // A comment may only tell how to get from one to the other.
+  const std::string comment = array.text("comment");
+  return datum_in(comment) == Datum::sea &&
+                 !has_any_of(words_of(comment), {" add", " plus ", "+", " not ", " orog", " topog", " ground",
+                                                 " terrain ", " surface "})
+             ? Datum::sea
+             : Datum::ground;
 }
 
 void read_datums(const Variable& variable, Survey& found) {

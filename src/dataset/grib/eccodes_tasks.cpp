@@ -460,9 +460,9 @@ Bytes decode_field(ByteView bytes) {
       std::ranges::count(values, constant) > 0 && std::ranges::all_of(values, [&](double value) {
         return value == constant || std::abs(value) >= missing_from;
       }))
-    throw std::runtime_error(
-        "a constant field has a decimalScaleFactor, which only some programs apply; write it with a factor "
-        "of 0");
+    helper::refuse(
+        "a constant field has a decimalScaleFactor, which only some programs apply. If ecCodes wrote it, "
+        "`grib_set -w bitsPerValue=0 -s decimalScaleFactor=0 OLD NEW` removes the doubt");
   Bytes floats(values.size() * sizeof(float));
   for (std::size_t i = 0; i < values.size(); ++i) {
     const float value = std::abs(values[i]) < missing_from ? static_cast<float>(values[i]) : NAN;
