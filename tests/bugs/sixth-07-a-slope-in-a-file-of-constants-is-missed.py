@@ -32,6 +32,7 @@ judge(
     {
         "in the wind's file": case(1e-3),
         "in a file of its own": case(1e-3, apart=True, scalars=["orog"]),
+        "in a file that is only listed": case(1e-3, apart=True),
         "HGT": case(1e-3, "HGT"),
         "topography_c": case(1e-3, "topography_c"),
     },
