@@ -68,7 +68,7 @@ Worst class first. Each entry names its test in full.
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
-| [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | restarted nodes are called safe to stop while their files, the only copies, are out of sight | lost data | `bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py` | open |
+| [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | restarted nodes are called safe to stop while their files, the only copies, are out of sight | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | open |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |

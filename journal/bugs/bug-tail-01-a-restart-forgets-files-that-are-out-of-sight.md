@@ -1,8 +1,8 @@
 # tail-01: restarted nodes are called safe to stop while their files, the only copies, are out of sight
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/tail-01-a-restart-forgets-files-that-are-out-of-sight.py`, expected to fail
+- State: fixed
+- Test: `tests/unit/control/vanished_files_test.cpp`, `VanishedFiles.OfADoneJobHoldUpADrainAfterARestartUntilTheyAreBack`
 - Found by: an independent test (tail)
 
 **How it showed.** Nodes that restart while their files are out of sight are called safe to stop, though those are a done job's only copies.
@@ -16,4 +16,7 @@ Promises: P173, P226 (`drain` exits 0 only once the others hold enough copies), 
 **Cause.** Shelf::vanished_ (src/store/shelf_doubts.cpp) is only in memory, so Shelf::has_unread_files is false after a restart,
 and Departures::hindrance (src/control/coordinator/departures.cpp) then overlooks job.legs_missing().
 
-**Fix.** None yet. The plan is to remember vanished files through a restart.
+**Fix.** No node is safe to stop while a done job has a chunk with no copy. `drain` already waited for chunks with one. A note on the disk of each vanished file would have missed those that go while the node is stopped.
+
+**Cost.** A done job that is beyond repair holds up every drain until it is deleted. The copying goes on, and the message, which gives the remedies, comes only once that has ended.
+A restart still forgets the vanished files of a cancelled or failed job, and vanished seeds.

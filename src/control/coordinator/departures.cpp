@@ -91,7 +91,7 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
   const auto unread = std::ranges::find_if(
       *ids, [&](NodeId node) { return census.nodes[node].status.disk.has_unread_files; });
   std::size_t shards = 0;
-  std::string other;
+  std::string other, lacking;
   for (const auto& [id, job] : supervisors_) {
     if (job.state() == JobState::deleted) continue;
     if (unread != ids->end() &&
@@ -102,6 +102,13 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
                             "delete the job, or stop the node and `forget` it",
                             job_id_text(id)));
     }
+    // A node knows nothing of files that were out of sight as it started.
+    if (job.state() == JobState::repairing && job.legs_missing() > 0) {
+      lacking = fmt::format(
+          "job {} lacks chunks, which may be in files that a leaving node cannot see: bring them back, wait "
+          "for its repair, delete the job, or stop the node and `forget` it",
+          job_id_text(id));
+    }
     shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
     if (job.state() != JobState::running && job.catalog().has_single_copies())
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));
@@ -110,7 +117,7 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (job.needs_outcomes() || !deeds_.lasting_safety(id).suffices(job.outline().copies))
       other = fmt::format("the record of job {} is being copied", job_id_text(id));
   }
-  if (shards == 0) return other;
+  if (shards == 0) return other.empty() ? lacking : other;
   std::string text = fmt::format("{} shards are yet to be copied", shards);
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const std::string& fault = census.nodes[node].status.disk.fault;
