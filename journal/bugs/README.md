@@ -60,16 +60,16 @@ Worst class first. Each entry names its test in full.
 | [rest-07](bug-rest-07-a-later-export-replaces-the-file-behind-arrays.md) | an export may replace the file that a job's seed arrays came from, if they no longer name it, as after `.values` | lost data | `bugs/rest-07-a-later-export-replaces-the-file-behind-arrays.py` | open |
 | [rest-08](bug-rest-08-out-replaces-a-result-that-gave-bare-numbers.md) | `out=` may replace the earlier result whose values were passed as bare numbers | lost data | `bugs/rest-08-out-replaces-a-result-that-gave-bare-numbers.py` | open |
 | [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erased a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
-| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | open |
-| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | open |
-| [seventh-03](bug-seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion | lost data | `bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py` | open |
+| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | fixed |
+| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | fixed |
+| [seventh-03](bug-seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion | lost data | `bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py` | fixed |
 | [sim-01](bug-sim-01-submit-counted-a-copy-that-was-gone.md) | `submit` counted a copy that was gone before the next was made | lost data | `sim/stories/submission_test.cpp` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | restarted nodes are called safe to stop while their files, the only copies, are out of sight | lost data | `unit/control/vanished_files_test.cpp` | fixed |
-| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | open |
+| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | fixed |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
@@ -385,7 +385,7 @@ Worst class first. Each entry names its test in full.
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | numeric times, or a lone column of S and N, are ignored under a heading that says nothing | wrong answer | `bugs/rest-06-times-and-hemispheres-under-bare-headings-are-ignored.py` | open |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `bugs/rest-10-a-seeds-altitude-is-taken-for-a-height.py` | open |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `bugs/rest-11-a-marker-averaged-below-400-is-traced-as-wind.py` | open |
-| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | fixed |
+| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | open |
 | [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | in C++, an unused column of seeds can make receptors of classes such as land and sea | wrong answer | `bugs/sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.py` | open |
 | [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py` | open |
 | [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
@@ -724,7 +724,7 @@ Worst class first. Each entry names its test in full.
 | [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
 | [lead-06b](bug-lead-06b-a-users-file-called-seeds.md) | a user's own `seeds` in a folder of `up` broke `submit` or `up` | other promise | `system/test_seeds_beside_etcd.py` | fixed |
 | [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `sim/stories/restless_test.cpp` | fixed |
-| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | fixed |
+| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | open |
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |

@@ -1,8 +1,8 @@
 # second-01: opening a back-up revives a job that was deleted before it began, while a node was down
 
 - Class: wrong answer
-- State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion`
+- State: open
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion`, expected to fail
 - Found by: an independent test (second)
 
 **How it showed.** A job that was deleted before a back-up began is back once that is opened, if one node was down at the time.
@@ -15,7 +15,9 @@ Promises: P45, P144, P196 (a job stays deleted while any node's note survives), 
 
 **Cause.** The fix of keeper-01 took any folder that still had the job for one that was copied before the deletion.
 
-**Fix.** The first three living nodes note, beside each deletion, which disks were in the cluster, and again if that changes within 5 s. Such a disk would have noted the deletion, so a copy of it without the note is older. Any other folder has no say.
+**Fix.** None. `move` no longer heeds what follows, because it erased jobs from back-ups (seventh-01, seventh-03, tail-02). The notes are still written.
+
+**What was tried.** The first three living nodes note, beside each deletion, which disks were in the cluster, and again if that changes within 5 s. Such a disk would have noted the deletion, so a copy of it without the note is older. Any other folder has no say.
 
 Keeping only jobs that are whole was rejected: in a small cluster the one absent node holds everything. So were the files' times, which change whenever a back-up is copied again.
 One case cannot be told by any program: an absent node's folder is the same whether it was copied before the deletion or after. The deletion then holds.

@@ -1,8 +1,8 @@
 # seventh-01: opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py`, expected to fail
+- State: fixed
+- Test: `tests/bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py`
 - Found by: an independent test (seventh)
 
 **How it showed.** A job that is deleted after its files were copied is erased from the back-up, if the copied nodes stop just afterwards.
@@ -16,4 +16,6 @@ Promises: P186, P253; docs/moving.md excepts only a node that "was away at the d
 **Cause.** Papers::set_roll (src/store/papers.cpp) writes a new roll for 5 s after a deletion, and rolls_in keeps only the last.
 So keep_done_jobs (src/store/regroup.cpp) gives no say to folders whose nodes did note the deletion.
 
-**Fix.** None yet. The plan is to have `move --backup` obey only the deletions that every folder has noted.
+**Fix.** The fix of second-01 is undone, since a lost job is worse than a revived one.
+
+**Cost.** second-01 is open again.

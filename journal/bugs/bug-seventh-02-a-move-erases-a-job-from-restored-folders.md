@@ -1,8 +1,8 @@
 # seventh-02: `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py`, expected to fail
+- State: fixed
+- Test: `tests/bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py`
 - Found by: an independent test (seventh)
 
 **How it showed.** A job that was deleted by mistake is erased again from folders that were restored from a copy, by the list beside the cluster file.
@@ -16,4 +16,6 @@ Promises: P186, P253 (a back-up holds every job that was done before it began, e
 **Cause.** known_deletions (src/client/deletions.cpp) is sealed by the keys, which the copy of the cluster file shares.
 move_cluster (src/deploy/move.cpp) writes the list into the new file, and Control::Parts buries every job in it.
 
-**Fix.** None yet. The plan is to tell a restored cluster file from the one that made the deletion.
+**Fix.** The fix of lead-15 is undone, since a lost job is worse than a revived one.
+
+**Cost.** lead-15 is open again.

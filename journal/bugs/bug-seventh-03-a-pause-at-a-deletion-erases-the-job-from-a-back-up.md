@@ -1,8 +1,8 @@
 # seventh-03: opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py`, expected to fail
+- State: fixed
+- Test: `tests/bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py`
 - Found by: an independent test (seventh)
 
 **How it showed.** A job that is deleted after its files were copied is erased from the back-up, if the copied node pauses at that moment.
@@ -16,4 +16,6 @@ Promises: P186, P253. docs/moving.md now excepts this case, but a promise is nev
 **Cause.** keep_done_jobs (src/store/regroup.cpp) gives no say to a disk that is not in the deletion's roll, though its node has since
 come back and noted the deletion. Where it cannot tell, it chooses to erase.
 
-**Fix.** None yet. The plan is to have `move --backup` obey only the deletions that every folder has noted.
+**Fix.** The fix of second-01 is undone, since a lost job is worse than a revived one.
+
+**Cost.** second-01 is open again.

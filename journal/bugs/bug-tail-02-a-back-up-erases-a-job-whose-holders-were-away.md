@@ -1,8 +1,8 @@
 # tail-02: opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py`, expected to fail
+- State: fixed
+- Test: `tests/bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py`
 - Found by: an independent test (tail)
 
 **How it showed.** Opening a back-up erases a job that it holds whole, if its holders were copied before its deletion, and were down during it.
@@ -16,4 +16,6 @@ Promises: P186, P253 (a back-up holds every job that was done before it began, e
 **Cause.** since the fix of second-01, keep_done_jobs (src/store/regroup.cpp) gives no say to a folder whose disk is not on the
 deletion's roll. Such a folder is the same whether it was copied before the deletion or after.
 
-**Fix.** None yet. The plan is to have `move --backup` obey only the deletions that every folder has noted.
+**Fix.** The fix of second-01 is undone, since a lost job is worse than a revived one.
+
+**Cost.** second-01 is open again.

@@ -200,12 +200,7 @@ Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
   }));
   for (const JobId job : all_of(*noted)) {
     if (!stored.contains(job)) continue;
-    Roll told;
-    for (const Rolls& each : rolls)
-      if (each.contains(job)) told.insert(each.at(job).begin(), each.at(job).end());
-    const Listed* next = all.data();
     TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
-      if (!told.contains(static_cast<std::uint32_t>((next++)->disk)) && !told.empty()) return true;
       const Stamp stamp = deed_file_in(file, job, cluster).deed.stamp;
       if (stamp.rank == Rank::finished || stamp.rank == Rank::done) kept.insert(job);
       return true;

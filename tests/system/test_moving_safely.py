@@ -143,6 +143,7 @@ def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nod
     backup("status", earlier, expect=2)
 
 
+@pytest.mark.xfail(reason="second-01")
 def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion(tmp_path, nodes):
     live, backup = nodes().init().start(), nodes(name="backup")
     job = live.trace(write_job(tmp_path))
@@ -159,6 +160,7 @@ def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletio
     backup.start()("status", job, expect=2)
 
 
+@pytest.mark.xfail(reason="lead-15")
 def test_a_deletion_outlives_a_move_though_the_only_node_that_noted_it_does_not_come(tmp_path, nodes):
     cluster = nodes(3).init().start(0, 1)
     deleted, kept = (cluster.trace(write_job(tmp_path)) for _ in range(2))
