@@ -16,12 +16,9 @@ None gave a wrong record. An independent test (stall) found their causes on 0.11
 | `1000930007334` | The same pause. | Bits flip in both copies, on the only two nodes, and the simulator has no sound one to put back. |
 | `3000930000029` | It waited in vain for copies to be made. | Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit it passes, at 779 s. |
 
-**Fix.** The first five pass, and the last is open.
+**Fix.** The first three pass, and the last three are open.
 
-- The first two were the product's faults, stall-05 and stall-04.
-- In the next two, seeds lie only beyond a partition that never heals, and no program could fetch them. The trial now carries them to the side that leads. Seed 950080016 runs differently by now, and no longer needs that.
-  The smaller side, which has the seeds, could finish the job if it were left to lead. It is not: the job pauses, and says why.
-- For the fifth, the trial now remembers seeds from when they are written, and not only from their sync.
-- `3000930000029` is the product's, and now fails sooner. With syncs of 0.16 s on three nodes, its 135 errands become 489 jobs, since a `submit` that fails may leave its job, and is tried again. They end at about one a second, so 32 are left at the limit. The limit stays.
-
-Seed `1200019713`, with 122 nodes and full disks, failed on 0.12.0. It is unexplained. Neither it nor `3000930000029` has a test.
+- The first two were the product's faults, stall-05 and stall-04. Seed `950080016` only runs differently by now.
+- In `1000950006927` the smaller side of a lasting partition has the seeds, and could finish the job if it were left to lead. It is not: the job pauses, and says why.
+- Carrying seeds across the partition made that seed pass, and putting back seeds that were never synced did the same for `1000930007334`. An independent check found that both weakened the trial. They were undone, and both seeds are expected to fail.
+- `3000930000029` is [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md). A later seed, `1200019713`, is [sim-06](bug-sim-06-the-only-side-with-room-never-leads.md).

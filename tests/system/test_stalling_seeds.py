@@ -17,3 +17,16 @@ def test_the_cluster_recovers(seed):
 @pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="sim-04")
 def test_verify_passes_beside_a_restarting_node():
     test_the_cluster_recovers("6000000000711")
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="sim-06 and sim-07")
+@pytest.mark.parametrize(
+    "story",
+    [
+        "Minority.DISABLED_TheOnlySideWithRoomGetsATurnInALargeCluster",
+        "Retry.DISABLED_ASubmitThatIsTriedAgainLeavesOneJob",
+    ],
+)
+def test_the_story_of_an_open_bug(story):
+    line = [Path(BINARY).with_name("sim_stories"), "--gtest_also_run_disabled_tests", f"--gtest_filter={story}"]
+    subprocess.run(line, check=True)

@@ -114,6 +114,8 @@ bool Drive::tear_a_file() {
   if (!file) return false;
   file->bytes.resize(dice_.below(file->bytes.size()));
   file->synced_bytes = std::min(file->synced_bytes, file->bytes.size());
+  // What is appended in place of the torn part has not failed to sync.
+  for (auto& [first, end] : file->unwritten) end = std::min(end, file->bytes.size());
   return true;
 }
 

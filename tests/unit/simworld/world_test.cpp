@@ -182,6 +182,23 @@ TEST_F(TwoProcesses, ASyncFailsOnceIfTheFileWasCutShort) {
   EXPECT_TRUE(sync("log"));
 }
 
+TEST(Drive, AFailedSyncSpoilsNothingThatIsWrittenAfterATear) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Drive drive{Dice(seed)};
+    const Bytes ones(100, std::byte{1}), twos(300, std::byte{2});
+    drive.sync_failure_chance = 1;
+    for (int part = 0; part < 2; ++part) ASSERT_TRUE(drive.append("log", ones) && !drive.sync("log"));
+    drive.sync_failure_chance = 0;
+    ASSERT_TRUE(drive.tear_a_file());
+    Bytes expected(drive.used_bytes(), std::byte{0});
+    append(expected, twos);
+    ASSERT_TRUE(drive.append("log", twos) && drive.sync("log"));
+    EXPECT_EQ(drive.files().at("log").durable(), expected);
+    drive.lose_power();
+    EXPECT_EQ(drive.files().at("log").bytes, expected);
+  }
+}
+
 TEST(Drive, PowerLossKeepsWhatWasSyncedAndHarmsTheRestInEveryWay) {
   std::set<std::string> seen;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
