@@ -44,13 +44,11 @@ void Durability::take_stock() {
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     shelves.emplace_back();
     const std::set<store::ChunkKey> seeds_before = std::exchange(seeds_held_[index], {});
-    each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView) {
+    each_chunk(index, Kept::durably, [&](const store::ChunkHeader& header, ByteView chunk) {
       shelves.back().insert(header.key);
       if (!store::holds_seeds(header.tally)) return;
+      seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
       seeds_held_[index].insert(header.key);
-    });
-    each_chunk(index, Kept::once_synced, [&](const store::ChunkHeader& header, ByteView chunk) {
-      if (store::holds_seeds(header.tally)) seeds_.try_emplace(header.key, chunk.begin(), chunk.end());
     });
     std::ranges::set_difference(seeds_before, seeds_held_[index],
                                 std::inserter(seeds_removed_, seeds_removed_.end()));
@@ -174,7 +172,7 @@ bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std
   Drive& drive = cluster_.machine(nodes.front()).drive;
   for (const auto& [key, chunk] : lost) {
     const std::string name = store::log_name(key.job, key.shard, true);
-    if (drive.append(name, chunk)) std::ignore = drive.sync(name);  // its disk may be faulty for good
+    TW_CHECK(drive.append(name, chunk) && drive.sync(name));
   }
   return !lost.empty();
 }

@@ -18,7 +18,6 @@ using Cue = Saboteur::Cue;
 
 // Virtual time. A job alone takes a few seconds, and the longest of the cluster's timeouts is a minute.
 constexpr Duration storm_max = 10min, recovery_max = 3min;
-constexpr Duration seeds_carried_every = 25s;
 
 class Trial {
  public:
@@ -70,7 +69,6 @@ class Trial {
           Promise::ends_once_healed, "the storm to pass");
     world_.remark("HEALED");
     put_lost_seeds_back();
-    if (stormy_) carry_seeds_at_ = world_.now() + seeds_carried_every;
     const Duration healed_at = world_.now();
     await([this] { return all_ended(); }, recovery_max + scenario_.extra_time, Promise::ends_once_healed,
           "every job to end and be read");
@@ -142,7 +140,6 @@ class Trial {
   void await(const std::function<bool()>& condition, Duration limit, Promise promise, std::string_view what) {
     const auto settled = [&] {
       saboteur_.watch_progress();
-      if (world_.now() >= carry_seeds_at_) carry_seeds_across();
       return !findings_.sound() || condition();
     };
     if (!world_.run_until(settled, limit))
@@ -162,19 +159,6 @@ class Trial {
       if (!saboteur_.is_lost(node)) left.push_back(node);
     if (stormy_ && durability_.put_seeds_back(left, jobs_in(JobState::deleted)))
       findings_.mark("every copy of some seeds was lost");
-  }
-
-  // No program can fetch seeds through a partition that never heals, so they are carried to the side that
-  // leads.
-  void carry_seeds_across() {
-    carry_seeds_at_ = world_.now() + seeds_carried_every;
-    const std::optional<std::size_t> lead = cluster_.index_of(onlooker_.lead());
-    if (!lead) return;
-    std::vector<std::size_t> side{*lead};
-    for (std::size_t node = 0; node < cluster_.size(); ++node)
-      if (node != *lead && !is_stranded(node)) side.push_back(node);
-    if (side.size() < cluster_.size() && durability_.put_seeds_back(side, jobs_in(JobState::deleted)))
-      findings_.mark("some seeds lay only beyond a lasting partition");
   }
 
   bool all_ended() const { return std::ranges::all_of(users_, &User::finished) && !onlooker_.any_job_open(); }
@@ -254,7 +238,6 @@ class Trial {
   }
 
   const bool stormy_;
-  Duration carry_seeds_at_ = Duration::max();
   Dice dice_;
   Findings findings_;
   CutWatcher cuts_{findings_};
