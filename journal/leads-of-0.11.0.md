@@ -196,7 +196,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Fixed:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
 | core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
-| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Fixed:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
 | known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
 | known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Did not repeat** (1 run): a job without `record_every`, three of five nodes away, a Zarr chunk changed with its size and time kept, and the job finished. After they returned `verify` passed 3 of 3, and reads stayed equal through a drain. It was not confirmed that the leftovers' positions differed. |

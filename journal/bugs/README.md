@@ -386,11 +386,11 @@ Worst class first. Each entry names its test in full.
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `bugs/rest-10-a-seeds-altitude-is-taken-for-a-height.py` | open |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `bugs/rest-11-a-marker-averaged-below-400-is-traced-as-wind.py` | open |
 | [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | open |
-| [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | in C++, an unused column of seeds can make receptors of classes such as land and sea | wrong answer | `bugs/sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.py` | open |
-| [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `bugs/sixth-02-a-column-of-east-and-west-is-ignored-again.py` | open |
+| [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
-| [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms are taken for mg or tonnes, if `seed` changes the mass | wrong answer | `bugs/sixth-06-kilograms-still-become-milligrams-and-tonnes.py` | open |
-| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | an upward wind on heights ignores the slope of a ground that is in another file | wrong answer | `bugs/sixth-07-a-slope-in-a-file-of-constants-is-missed.py` | open |
+| [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms are taken for mg or tonnes, if `seed` changes the mass | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | a slope in a file of constants is missed | wrong answer | `system/test_doubtful_winds.py` | fixed in part |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -492,7 +492,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
 | [rest-09](bug-rest-09-an-unrecognised-secret-is-stored-with-the-job.md) | a secret in a URL that is not recognised is stored with the job, on the nodes and in etcd | security | `bugs/rest-09-an-unrecognised-secret-is-stored-with-the-job.py` | open |
-| [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | an export that is made without a cluster shows a URL's parameters | security | `bugs/sixth-09-a-local-export-shows-a-urls-parameters.py` | open |
+| [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a URL's parameters | security | `system/test_credentials_stay.py` | fixed |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
@@ -589,7 +589,7 @@ Worst class first. Each entry names its test in full.
 | [record-06](bug-record-06-a-slow-disk-is-never-copied.md) | a slow disk's only copies were never copied | hang or crash | `unit/store/slow_disk_test.cpp` | fixed |
 | [record-08](bug-record-08-one-slow-disk-keeps-seeds-from-being-copied.md) | one slow disk keeps a large seed file from being copied | hang or crash | `unit/control/many_seeds_test.cpp` | fixed |
 | [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `sim/stories/bystanders_test.cpp` | fixed |
-| [seventh-05](bug-seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.md) | a node may take its dead predecessor for a living node of the same name | hang or crash | `bugs/seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.py` | open |
+| [seventh-05](bug-seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.md) | a node takes its dead predecessor for a namesake, and exits | hang or crash | `unit/control/membership_test.cpp` | fixed |
 | [silent-end](bug-silent-end.md) | a coordinator ended without a word as it woke from a pause | hang or crash | `system/test_last_words.py` | open |
 | [sim-02](bug-sim-02-a-restarting-coordinator-keeps-the-lead.md) | a restarting coordinator kept the lead, and nothing ran | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [sim-03](bug-sim-03-a-node-that-never-reports-stays-present.md) | a node that kept dying before its first report stayed present | hang or crash | `sim/stories/restless_test.cpp` | fixed |
@@ -741,17 +741,19 @@ Worst class first. Each entry names its test in full.
 | [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `faults/test_names_and_links.py` | fixed |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
 | [rest-05](bug-rest-05-a-conditions-passing-complex-value-fails-the-scan.md) | a scan fails if a condition's keyword is complex for a moment | other promise | `bugs/rest-05-a-conditions-passing-complex-value-fails-the-scan.py` | open |
-| [rest-12](bug-rest-12-a-job-deleted-from-another-machine-is-served-again.md) | after `move` without `--data`, a job that was deleted with another copy of the cluster file is served again, until a node that noted the deletion joins | other promise | `bugs/rest-12-a-job-deleted-from-another-machine-is-served-again.py` | open |
 | [rest-13](bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md) | a cluster is healthy, and a job with `copies = 3` gives no reason, while a full third zone has no copy | other promise | `bugs/rest-13-a-job-is-done-in-two-zones-of-three-unannounced.py` | open |
 | [room-01](bug-room-01-a-job-that-fits-when-packed-is-refused.md) | `submit` refuses a job that fits on the disks once it is packed | other promise | `system/test_admission.py` | fixed |
 | [room-02](bug-room-02-workers-take-the-descriptor-of-the-wind.md) | `reference` with few descriptors fails now and then | other promise | `system/test_workers.py` | fixed |
-| [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | it refuses, for a false cause, while etcd elects a leader | other promise | `bugs/seventh-04-drain-refuses-during-an-election-of-etcd.py` | open |
-| [seventh-06](bug-seventh-06-submit-takes-a-job-ten-times-too-large.md) | `submit` may take a job that is ten times too large, with only a warning | other promise | `bugs/seventh-06-submit-takes-a-job-ten-times-too-large.py` | open |
+| [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | it refuses, for a false cause, while etcd elects a leader | other promise | `system/test_departures.py` | fixed |
+| [seventh-06](bug-seventh-06-submit-takes-a-job-ten-times-too-large.md) | `submit` may take a job that is ten times too large, with only a warning | other promise | `system/test_admission.py` | fixed |
 | [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `system/test_stalling_seeds.py` | open |
-| [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | some levels above the sea are taken for heights above the ground, and refused | other promise | `bugs/sixth-04-altitudes-are-taken-for-heights-above-the-ground.py` | open |
-| [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | some sound masses are refused, such as those in `kg CO2` | other promise | `bugs/sixth-05-sound-masses-are-refused-with-releases.py` | open |
-| [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with a `std::optional` in its State may fail an assert in `record` | other promise | `bugs/sixth-08-a-sound-physics-with-an-optional-fails-in-record.py` | open |
-| [sixth-10](bug-sixth-10-a-fast-jet-is-taken-for-a-marker.md) | a narrow jet of over 400 m/s may be refused as a marker | other promise | `bugs/sixth-10-a-fast-jet-is-taken-for-a-marker.py` | open |
+| [sim-05](bug-sim-05-a-torn-file-remembers-a-failed-sync.md) | the simulated drive spoiled what was written after a tear | other promise | `unit/simworld/world_test.cpp` | fixed |
+| [sim-06](bug-sim-06-the-only-side-with-room-never-leads.md) | in a large cluster that is split three ways, the only side with room never leads | other promise | `system/test_stalling_seeds.py` | open |
+| [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md) | a `submit` that gives up and is tried again leaves two jobs | other promise | `system/test_stalling_seeds.py` | open |
+| [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | altitudes are taken for heights above the ground | other promise | `system/test_doubtful_winds.py` | fixed |
+| [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | some sound masses are refused, such as those in `kg CO2` | other promise | `system/test_kinds_of_quantity.py` | fixed |
+| [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with an optional fails in `record` | other promise | `system/test_unnoticed_mistakes.py` | fixed |
+| [sixth-10](bug-sixth-10-a-fast-jet-is-taken-for-a-marker.md) | a narrow jet of over 400 m/s may be refused as a marker | other promise | `system/test_judged_values.py` | fixed |
 | [spec-05](bug-spec-05-an-unsynced-deed-counts.md) | a deed whose sync had failed counted after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
 | [step-04](bug-step-04-a-nan-in-the-state.md) | a NaN in the State fails a sound job | other promise | `system/test_compiled_rightly.py` | fixed |
 | [step-13](bug-step-13-a-gap-far-from-a-grid-fails-the-job.md) | missing temperatures far from a grid fail the job | other promise | `system/test_harmless_gaps.py` | fixed |
