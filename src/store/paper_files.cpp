@@ -71,27 +71,6 @@ std::set<JobId> burials_in(ByteView bytes, ClusterId cluster) {
   return jobs;
 }
 
-Bytes roll_line(JobId job, const Roll& roll, ClusterId cluster) {
-  std::string line = fmt::format("{:016x}:{:08x}", job, fmt::join(roll, ""));
-  line += fmt::format("{:016x}\n", XXH3_64bits_withSeed(line.data(), line.size(), cluster));
-  const ByteView bytes = std::as_bytes(std::span(line));
-  return {bytes.begin(), bytes.end()};
-}
-
-Rolls rolls_in(ByteView bytes, ClusterId cluster) {
-  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  Rolls rolls;
-  for (std::size_t at = 0, end = 0; (end = text.find('\n', at)) != std::string_view::npos; at = end + 1) {
-    const JobId job = id_in(text.substr(at));
-    Roll roll;
-    for (std::size_t disk = at + 17; disk + 16 < end; disk += 8)
-      roll.insert(static_cast<std::uint32_t>(id_in(text.substr(disk, 8))));
-    if (std::ranges::equal(bytes.subspan(at, end + 1 - at), roll_line(job, roll, cluster)))
-      rolls[job] = std::move(roll);
-  }
-  return rolls;
-}
-
 std::string deed_name(JobId job) { return fmt::format("{:016x}.job", job); }
 
 std::optional<JobId> deed_named_by(const std::string& name) {

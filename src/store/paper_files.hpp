@@ -1,7 +1,6 @@
 // The files in which a data folder keeps deeds, and notes of deleted jobs. docs/storage.md has the formats.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -15,13 +14,6 @@ constexpr std::size_t burial_bytes = 33;
 
 Bytes burial_lines(const std::set<JobId>& jobs, ClusterId cluster);
 std::set<JobId> burials_in(ByteView bytes, ClusterId cluster);
-
-// The disks that were in the cluster as a job was deleted, by the lower halves of their ids. A copy of one of
-// those that still has the job was made before the deletion. Rolls lie among the notes.
-using Roll = std::set<std::uint32_t>;
-using Rolls = std::map<JobId, Roll>;
-Bytes roll_line(JobId job, const Roll& roll, ClusterId cluster);
-Rolls rolls_in(ByteView bytes, ClusterId cluster);  // each job's last
 
 std::string deed_name(JobId job);
 std::optional<JobId> deed_named_by(const std::string& name);

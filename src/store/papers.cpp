@@ -1,5 +1,7 @@
 #include "store/papers.hpp"
 
+#include "store/paper_files.hpp"
+
 namespace tidewright::store {
 namespace {
 
@@ -10,8 +12,6 @@ constexpr std::size_t reads_max = 8;
 constexpr std::size_t sector_bytes = 4 * KiB;
 // Papers may use the room that chunks leave free, but not the last of it.
 constexpr std::uint64_t room_left_bytes = 16 * KiB;
-constexpr std::uint64_t rolled_bytes_max = file_bytes_max / 4;
-constexpr std::chrono::seconds absence_noticed_within{5};
 
 struct Salvage {
   Bytes bytes;
@@ -117,23 +117,9 @@ void Papers::file(JobId job, Deed deed) {
 void Papers::bury(JobId job) {
   if (!buried_.insert(job).second) return;
   unrecorded_.insert(job);
-  if (!roll_.empty()) {
-    lately_buried_[job] = platform_.clock.now();
-    unrolled_.insert(job);
-  }
   if (sizes_.contains(job)) unwanted_.insert(job);
   // Many come at once, and share a sync.
   if (!std::exchange(burials_due_, true)) later_([this] { next(); });
-}
-
-void Papers::set_roll(Roll roll) {
-  if (roll == roll_) return;
-  roll_ = std::move(roll);
-  std::erase_if(lately_buried_, [this](const auto& each) {
-    return platform_.clock.now() - each.second > absence_noticed_within;
-  });
-  for (const auto& [job, at] : lately_buried_) unrolled_.insert(job);
-  if (!unrolled_.empty() && !std::exchange(burials_due_, true)) later_([this] { next(); });
 }
 
 void Papers::next() {
@@ -187,20 +173,12 @@ void Papers::load_burials() {
 
 // If this fails, the next listing has it tried again. Deleting goes on regardless, since that makes room.
 void Papers::write_burials() {
-  if (roll_.empty()) unrolled_.clear();
   // Notes are tiny, and may use the room that is spared for etcd.
-  if ((unrecorded_.empty() && unrolled_.empty()) || shelf_.log().failing() ||
+  if (unrecorded_.empty() || shelf_.log().failing() ||
       platform_.disk.all_free_bytes() < unrecorded_.size() * burial_bytes + room_left_bytes)
     return;
   Bytes lines = burial_lines(unrecorded_, cluster_);
-  for (const JobId job : std::exchange(unrolled_, {})) {
-    const Bytes line = roll_line(job, roll_, cluster_);
-    if (burials_listed_size_ + lines.size() > rolled_bytes_max || !has_room(lines.size() + line.size()))
-      break;
-    tidewright::append(lines, line);
-  }
   const std::size_t bytes = lines.size();
-  if (bytes == 0) return;
   append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
     if (burials_size_) *burials_size_ += bytes;
     burials_unsure_ = !synced;

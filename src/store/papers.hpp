@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "store/paper_files.hpp"
+#include "store/paper.hpp"
 #include "store/shelf.hpp"
 
 namespace tidewright::store {
@@ -31,8 +31,6 @@ class Papers {
   void check(JobId job);
   // Notes for good that the job was deleted, and then removes its deed.
   void bury(JobId job);
-  // What to note beside each deletion. It is empty on most nodes.
-  void set_roll(Roll roll);
   // Finds the files that are new, changed or gone.
   void on_listing(const Log::Listing& listing);
 
@@ -68,9 +66,6 @@ class Papers {
   std::size_t reads_ = 0;
 
   std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
-  Roll roll_;
-  std::map<JobId, platform::Instant> lately_buried_;
-  std::set<JobId> unrolled_;
   std::optional<std::uint64_t> burials_size_;
   std::uint64_t burials_listed_size_ = 0;
   bool burials_unread_ = false, burials_due_ = false;

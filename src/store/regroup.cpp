@@ -17,7 +17,6 @@ struct Listed {
   std::set<std::string> names, unreadable;
   std::set<JobId> deeds, jobs;  // the latter have a deed or chunks
   std::uint64_t bytes = 0;
-  DiskId disk = ~DiskId{0};
 };
 
 Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
@@ -28,7 +27,6 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
     for (const auto& [name, size, edition] : *files) {
       listed.names.insert(name);
       listed.bytes += size;
-      if (format_named_by(name)) listed.disk = std::min<DiskId>(listed.disk, std::stoull(name, nullptr, 16));
       if (const auto job = deed_named_by(name)) listed.deeds.insert(*job);
       if (const auto job = job_named_by(name)) listed.jobs.insert(*job);
     }
@@ -193,11 +191,6 @@ Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
   for (const Listed& listed : all)
     for (const std::string& name : listed.names)
       if (const auto job = job_named_by(name)) stored.insert(*job);
-  std::vector<Rolls> rolls;
-  TW_TRY(read_each(all, burials_name, [&](ByteView file) {
-    rolls.push_back(rolls_in(file, cluster));
-    return true;
-  }));
   for (const JobId job : all_of(*noted)) {
     if (!stored.contains(job)) continue;
     TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
@@ -211,10 +204,7 @@ Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
     if (std::erase_if((*noted)[index], [&](JobId job) { return kept.contains(job); }) == 0) continue;
     IdleFolder& folder = *all[index].folder;
     if (all[index].names.contains(draft)) TW_TRY(folder.remove(draft));
-    Bytes lines = burial_lines((*noted)[index], cluster);
-    for (const auto& [job, roll] : rolls[index])
-      if (!kept.contains(job)) append(lines, roll_line(job, roll, cluster));
-    TW_TRY(folder.append(draft, lines));
+    TW_TRY(folder.append(draft, burial_lines((*noted)[index], cluster)));
     TW_TRY(folder.give(draft, folder, burials_name));
   }
   return kept;

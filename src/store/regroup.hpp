@@ -30,8 +30,7 @@ bool is_paper(const std::string& name);
 Result<> check_papers(IdleFolders folders, ClusterId cluster);
 
 // For a back-up, whose folders were copied one after another: takes back the deletion of each job that some
-// folder has as done, and that has chunks. Returns those. A folder whose node was away at the deletion has no
-// say.
+// folder has as done, and that has chunks. Returns those.
 Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster);
 
 // Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that

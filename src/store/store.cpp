@@ -19,18 +19,6 @@ namespace {
 // A node takes its own chunks, and as many again from others, though seldom evenly.
 std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored_bytes - 32 * MiB; }
 
-// A back-up has all the folders, so it is enough that a few nodes note it.
-Roll roll_of(const membership::View& view, NodeId self) {
-  constexpr std::size_t noters = 3;
-  Roll roll;
-  for (NodeId node = 0, before = 0; node < view.members.size(); ++node) {
-    if (!view.alive(node)) continue;
-    if (node < self && !view.members[node].has_useless_disk && ++before == noters) return {};
-    roll.insert(static_cast<std::uint32_t>(view.members[node].disk));
-  }
-  return roll;
-}
-
 }  // namespace
 
 struct Store::Parts final : platform::Network::Receiver {
@@ -212,7 +200,6 @@ void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) 
   parts_->replicator.set_view(view, self);
   parts_->repairer.set_view(view);
   parts_->drains.set_view(view);
-  parts_->papers.set_roll(roll_of(*view, self));
 }
 
 void Store::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) {
