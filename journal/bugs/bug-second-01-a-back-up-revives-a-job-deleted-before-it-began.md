@@ -15,12 +15,15 @@ Promises: P45, P144, P196 (a job stays deleted while any node's note survives), 
 
 **Cause.** The fix of keeper-01 took any folder that still had the job for one that was copied before the deletion.
 
-**Fix.** None. `move` no longer heeds what follows, because it erased jobs from back-ups (seventh-01, seventh-03, tail-02). The notes are still written.
+**No fix is possible.** Take a node X that is down, and these two histories:
 
-**What was tried.** The first three living nodes note, beside each deletion, which disks were in the cluster, and again if that changes within 5 s. Such a disk would have noted the deletion, so a copy of it without the note is older. Any other folder has no say.
+1. The job is deleted. Then X's folder is copied, and then the others.
+2. X's folder is copied. Then the job is deleted, and then the others are copied.
+
+X writes nothing while it is down, and no node knows that it is being copied, so both back-ups have the same bytes. `test_a_backup_keeps_a_job_whose_holder_was_copied_and_then_away_at_its_deletion` shows that.
+P45 wants the job gone from the first, and P186 wants it whole in the second. No program that opens a back-up can give both. `move --backup` keeps the job and names it, since a job can be deleted again, and an erased one cannot be had back.
+
+**What was tried.** Three nodes noted, beside each deletion, which disks were in the cluster, and any other folder had no say. That chose the first history, and erased jobs from back-ups (seventh-01, seventh-03, tail-02). 0.12.0 still wrote those lines in `deleted.jobs`, and every version passes over them.
 
 Keeping only jobs that are whole was rejected: in a small cluster the one absent node holds everything. So were the files' times, which change whenever a back-up is copied again.
-One case cannot be told by any program: an absent node's folder is the same whether it was copied before the deletion or after. The deletion then holds.
-
-**Cost.** `deleted.jobs` has a second kind of line, which earlier versions pass over: 8 bytes for each node, on three nodes, until the file has 16 MiB.
-A deletion without such a line, as 0.11.0 wrote them, is still taken back. So is one that a living node could not note, as on a hung disk. `move` says so.
+To have `delete` wait for every holder would break P45's "even one that was away".

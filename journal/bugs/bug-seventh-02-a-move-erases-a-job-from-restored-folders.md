@@ -1,8 +1,8 @@
-# seventh-02: `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first
+# seventh-02: `move` without `--data` erases a deleted job from folders that were restored in place
 
 - Class: lost data
 - State: fixed
-- Test: `tests/bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py`
+- Test: `tests/system/test_moving_safely.py`, `test_a_move_erases_no_deleted_job_from_folders_that_were_put_back`
 - Found by: an independent test (seventh)
 
 **How it showed.** A job that was deleted by mistake is erased again from folders that were restored from a copy, by the list beside the cluster file.
@@ -18,4 +18,4 @@ move_cluster (src/deploy/move.cpp) writes the list into the new file, and Contro
 
 **Fix.** The fix of lead-15 is undone, since a lost job is worse than a revived one.
 
-**Cost.** lead-15 is open again.
+**Cost.** None: lead-15 now has a fix that erases nothing.

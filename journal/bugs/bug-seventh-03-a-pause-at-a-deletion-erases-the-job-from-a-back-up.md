@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py`
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_keeps_a_job_whose_holder_was_copied_and_then_away_at_its_deletion`
 - Found by: an independent test (seventh)
 
 **How it showed.** A job that is deleted after its files were copied is erased from the back-up, if the copied node pauses at that moment.

@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py`
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_keeps_a_job_whose_holder_was_copied_and_then_away_at_its_deletion`
 - Found by: an independent test (tail)
 
 **How it showed.** Opening a back-up erases a job that it holds whole, if its holders were copied before its deletion, and were down during it.

@@ -36,7 +36,6 @@ class Control::Parts final : public platform::Network::Receiver {
     reachability().on_news([this] { on_unreached(); });
     store.on_change([this] { on_store_change(); });
     tracer.on_news([this] { report_soon(); });
-    for (const JobId job : renewal_.deleted) store.bury(job);
     set_tick(0s);
   }
 
@@ -188,9 +187,8 @@ class Control::Parts final : public platform::Network::Receiver {
     if (epoch <= lead_epoch_) return;
     follow(lead.address, epoch);
     if (lead.incarnation != self_.incarnation) return;
-    coordinator_ =
-        std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view(),
-                                      std::max(beat_.pace.strain, strain_.value()), renewal_.nodes_expected);
+    coordinator_ = std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view(),
+                                                 std::max(beat_.pace.strain, strain_.value()), renewal_);
   }
 
   void follow(const std::string& address, Epoch epoch) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "client/deletions.hpp"
 #include "client/enquirer.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
@@ -222,6 +223,7 @@ Result<> move_cluster(const Move& move) {
         "--backup needs --data, or the nodes would erase a job that was deleted during the copying: put the "
         "copies of the data folders in one folder, and give that");
   if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file, move.etcd_nodes));
+  if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
   if (::access(file.parent_path().c_str(), W_OK) != 0)

@@ -143,6 +143,26 @@ def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nod
     backup("status", earlier, expect=2)
 
 
+def test_a_backup_keeps_a_job_whose_holder_was_copied_and_then_away_at_its_deletion(tmp_path, nodes):
+    def files(folder):
+        return {path.name: path.read_bytes() for path in folder.iterdir() if path.is_file()}
+
+    live, backup = nodes().init().start(), nodes(name="backup")
+    job = live.trace(write_job(tmp_path))
+    records = live.read(job)
+    live.kill(1)
+    shutil.copytree(live.root / "1", backup.root / "1")
+    until(lambda: "absent" in live("status", "--json", expect=None).stdout, "the node is missed")
+    live("delete", job)
+    shutil.copytree(live.root / "0", backup.root / "0", ignore=shutil.ignore_patterns("etcd", f"{job}*"))
+    shutil.copy(live.file, backup.file)
+    # So a back-up that began after the deletion, as in the next test, cannot be told from this one.
+    assert files(live.root / "1") == files(backup.root / "1")
+    assert job in backup.deal("--backup").stderr
+    backup.start().wait(job)
+    assert backup.read(job) == records
+
+
 @pytest.mark.xfail(reason="second-01")
 def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion(tmp_path, nodes):
     live, backup = nodes().init().start(), nodes(name="backup")
@@ -160,16 +180,32 @@ def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletio
     backup.start()("status", job, expect=2)
 
 
-@pytest.mark.xfail(reason="lead-15")
 def test_a_deletion_outlives_a_move_though_the_only_node_that_noted_it_does_not_come(tmp_path, nodes):
     cluster = nodes(3).init().start(0, 1)
     deleted, kept = (cluster.trace(write_job(tmp_path)) for _ in range(2))
     cluster.kill(1)
     cluster("delete", deleted)
     cluster.kill()
-    cluster("move", "--etcd", cluster.addresses[1], "--nodes", 2)
+    cluster.move(etcd=1)
     cluster.start(1, 2).wait(kept)
-    cluster("status", deleted, expect=2)
+    assert [job["id"] for job in cluster.status()["jobs"]] == [kept]
+    assert "cannot tell" in cluster("status", deleted, expect=1).stderr
+    cluster.start(0)("status", deleted, expect=2)
+    until(lambda: not list(cluster.root.glob(f"*/{deleted}*")), "its files are erased")
+
+
+def test_a_move_erases_no_deleted_job_from_folders_that_were_put_back(tmp_path, nodes):
+    cluster = nodes().init().start()
+    job = cluster.trace(write_job(tmp_path))
+    records = cluster.read(job)
+    shutil.copytree(cluster.root, tmp_path / "copy", ignore=shutil.ignore_patterns("etcd"))
+    cluster("delete", job)
+    cluster.kill()
+    shutil.rmtree(cluster.root)
+    (tmp_path / "copy").rename(cluster.root)
+    cluster.move()
+    cluster.start().wait(job)
+    assert cluster.read(job) == records
 
 
 def test_a_backup_is_not_opened_without_its_folders(nodes):

@@ -20,7 +20,7 @@ constexpr Duration spares_after = 3s;  // of the last repair
 
 Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self,
                          Epoch epoch, membership::View inherited, Duration inherited_strain,
-                         std::uint32_t nodes_expected)
+                         const Renewal& renewal)
     : platform_(platform),
       watch_(watch),
       links_(links),
@@ -28,8 +28,9 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       epoch_(epoch),
       inherited_(std::move(inherited)),
       inherited_strain_(inherited_strain),
-      nodes_expected_(nodes_expected),
-      nodes_moved_(nodes_expected),
+      nodes_expected_(renewal.nodes_expected),
+      nodes_moved_(renewal.nodes_expected),
+      deleted_before_move_(renewal.deleted.begin(), renewal.deleted.end()),
       tenure_(platform, watch, epoch, self_.incarnation),
       roster_(platform.clock, tenure_, watch, self_,
               [this](Roster::Joined joined) { on_join(std::move(joined)); }),
@@ -206,6 +207,7 @@ void Coordinator::pulse() {
   follow_roster();
   look_around();
   sites_.survey(nodes_->census());
+  deeds_->withhold(outlook_.awaited.empty() ? std::set<JobId>() : deleted_before_move_);
   deeds_->restore(outlook_.gathering, nodes_expected_ > 0);
   take_stock();
   OrdersByNode orders = reconcile();

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "control/coordinator/desk.hpp"
+#include "control/reign.hpp"
 
 namespace tidewright::control {
 
 class Coordinator final : private Nodes::Listener {
  public:
   Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self, Epoch epoch,
-              membership::View inherited, Duration inherited_strain, std::uint32_t nodes_expected);
+              membership::View inherited, Duration inherited_strain, const Renewal& renewal);
 
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
@@ -50,6 +51,7 @@ class Coordinator final : private Nodes::Listener {
   const Duration inherited_strain_;
   std::uint32_t nodes_expected_;     // 0 once they are no longer waited for
   const std::uint32_t nodes_moved_;  // as many, for good
+  const std::set<JobId> deleted_before_move_;
   std::set<NodeId> arrived_;
   Duration last_arrival_at_{};
 

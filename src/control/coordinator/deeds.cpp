@@ -54,6 +54,19 @@ void Deeds::forget(NodeId node) {
 
 const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
 
+void Deeds::withhold(std::set<JobId> jobs) {
+  if (jobs == withheld_) return;
+  withheld_ = std::move(jobs);
+  for (const auto& [id, kept] : jobs_) unjudged_.insert(id);
+}
+
+bool Deeds::is_withheld(JobId id) const { return withheld_.contains(id) && recorded(id) == nullptr; }
+
+bool Deeds::is_any_withheld() const {
+  return std::ranges::any_of(withheld_,
+                             [this](JobId id) { return is_withheld(id) && is_on_a_living_node(id); });
+}
+
 // A deletion counts even if the node that told of it has gone since.
 Stamp Deeds::best(JobId id) const {
   Stamp best;
@@ -65,7 +78,7 @@ Stamp Deeds::best(JobId id) const {
     defined |= filed.defined;
     if (filed.stamp.rank > best.rank) best = filed.stamp;
   }
-  return defined ? best : Stamp();
+  return defined && !is_withheld(id) ? best : Stamp();
 }
 
 // While the registry has a job, it alone decides whether a finished one is done.
@@ -77,7 +90,7 @@ bool Deeds::is_returning(JobId id) const {
 }
 
 bool Deeds::is_stranded(JobId id) const {
-  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id);
+  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id) && !is_withheld(id);
 }
 
 std::set<JobId> Deeds::stranded() const {

@@ -18,6 +18,10 @@ class Deeds {
   void forget(NodeId node);
   void on_fetched(FetchedDeed fetched);
 
+  // These jobs are not given back, since nodes that are still awaited may have noted their deletion. Nor are
+  // they erased: the folders may have been put back from a copy, to regain them.
+  void withhold(std::set<JobId> jobs);
+  bool is_any_withheld() const;
   // Once a pulse. While nodes are still `gathering`, one may yet bring word that a lost job was deleted.
   // While they are `arriving` after a move, that is waited for however long it takes.
   void restore(bool gathering, bool arriving);
@@ -69,6 +73,7 @@ class Deeds {
   };
 
   const JobRecord* recorded(JobId id) const;
+  bool is_withheld(JobId id) const;
   store::Stamp best(JobId id) const;
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
   bool may_confirm(JobId id, Safety safety) const;
@@ -90,6 +95,7 @@ class Deeds {
   std::set<JobId> unjudged_;  // reported since the last pulse
   std::uint64_t judged_view_ = 0;
   std::map<JobId, Duration> returning_;  // since when
+  std::set<JobId> withheld_;
   std::map<JobId, Fetch> fetches_;
   std::size_t jobs_sent_ = 0, bytes_sent_ = 0;  // in this pulse
 };

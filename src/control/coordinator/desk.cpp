@@ -321,6 +321,7 @@ std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
 std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Drained& question) const {
   if (outlook_.gathering || deeds_.is_any_returning())
     return Departure{"the nodes are still telling what they hold", {}, departures_.basis(question)};
+  if (deeds_.is_any_withheld()) return Departure{outlook_.awaited, {}, departures_.basis(question)};
   const Result<std::string> hindrance = departures_.hindrance(question);
   if (!hindrance) return hindrance.error();
   if (!outlook_.trouble.empty()) return Departure{outlook_.trouble};

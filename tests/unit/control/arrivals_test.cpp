@@ -7,20 +7,23 @@ namespace {
 
 using namespace losses;
 
-void start_moved(Cluster& cluster, std::size_t index, std::uint32_t nodes_expected) {
+void start_moved(Cluster& cluster, std::size_t index, std::uint32_t nodes_expected,
+                 const std::vector<JobId>& deleted = {}) {
   Cluster::Node& node = cluster.nodes[index];
   sim::Process& process = node.machine->start();
   node.store = &process.host<store::Store>(process.platform(), node.cluster_id);
   node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
   process.host<Control>(process.platform(), membership::Member{node.machine->address, "host0"}, *node.store,
                         *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
-                        Renewal{.nodes_expected = nodes_expected}, [] { return EtcdRoom(); });
+                        Renewal{.nodes_expected = nodes_expected, .deleted = deleted},
+                        [] { return EtcdRoom(); });
 }
 
-void move(Cluster& cluster, std::uint32_t nodes_expected) {
+void move(Cluster& cluster, std::uint32_t nodes_expected, const std::vector<JobId>& deleted = {}) {
   cut_power(cluster);
   cluster.world.registry.go_back_to({});
-  for (std::size_t node = 0; node < cluster.nodes.size(); ++node) start_moved(cluster, node, nodes_expected);
+  for (std::size_t node = 0; node < cluster.nodes.size(); ++node)
+    start_moved(cluster, node, nodes_expected, deleted);
   ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
 }
 
@@ -37,6 +40,21 @@ TEST(Arrivals, ARestartingNodeDoesNotProlongTheWaitForALostOne) {
   const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
   ASSERT_TRUE(std::holds_alternative<JobStatus>(answer));
   EXPECT_EQ(std::get<JobStatus>(answer).digest, digest);
+}
+
+TEST(Arrivals, AJobThatWasDeletedIsNeitherServedNorErasedWhileNodesAreAwaited) {
+  Cluster cluster(4);
+  const job::Digest listed = finish(cluster, 1), other = finish(cluster, 2);
+  move(cluster, 5, {1});
+  cluster.world.run_for(90s);
+  expect_done(cluster, 2, other);
+  const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
+  ASSERT_TRUE(std::holds_alternative<Error>(answer));
+  EXPECT_NE(std::get<Error>(answer).message.find("cannot tell"), std::string::npos);
+
+  EXPECT_TRUE(
+      std::holds_alternative<Accepted>(cluster.ask(ask::SetService{{}, membership::Service::forgotten})));
+  expect_done(cluster, 1, listed);
 }
 
 TEST(Arrivals, NoJobIsDeniedAndNothingIsHealthyUntilAllHaveComeOrAreForgotten) {
