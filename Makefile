@@ -28,13 +28,13 @@ THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
 # A test cluster keeps several cores busy.
-PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
+PYTEST_JOBS = $(shell expr \( $(JOBS) + 2 \) / 3)
 # A fault test mostly sleeps, but its cluster takes half a gigabyte of disk.
 FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: test-bugs test-races test-pip test-differential check-promises built venv clean packages-build packages-test
+.PHONY: test-bugs test-races test-pip test-differential check-promises built built-sanitized venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -54,7 +54,10 @@ bundle: all
 wheel: bundle venv
 	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
 
-test: lint test-unit test-sim test-system test-faults test-bugs test-sanitize test-races test-fuzz
+# The fault tests and the bugs' scripts mostly wait, so the sanitizers' builds are made meanwhile.
+test: lint test-unit test-sim test-system
+	nice -n 19 $(MAKE) built-sanitized JOBS=$(FAULT_JOBS) & $(MAKE) test-faults test-bugs; passed=$$?; wait $$! && exit $$passed
+	$(MAKE) test-sanitize test-races test-fuzz
 
 test-unit: built
 	$(CTEST) --test-dir build
@@ -71,7 +74,7 @@ test-sim: built
 	build/bin/tidewright-sim --from $(FIRST_SEED_HALF_ALIVE) --seeds $(shell expr $(SEEDS) / 100) -j $(JOBS)
 
 test-system: built venv
-	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) --durations 20 tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)
 	build/venv/bin/python -m pytest $(THOUSAND)
 
 test-differential: built venv
@@ -121,6 +124,11 @@ format: packages-test venv
 
 built: packages-test
 	$(call build,release)
+
+built-sanitized: packages-test
+	$(call build,sanitize)
+	$(call build,races)
+	$(call build,fuzz)
 
 packages-build packages-test:
 	@tools/install-packages $(@:packages-%=%)
