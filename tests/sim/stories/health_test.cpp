@@ -1,6 +1,7 @@
 // Whenever a cluster says that it is healthy, etcd may be lost with any `copies - 1` drives, and nothing else
 // is. Nor do all of etcd's own drives take a deed or any seeds.
 #include "sim/stories/operator.hpp"
+#include "sim/trial/disaster.hpp"
 #include "sim/trial/warden.hpp"
 
 namespace tidewright::sim {
@@ -97,6 +98,38 @@ TEST(Healthy, TheWardenCatchesAHealthThatCountsOnlyChunks) {
     EXPECT_SOUND(by_all);
     EXPECT_GT(by_all.marks["health was judged after damage"], 0U);
   });
+}
+
+// The files go from all drives but the first behind the nodes' backs, so "healthy" is a lie.
+Findings disaster_after_hiding(std::string_view suffix) {
+  const Scenario scenario = with_small_jobs(0);
+  std::optional<Disaster> disaster;
+  operate(
+      scenario,
+      [&](Operator& it) {
+        sleep(it.client, 10s);
+        ASSERT_TRUE(it.await_health());
+        const control::ClusterStatus status = it.client.cluster_status().value();
+        std::vector<Drive> drives;
+        for (std::size_t node = 1; node < nodes; ++node) {
+          Drive& drive = it.stage.cluster.machine(node).drive;
+          for (const auto& [name, file] : drives.emplace_back(drive).files())
+            if (name.ends_with(suffix)) drive.remove(name);
+        }
+        disaster.emplace(it.stage, status, std::set<std::size_t>{0});
+        for (std::size_t node = 1; node < nodes; ++node)
+          it.stage.cluster.machine(node).drive = drives[node - 1];
+      },
+      20s);
+  Findings findings;
+  disaster.value().play_out(scenario, Dice(1), false, findings);
+  return findings;
+}
+
+TEST(Healthy, ADisasterShowsWhateverHadOnlyOneCopy) {
+  EXPECT_SOUND(disaster_after_hiding(".nothing"));
+  for (const char* suffix : {".job", ".seeds", ".chunks"})
+    EXPECT_EQ(disaster_after_hiding(suffix).broken, Promise::safe_when_healthy) << suffix;
 }
 
 }  // namespace

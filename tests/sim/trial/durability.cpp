@@ -29,10 +29,12 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
   harm(cluster_.machine(index).drive);
   seeds_held_[index].clear();
   if (!cluster_.machine(index).running()) return;
+  harmed_unnoticed_.insert(index);
   std::ranges::set_difference(before, held(), std::inserter(unnoticed_[index], unnoticed_[index].end()));
 }
 
 void Durability::on_death(std::size_t index) {
+  harmed_unnoticed_.erase(index);
   if (unnoticed_[index].empty()) return;
   take_stock();
   unnoticed_[index].clear();

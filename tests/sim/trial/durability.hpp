@@ -50,6 +50,7 @@ class Durability {
   // Returns whether there was any.
   bool put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted);
   bool any_damage() const { return any_damage_; }
+  bool is_harmed_unnoticed(std::size_t index) const { return harmed_unnoticed_.contains(index); }
   enum class Kept { durably, once_synced };
   std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
 
@@ -71,6 +72,7 @@ class Durability {
   std::map<store::ChunkKey, Bytes> seeds_;              // all that were ever seen
   std::map<store::ChunkKey, std::size_t> most_copies_;  // that each deed and piece of seeds has had at once
   bool any_damage_ = false;
+  std::set<std::size_t> harmed_unnoticed_;   // drives, under the running process
   Shelves unnoticed_;                        // destroyed under the running process
   Shelves seeds_held_;                       // durably, when stock was last taken, and not harmed since
   std::set<store::ChunkKey> seeds_removed_;  // by a node

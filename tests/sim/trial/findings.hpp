@@ -14,6 +14,7 @@ enum class Promise {
   never_forgotten,
   no_failure_from_faults,
   honest_status,
+  safe_when_healthy,
   ends_once_healed,
   copies_made_again,
   storage_freed,

@@ -156,6 +156,33 @@ Scenario draw_in_zones(Dice dice) {
   return scenario;
 }
 
+Scenario draw_for_a_wrecker(Dice dice) {
+  using Aim = Scenario::Errand::Aim;
+  Scenario scenario = draw_in_zones(dice.fork());
+  scenario.nodes.resize(std::min<std::size_t>(scenario.nodes.size(), 12));
+  const std::uint32_t members = dice.one_of({0U, 3U});
+  for (std::size_t node = 0; node < members; ++node)
+    scenario.nodes[node].settings.etcd_room = [members] { return control::EtcdRoom{GiB, members}; };
+  for (std::uint64_t left = dice.between(1, 6); left > 0; --left) {
+    const std::string text = fmt::format("name = 'tiny{}'", left) + R"(
+field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+time = {start = 0, end = 1, step = 0.5, record_every = 0.5}
+particles.count = 2
+physics.name = "rk4"
+tuning.shard_size = 2
+)";
+    SampleJob job = dice.chance(0.5) ? listed_sample_job(dice.fork(), text) : sample_job(text);
+    job.submission.job.copies = dice.one_of({2U, 3U});
+    scenario.errands.push_back({.job = std::move(job),
+                                .submitted_at = dice.between(0s, 6s),
+                                .aim = dice.one_of({Aim::finish, Aim::finish, Aim::cancel}),
+                                .regret_after = dice.any_scale(1ms, 100ms)});
+  }
+  if (dice.chance(0.3))
+    for (Scenario::Errand& errand : scenario.errands) errand.job.submission.job.copies = 3;
+  return scenario;
+}
+
 Scenario draw_long_haul(Dice dice) {
   Scenario scenario = draw_scenario(dice.fork(), false, dice.chance(0.5), false);
   // An hour of heartbeats is dear, and more nodes would leave room for every shard.

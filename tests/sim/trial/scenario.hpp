@@ -40,5 +40,7 @@ Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes)
 // Legs of hours, faults that last as long, thousands of shards, or many old jobs.
 Scenario draw_long_haul(Dice dice);
 Scenario draw_in_zones(Dice dice);
+// The same with some tiny jobs, whose deeds and seeds lie on few nodes.
+Scenario draw_for_a_wrecker(Dice dice);
 
 }  // namespace tidewright::sim

@@ -8,6 +8,7 @@
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
 #include "sim/trial/warden.hpp"
+#include "sim/trial/wrecker.hpp"
 #include "store/seeds.hpp"
 
 namespace tidewright::sim {
@@ -23,9 +24,11 @@ class Trial {
  public:
   Trial(std::uint64_t seed, const TrialOptions& options)
       : stormy_(!options.scenario),
+        show_logs_(options.show_logs),
         dice_(seed),
-        scenario_(options.scenario              ? *options.scenario
-                  : seed >= first_seed_in_zones ? draw_in_zones(dice_.fork())
+        scenario_(options.scenario                    ? *options.scenario
+                  : seed >= first_seed_with_a_wrecker ? draw_for_a_wrecker(dice_.fork())
+                  : seed >= first_seed_in_zones       ? draw_in_zones(dice_.fork())
                   : seed >= first_seed_of_long_hauls
                       ? draw_long_haul(dice_.fork())
                       : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids,
@@ -50,7 +53,8 @@ class Trial {
     };
     if (stormy_) saboteur_.plan_storm(scenario_);
     if (stormy_ && options.unequal) saboteur_.aim_at_cuts();
-    if (stormy_ && seed >= first_seed_half_alive) saboteur_.make_one_recur();
+    if (stormy_ && seed >= first_seed_half_alive && seed < first_seed_with_a_wrecker)
+      saboteur_.make_one_recur();
     const Stage stage{world_, cluster_, onlooker_, durability_, users_};
     if (seed >= first_seed_in_zones) {
       User& user = users_.emplace_back(world_, cluster_, "drainer", drainer(stage, findings_, dice_.fork()));
@@ -58,6 +62,7 @@ class Trial {
     }
     if (seed >= first_seed_with_a_warden)
       warden_.emplace(world_, cluster_, "warden", warden(stage, findings_)).start();
+    if (seed >= first_seed_with_a_wrecker) wrecker_.emplace(stage, findings_, dice_.fork());
     if (options.meddle) options.meddle(stage);
   }
   ~Trial() { world_.end(); }
@@ -79,6 +84,7 @@ class Trial {
     findings_.mark(took < 10s   ? "jobs ended within 10 s of healing"
                    : took < 30s ? "jobs ended within 30 s of healing"
                                 : "jobs ended later");
+    wreck();
     inspect();
     judge_.close();
     if (!findings_.sound()) world_.remark("BROKEN " + findings_.how);
@@ -88,6 +94,10 @@ class Trial {
     findings_.marks["virtual seconds"] = world_.now() / 1s;
     findings_.marks["events"] = world_.scheduler.events_run();
     findings_.trace = world_.scheduler.trace();
+    if (wrecker_) {
+      for (const Disaster& disaster : wrecker_->disasters())
+        disaster.play_out(scenario_, dice_.fork(), show_logs_, findings_);
+    }
     return findings_;
   }
 
@@ -171,6 +181,17 @@ class Trial {
     return ids;
   }
 
+  // Beside a fault that lasts, the cluster need never be healthy.
+  void wreck() {
+    if (!wrecker_ || !findings_.sound()) return;
+    for (std::size_t node = 0; node < cluster_.size(); ++node)
+      if (saboteur_.is_lost(node)) return;
+    wrecker_->let_loose(dice_.between(1, 4));
+    await([this] { return wrecker_->is_sated(); }, storm_max, Promise::copies_made_again,
+          "the cluster to be healthy");
+    for (const std::string& warning : wrecker_->warnings()) world_.remark("UNHEALTHY " + warning);
+  }
+
   // Verifying finds the damage that nobody has noticed, and the cluster must then mend it.
   void inspect() {
     if (!findings_.sound()) return;
@@ -237,7 +258,7 @@ class Trial {
     return true;
   }
 
-  const bool stormy_;
+  const bool stormy_, show_logs_;
   Dice dice_;
   Findings findings_;
   CutWatcher cuts_{findings_};
@@ -251,6 +272,7 @@ class Trial {
   std::deque<User> users_;
   Saboteur saboteur_;
   std::optional<User> warden_;
+  std::optional<Wrecker> wrecker_;
 };
 
 }  // namespace

@@ -17,7 +17,8 @@ bool is_running(const Machine& machine, std::uint64_t incarnation) {
   return false;
 }
 
-// A node may have died since it last spoke, and no protocol can know.
+}  // namespace
+
 bool is_outdated(const Stage& stage, const membership::View& view) {
   return std::ranges::any_of(view.members, [&](const membership::Member& member) {
     return member.standing != membership::Standing::absent &&
@@ -25,8 +26,6 @@ bool is_outdated(const Stage& stage, const membership::View& view) {
                        member.incarnation);
   });
 }
-
-}  // namespace
 
 void judge_health(const Stage& stage, const control::ClusterStatus& status, Findings& findings) {
   using control::JobState;

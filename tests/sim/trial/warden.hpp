@@ -6,6 +6,9 @@
 
 namespace tidewright::sim {
 
+// A node may have died since it last spoke, and no protocol can know.
+bool is_outdated(const Stage& stage, const membership::View& view);
+
 // For an answer that was taken to mean "healthy".
 void judge_health(const Stage& stage, const control::ClusterStatus& status, Findings& findings);
 
