@@ -11,6 +11,7 @@ namespace {
 enum class Defect {
   none,
   one_copy_is_enough,
+  two_copies_are_three,
   one_host_is_enough,
   lost_particle,
   doubled_record,
@@ -33,6 +34,7 @@ std::uint32_t count_copies(const membership::View& view, std::span<const NodeId>
                            store::Spread spread) {
   if (planted == Defect::one_host_is_enough) spread = {};
   const std::uint32_t copies = real_count_copies(view, holders, spread);
+  if (planted == Defect::two_copies_are_three && copies == 2) return 3;
   return planted == Defect::one_copy_is_enough && copies == 1 ? 2 : copies;
 }
 
@@ -94,6 +96,51 @@ TEST_F(Planted, AcknowledgedAtOneDeed) {
     stage.world.after(1100ms, [] { planted = Defect::none; });
   };
   EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false, mend_soon), Promise::never_forgotten);
+}
+
+// The last disk hangs while the job is submitted, and the defect is gone before it is done.
+Findings submit_after_damage(Defect defect, const std::vector<std::string>& hosts, std::uint32_t copies) {
+  planted = defect;
+  Scenario scenario = plain_scenario(hosts);
+  scenario.errands[0].job.submission.job.copies = copies;
+  return tell(scenario, [](const Stage& stage) {
+    stage.world.after(990ms, [stage] {
+      stage.durability.damage(0, [](Drive&) {});
+      stage.cluster.machine(2).running()->disk.freeze(4s);
+    });
+    stage.world.after(3s, [] { planted = Defect::none; });
+  });
+}
+
+TEST_F(Planted, AcknowledgedAtTwoCopiesOfThree) {
+  const std::string how = submit_after_damage(Defect::two_copies_are_three, {"a", "b", "c"}, 3).how;
+  EXPECT_NE(how.find("acknowledged before"), std::string::npos) << how;
+}
+
+TEST_F(Planted, AcknowledgedOnOneHost) {
+  const std::string how = submit_after_damage(Defect::one_host_is_enough, {"a", "a", "b"}, 2).how;
+  EXPECT_NE(how.find("seeds on too few hosts"), std::string::npos) << how;
+}
+
+// A trial puts back the seeds that its own faults took. That must not hide a node that throws away more.
+TEST_F(Planted, SeedsThatGoAfterOtherDamageAreNotPutBack) {
+  Scenario scenario = plain_scenario({"a", "b"});
+  scenario.errands[0].job = listed_sample_job(Dice(1), scenario.errands[0].job.submission.job.text);
+  for (const bool by_a_fault : {true, false}) {
+    tell(scenario, [=](const Stage& stage) {
+      stage.world.after(2s, [=] {
+        const auto remove_seeds = [](Drive& drive) {
+          for (const auto& [name, file] : Drive::Files(drive.files()))
+            if (name.ends_with(".seeds")) drive.remove(name);
+        };
+        for (const std::size_t node : {0, 1}) {
+          stage.durability.damage(node, [&](Drive& drive) { by_a_fault ? remove_seeds(drive) : void(); });
+          remove_seeds(stage.cluster.machine(node).drive);
+        }
+        EXPECT_EQ(stage.durability.put_seeds_back({0, 1}, {}), by_a_fault);
+      });
+    });
+  }
 }
 
 TEST_F(Planted, BothCopiesOnOneHost) {

@@ -8,6 +8,14 @@
 
 namespace tidewright::sim {
 
+void Durability::Cover::raise_to(const Cover& other) {
+  *this = {std::max(drives, other.drives), std::max(hosts, other.hosts), std::max(zones, other.zones)};
+}
+
+void Durability::Cover::lower_to(const Cover& other) {
+  *this = {std::min(drives, other.drives), std::min(hosts, other.hosts), std::min(zones, other.zones)};
+}
+
 void Durability::track(JobId id, const job::Job& outline) {
   jobs_.try_emplace(id,
                     Job{outline.shards(), outline.legs(), outline.copies, control::seed_pieces_of(outline)});
@@ -27,7 +35,8 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
   };
   const auto before = held();
   harm(cluster_.machine(index).drive);
-  seeds_held_[index].clear();
+  const std::set<store::ChunkKey> spared = chunks_on(index);
+  std::erase_if(seeds_held_[index], [&](const store::ChunkKey& key) { return !spared.contains(key); });
   if (!cluster_.machine(index).running()) return;
   harmed_unnoticed_.insert(index);
   std::ranges::set_difference(before, held(), std::inserter(unnoticed_[index], unnoticed_[index].end()));
@@ -57,17 +66,13 @@ void Durability::take_stock() {
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
     shelves.back().merge(deeds_on(index, Kept::durably));
   }
-  std::map<store::ChunkKey, std::size_t> copies;
+  std::set<store::ChunkKey> inputs;
   for (const auto& shelf : shelves) {
     for (const store::ChunkKey& key : shelf)
-      if (key.shard == control::deed_shard || seeds_.contains(key))
-        most_copies_[key] = std::max(most_copies_[key], ++copies[key]);
+      if (key.shard == control::deed_shard || seeds_.contains(key)) inputs.insert(key);
   }
-  for (auto& [id, job] : jobs_) {
-    const Cover now = cover_of(id, shelves, job.legs);
-    job.best = {std::max(job.best.drives, now.drives), std::max(job.best.hosts, now.hosts),
-                std::max(job.best.zones, now.zones)};
-  }
+  for (const store::ChunkKey& key : inputs) best_of_inputs_[key].raise_to(cover_of(key, shelves));
+  for (auto& [id, job] : jobs_) job.best.raise_to(cover_of(id, shelves, job.legs));
 }
 
 Durability::Cover Durability::best_cover(JobId id) {
@@ -87,21 +92,23 @@ Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves, std::ui
   const Job& job = jobs_.at(id);
   Cover least{shelves.size(), shelves.size(), shelves.size()};
   for (std::uint32_t shard = 0; shard < job.shards; ++shard) {
-    for (std::uint32_t leg = 0; leg < std::min(job.legs, legs); ++leg) {
-      std::size_t drives = 0;
-      std::set<std::string_view> hosts, zones;
-      for (std::size_t index = 0; index < shelves.size(); ++index) {
-        if (!shelves[index].contains({id, shard, leg})) continue;
-        ++drives;
-        const node::Settings& settings = cluster_.settings(index);
-        hosts.insert(settings.host);
-        zones.insert(settings.zone.empty() ? settings.host : settings.zone);
-      }
-      least = {std::min(least.drives, drives), std::min(least.hosts, hosts.size()),
-               std::min(least.zones, zones.size())};
-    }
+    for (std::uint32_t leg = 0; leg < std::min(job.legs, legs); ++leg)
+      least.lower_to(cover_of({id, shard, leg}, shelves));
   }
   return least;
+}
+
+Durability::Cover Durability::cover_of(store::ChunkKey key, const Shelves& shelves) const {
+  std::size_t drives = 0;
+  std::set<std::string_view> hosts, zones;
+  for (std::size_t index = 0; index < shelves.size(); ++index) {
+    if (!shelves[index].contains(key)) continue;
+    ++drives;
+    const node::Settings& settings = cluster_.settings(index);
+    hosts.insert(settings.host);
+    zones.insert(settings.zone.empty() ? settings.host : settings.zone);
+  }
+  return {drives, hosts.size(), zones.size()};
 }
 
 std::set<store::ChunkKey> Durability::inputs_of(JobId id) const {
@@ -119,11 +126,11 @@ std::size_t Durability::input_copies(JobId id) const {
   return fewest;
 }
 
-std::size_t Durability::best_input_copies(JobId id) {
+Durability::Cover Durability::best_input_cover(JobId id) {
   take_stock();
-  std::size_t fewest = cluster_.size();
-  for (const store::ChunkKey& key : inputs_of(id)) fewest = std::min(fewest, most_copies_[key]);
-  return fewest;
+  Cover least{cluster_.size(), cluster_.size(), cluster_.size()};
+  for (const store::ChunkKey& key : inputs_of(id)) least.lower_to(best_of_inputs_[key]);
+  return least;
 }
 
 std::multiset<store::ChunkKey> Durability::copies_as_far_as_known() const {

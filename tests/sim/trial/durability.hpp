@@ -19,6 +19,9 @@ class Durability {
   // The least that any chunk of a job has.
   struct Cover {
     std::size_t drives = 0, hosts = 0, zones = 0;
+
+    void raise_to(const Cover& other);
+    void lower_to(const Cover& other);
   };
 
   explicit Durability(const Cluster& cluster)
@@ -39,7 +42,7 @@ class Durability {
   // Of its deed and the pieces of its seeds: the fewest drives on which any is durable, now and at its best.
   // By the rule above, though in any coordinator's tenure.
   std::size_t input_copies(JobId id) const;
-  std::size_t best_input_copies(JobId id);
+  Cover best_input_cover(JobId id);
   std::set<store::ChunkKey> inputs_of(JobId id) const;
   std::set<store::ChunkKey> results_of(JobId id) const;
   // Once for each drive on which it is durable, or was destroyed under the running process.
@@ -66,11 +69,12 @@ class Durability {
   void each_chunk(std::size_t index, Kept kept,
                   const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const;
   Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
+  Cover cover_of(store::ChunkKey key, const Shelves& shelves) const;
 
   const Cluster& cluster_;
   std::map<JobId, Job> jobs_;
-  std::map<store::ChunkKey, Bytes> seeds_;              // all that were ever seen
-  std::map<store::ChunkKey, std::size_t> most_copies_;  // that each deed and piece of seeds has had at once
+  std::map<store::ChunkKey, Bytes> seeds_;           // all that were ever seen
+  std::map<store::ChunkKey, Cover> best_of_inputs_;  // that each deed and piece of seeds has had at once
   bool any_damage_ = false;
   std::set<std::size_t> harmed_unnoticed_;   // drives, under the running process
   Shelves unnoticed_;                        // destroyed under the running process

@@ -107,15 +107,20 @@ void Judge::close() {
     breach(Promise::never_forgotten, *acknowledged_too_soon_,
            "acknowledged before its deed and its seeds had their copies");
   for (const auto& [id, job] : jobs_) {
-    if (!job.when_done) continue;
-    const auto due = [&](std::size_t in_view) { return std::min(in_view, durability_.copies_wanted(id)); };
-    if (job.when_done->hosts < due(job.least_in_view.hosts))
-      breach(Promise::durable_when_done, id,
-             "done with a chunk on too few hosts, though more were always in view");
-    if (job.when_done->zones < due(job.least_in_view.zones))
-      breach(Promise::durable_when_done, id,
-             "done with a chunk in too few zones, though more were always in view");
+    if (job.when_done) judge_spread(id, *job.when_done, Promise::durable_when_done, "done with a chunk");
+    if (job.when_acknowledged)
+      judge_spread(id, *job.when_acknowledged, Promise::never_forgotten,
+                   "acknowledged with its deed or seeds");
   }
+}
+
+void Judge::judge_spread(JobId id, const Durability::Cover& cover, Promise promise, std::string_view what) {
+  const store::Spread& in_view = jobs_.at(id).least_in_view;
+  const auto due = [&](std::size_t places) { return std::min(places, durability_.copies_wanted(id)); };
+  if (cover.hosts < due(in_view.hosts))
+    breach(promise, id, fmt::format("{} on too few hosts, though more were always in view", what));
+  if (cover.zones < due(in_view.zones))
+    breach(promise, id, fmt::format("{} in too few zones, though more were always in view", what));
 }
 
 void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
@@ -134,7 +139,8 @@ void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
 void Judge::on_acknowledged(JobId id) {
   if (!jobs_.contains(id))
     return breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
-  if (durability_.best_input_copies(id) < durability_.copies_wanted(id) ||
+  if (jobs_.at(id).when_acknowledged.emplace(durability_.best_input_cover(id)).drives <
+          durability_.copies_wanted(id) ||
       (!durability_.any_damage() && durability_.input_copies(id) < durability_.copies_wanted(id)))
     acknowledged_too_soon_ = id;
 }

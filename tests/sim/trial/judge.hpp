@@ -44,10 +44,11 @@ class Judge {
     // What it last showed, when and under whose lead, and for how long that has been so with no reason.
     std::tuple<std::string, double, std::uint64_t, std::uint64_t> shown;
     Duration shown_at{}, unexplained_for{};
-    std::optional<Durability::Cover> when_done;
+    std::optional<Durability::Cover> when_done, when_acknowledged;
     store::Spread least_in_view{store::copies_max, store::copies_max};
   };
   void judge_done(JobId id, Job& job);
+  void judge_spread(JobId id, const Durability::Cover& cover, Promise promise, std::string_view what);
   void judge_stored_until(const control::JobStatus& status, Job& job);
   void judge_failure(const control::JobStatus& status, const Job& job);
   void judge_totals(const control::JobStatus& status, const Job& job);
