@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/threads.hpp"
 
 namespace tidewright {
 namespace {
@@ -31,7 +32,9 @@ struct SignalStack {
 
 }  // namespace
 
-AtWork::AtWork(JobId job) : before_(std::exchange(current, job)) { thread_local const SignalStack stack; }
+void keep_signal_stack() { thread_local const SignalStack stack; }
+
+AtWork::AtWork(JobId job) : before_(std::exchange(current, job)) { keep_signal_stack(); }
 
 AtWork::~AtWork() { current = before_; }
 

@@ -7,11 +7,20 @@
 
 namespace tidewright {
 
+// From now on, a signal's handler can tell of an overflow of this thread's stack.
+void keep_signal_stack();
+
 // If there is none to be had just now, it is not joinable, and `work` is not called.
 template <class Work>
 std::jthread try_thread(Work work) {
   try {
-    return std::jthread(std::move(work));
+    return std::jthread([work = std::move(work)](const std::stop_token& stop) mutable {
+      keep_signal_stack();
+      if constexpr (std::invocable<Work, std::stop_token>)
+        work(stop);
+      else
+        work();
+    });
   } catch (const std::system_error&) {
     return {};
   }

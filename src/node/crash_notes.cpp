@@ -13,6 +13,7 @@
 
 #include "base/at_work.hpp"
 #include "base/c_strings.hpp"
+#include "base/threads.hpp"
 #include "control/status.hpp"
 #include "platform/real/files.hpp"
 
@@ -23,6 +24,8 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t notes_max = 16;
 constexpr std::string_view repair_mark = " repair";
+constexpr std::array crash_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
+constexpr std::array harmless_signals{SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
 
 // All that the handler needs is made beforehand, since the heap may be what is broken.
 struct Preparations {
@@ -31,7 +34,8 @@ struct Preparations {
   std::vector<std::string> messenger;
   std::vector<char*> arguments;
   std::array<char, 32> job{}, signal{}, note{};
-  std::atomic<pid_t> writer = 0;  // a thread
+  std::atomic<pid_t> writer = 0;              // a thread
+  std::array<sighandler_t, NSIG> handlers{};  // that on_ending_signal() has replaced
 };
 Preparations* prepared = nullptr;
 
@@ -65,6 +69,30 @@ void leave_note(JobId job, int signal) {
   ::_exit(1);
 }
 
+void name_signal(int signal, const siginfo_t& cause) {
+  if (::getpid() != prepared->node) return;
+  std::array<char, 128> line{};
+  const char* name = ::sigabbrev_np(signal);
+  char* end = name ? fmt::format_to(line.data(), "tidewright: SIG{}", name)
+                   : fmt::format_to(line.data(), "tidewright: signal {}", signal);
+  if (cause.si_code <= 0)
+    fmt::format_to(end, " from process {}\n", cause.si_pid);
+  else if (std::ranges::count(crash_signals, signal) > 0)
+    fmt::format_to(end, " at {}\n", cause.si_addr);
+  else
+    fmt::format_to(end, " from the kernel\n");
+  write_text(STDERR_FILENO, line.data());
+}
+
+void on_ending_signal(int signal, siginfo_t* cause, void* /*context*/) {
+  const int error = errno;
+  name_signal(signal, *cause);
+  errno = error;
+  if (const sighandler_t handler = prepared->handlers[signal]; handler != SIG_DFL) return handler(signal);
+  ::signal(signal, SIG_DFL);
+  ::raise(signal);
+}
+
 void on_fatal_signal(int signal, siginfo_t* cause, void* /*context*/) {
   const std::optional<JobId> job = AtWork::job();
   if (job && ::getpid() == prepared->node && is_own_fault(signal, *cause)) {
@@ -74,14 +102,8 @@ void on_fatal_signal(int signal, siginfo_t* cause, void* /*context*/) {
     } else if (writer != ::gettid()) {
       ::sleep(2);  // the other thread ends the process once its note is written
     }
-  } else if (::getpid() == prepared->node) {
-    std::array<char, 128> line{};
-    if (cause->si_code > 0)
-      fmt::format_to(line.data(), "tidewright: SIG{} at {}\n", ::sigabbrev_np(signal), cause->si_addr);
-    else
-      fmt::format_to(line.data(), "tidewright: SIG{} from process {}\n", ::sigabbrev_np(signal),
-                     cause->si_pid);
-    write_text(STDERR_FILENO, line.data());
+  } else {
+    name_signal(signal, *cause);
   }
   ::signal(signal, SIG_DFL);
   ::raise(signal);
@@ -121,11 +143,28 @@ void keep_crash_notes(const fs::path& data, std::vector<std::string> messenger) 
   own.arguments = c_strings(own.messenger);
   own.arguments.insert(own.arguments.end() - 1, {own.job.data(), own.signal.data()});
   prepared = &own;
+  keep_signal_stack();
 
   struct sigaction action {};
   action.sa_sigaction = on_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) ::sigaction(signal, &action, nullptr);
+  for (const int signal : crash_signals) ::sigaction(signal, &action, nullptr);
+  name_ending_signals();
+}
+
+void name_ending_signals() {
+  if (!prepared) return;
+  struct sigaction action {};
+  action.sa_sigaction = on_ending_signal;
+  action.sa_flags = SA_SIGINFO;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    struct sigaction before {};
+    if (std::ranges::count(harmless_signals, signal) > 0 || ::sigaction(signal, nullptr, &before) != 0)
+      continue;
+    if ((before.sa_flags & SA_SIGINFO) != 0 || before.sa_handler == SIG_IGN) continue;
+    prepared->handlers[signal] = before.sa_handler;
+    ::sigaction(signal, &action, nullptr);
+  }
 }
 
 }  // namespace tidewright::node

@@ -18,4 +18,8 @@ std::vector<job::Crash> read_crash_notes(const std::filesystem::path& data, cons
 // the job's id and the note as further arguments.
 void keep_crash_notes(const std::filesystem::path& data, std::vector<std::string> messenger);
 
+// After that, a signal that ends the node is named on standard error first, with its sender. Call this
+// whenever such a signal has been given a handler, which is then still called.
+void name_ending_signals();
+
 }  // namespace tidewright::node

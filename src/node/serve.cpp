@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
+#include "node/crash_notes.hpp"
 #include "node/seed_folder.hpp"
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
@@ -43,6 +44,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
+  name_ending_signals();
   const auto disk = platform::make_disk(loop, data, settings.spared_disk_bytes, settings.cache_disk_bytes);
   TW_TRY(disk);
   const auto network =

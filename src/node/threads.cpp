@@ -17,7 +17,10 @@ void Threads::run(Node& node, std::size_t count) {
   node_ = &node;
   count_ = count;
   std::vector<std::jthread> threads;
-  threads.emplace_back([this] { step(); });
+  threads.emplace_back([this] {
+    keep_signal_stack();
+    step();
+  });
   for (std::size_t i = 1; i < count; ++i) threads.push_back(try_thread([this] { step(); }));
   stand_by();
   spares_.clear();

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "base/threads.hpp"
 #include "deploy/etcd/surveyor.hpp"
 #include "deploy/etcd/warden.hpp"
 #include "deploy/folders.hpp"
@@ -56,6 +57,7 @@ class Supervisor final : public EtcdSupervisor {
 
  private:
   void supervise(bool trust_disk) {
+    keep_signal_stack();
     if (trust_disk && member_.sighting().log != LogEnd()) {
       log_.warn("etcd member {} starts on its own disk, as it was told to", member_.index());
       if (const auto started = member_.start_on_own_disk(); !started) report(started);
