@@ -11,6 +11,7 @@
 #include "cli/commands.hpp"
 #include "client/results.hpp"
 #include "deploy/etcd/data_folder.hpp"
+#include "deploy/etcd/headroom.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
@@ -131,6 +132,7 @@ Result<> run_node(NodeOptions options) {
   const std::jthread watch =
       cluster->etcd.front().node.empty() ? std::jthread() : deploy::end_when_superseded(*data, *cluster);
   std::unique_ptr<deploy::EtcdSupervisor> etcd;
+  std::jthread headroom;
   const auto member =
       std::ranges::find(cluster->etcd, options.settings.address, &ClusterFile::EtcdMember::node);
   if (member != cluster->etcd.end()) {
@@ -141,6 +143,7 @@ Result<> run_node(NodeOptions options) {
                                                  options.trust_etcd_disk, *spdlog::default_logger_raw());
     TW_TRY(started);
     etcd = std::move(*started);
+    headroom = deploy::keep_headroom(*cluster, {{member - cluster->etcd.begin(), folder}});
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
     options.settings.etcd_room =
@@ -153,8 +156,12 @@ Result<> run_node(NodeOptions options) {
   const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");
   if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored)) {
     std::vector<fs::path> members(cluster->etcd.size());
-    for (std::size_t index = 0; index < members.size(); ++index)
-      members[index] = beside / std::to_string(index) / "data";
+    std::map<std::size_t, fs::path> folders;
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      folders[index] = beside / std::to_string(index);
+      members[index] = folders[index] / "data";
+    }
+    headroom = deploy::keep_headroom(*cluster, folders);
     options.settings.etcd_room = std::bind_front(room_in, beside, members, 1);
     options.settings.seed_folder = beside.parent_path() / deploy::seed_folder_name;
   }

@@ -1,11 +1,13 @@
 """etcd comes back though a link is cut or a disk is nearly full, and its members outlast harm to their folders."""
 
 import base64
+import contextlib
 import itertools
 import os
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import machines
 import pytest
@@ -13,7 +15,7 @@ import soak
 from judge import judge
 from machines import Disk, apart
 from product import Cluster, Etcd, until, write_job
-from rig import frozen, kill
+from rig import frozen, is_running, kill
 
 
 def accepts_a_job(rig):
@@ -226,6 +228,61 @@ def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
         cluster.down()
         disk.unmount()
         shutil.rmtree(tmp_path)
+
+
+@contextlib.contextmanager
+def etcd_of_up_on_a_full_disk(tmp_path):
+    (folder := tmp_path / "disk").mkdir()
+    disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")
+    try:
+        etcd = Etcd(cluster.up(2, 1).file)
+        pids = [int(file.read_text()) for file in cluster.folder.glob("etcd/*/pid")]
+
+        def has_written(kind, entry, times):
+            reply = etcd.call(0, f"/v3/kv/{kind}", entry, times=times)
+            if not all(map(is_running, pids)):
+                raise ProcessLookupError("a member has died")
+            return reply
+
+        disk.fill()
+        yield lambda *what: until(lambda: has_written(*what), "etcd writes")
+        etcd.await_votes()
+    finally:
+        cluster.down()
+        disk.unmount()
+        shutil.rmtree(tmp_path)
+
+
+def test_members_outlive_a_disk_that_another_program_fills(root, tmp_path):
+    """Their databases grow, and each writes a snapshot after 2000 entries."""
+    with etcd_of_up_on_a_full_disk(tmp_path) as write, ThreadPoolExecutor(21) as pool:
+        entry = {"key": "AQ==", "value": "A" * 200}
+        list(pool.map(lambda _: write("put", entry, 100), range(21)))
+        for data in tmp_path.glob("disk/cluster/etcd/*/data"):
+            until(lambda data=data: any(each.stat().st_size for each in data.glob("member/snap/*.snap")), "a snapshot")
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessLookupError, reason="core-51: etcd ends when its log needs a third file")
+def test_members_outlive_two_files_of_log_on_a_full_disk(root, tmp_path):
+    with etcd_of_up_on_a_full_disk(tmp_path) as write:
+        for _ in range(130):
+            write("deleterange", {"key": "A" * 1_400_000}, 1)
+
+
+def test_members_that_began_with_128_mib_free_take_jobs_and_rejoin(root, begin, tmp_path):
+    """As after a move to disks that the results of 0.11.0 have filled."""
+
+    class Crowded(machines.Machines):
+        def start(self, nodes):
+            for node in set(self.etcd_nodes) - set(self._processes):
+                leave_free(self.data(node), 128)
+            super().start(nodes)
+
+    rig = begin(Crowded(tmp_path, 5, with_disks=True)).rig
+    accepts_a_job(rig)
+    kill(rig.pids([0]))
+    rig.start([0])
+    rig.await_etcd()
 
 
 def job_with_seeds(folder, rows):

@@ -124,8 +124,8 @@ Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   TW_TRY(reply);
   const auto number = EtcdGateway::number;
   const Json header = reply->value("header", Json::object());
-  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"), number(*reply, "leader"),
-                number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
+  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"),    number(*reply, "leader"),
+                number(*reply, "dbSize"),     number(*reply, "dbSizeInUse"), number(*reply, "raftIndex")};
 }
 
 Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {

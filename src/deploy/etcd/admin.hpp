@@ -13,6 +13,7 @@ class EtcdAdmin {
   struct Status {
     std::uint64_t founding = 0, term = 0, leader = 0;
     std::uint64_t database_bytes = 0, used_bytes = 0;
+    std::uint64_t index = 0;  // of the last entry that it knows to be committed
   };
 
   struct Seating {

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 // etcd claims this much for the file of its log that it writes to, and as much for the next.
 constexpr std::uint64_t segment_bytes = 64'000'000;
-constexpr std::uint64_t margin_bytes = 16 * MiB;
+constexpr std::uint64_t margin_bytes = 16 * MiB, margin_bytes_min = 2 * MiB;
 constexpr std::uint64_t growth_bytes = 8 * MiB;  // until the reserve is next looked at
 
 // The end of a file, which has space on the disk but holds nothing that is needed.
@@ -109,8 +109,8 @@ std::uint64_t database_bytes_in(const fs::path& data) { return size_of(data / "m
 // As soon as etcd begins its next file, it claims the one after. So that file does not count.
 std::uint64_t unused_log_bytes_in(const fs::path& data) {
   std::uint64_t unused = 0;
-  for (const Slack& slack : slack_in(data)) unused += slack.bytes;
-  return unused - std::min(unused, segment_bytes);
+  for (const Slack& slack : slack_in(data)) unused += slack.file.extension() == ".wal" ? slack.bytes : 0;
+  return unused;
 }
 
 // They need room for themselves and for one more segment: first to rewrite each, and then as etcd's next.
@@ -136,6 +136,37 @@ void reserve_room(const fs::path& reserve, const fs::path& data, bool may_copy_f
   }
 }
 
+void claim_room_for_database(const fs::path& data) {
+  const fs::path path = data / "member/snap/db";
+  const std::uint64_t free = free_bytes_at(data),
+                      ahead = std::clamp<std::uint64_t>(free / 64, MiB, margin_bytes);
+  struct stat status {};
+  if (free < 2 * ahead || ::stat(path.c_str(), &status) != 0) return;
+  if (status.st_blocks * 512 >= status.st_size + off_t(ahead * 3 / 4)) return;
+  const platform::Descriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (file) ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, status.st_size, off_t(ahead));
+}
+
+void yield_room(const fs::path& reserve, const fs::path& data, std::uint64_t bytes) {
+  std::error_code ignored;
+  if (const std::uint64_t held = size_of(reserve); held >= bytes)
+    return fs::resize_file(reserve, held - bytes, ignored);
+  // By its name, which it loses as soon as etcd has written a few records at its start.
+  for (const Slack& slack : slack_in(data)) {
+    const std::uint64_t held = std::min(slack.bytes, size_of(slack.file));
+    if (slack.file.extension() == ".tmp" && held >= 2 * bytes)
+      return fs::resize_file(slack.file, held - bytes, ignored);
+  }
+}
+
+void make_do_without_reserve(const fs::path& reserve, const fs::path& data) {
+  if (size_of(reserve) > 0 || free_bytes_at(data) >= 2 * margin_bytes) return;
+  for (const Slack& slack : slack_in(data)) {
+    if (slack.file.extension() == ".tmp" && size_of(slack.file) == segment_bytes)
+      yield_room(reserve, data, segment_bytes / 2);
+  }
+}
+
 bool is_nearly_full(const fs::path& folder) { return free_bytes_at(folder) < margin_bytes; }
 
 void release_room(const fs::path& reserve, const fs::path& data) {
@@ -150,10 +181,15 @@ Result<> make_room(const fs::path& reserve, const fs::path& data, std::uint64_t 
   const fs::path folder = data.parent_path();
   std::uint64_t within_reach = free_bytes_at(folder);
   if (within_reach >= bytes) return {};
+  // What was only read ahead counts as written while it is cached.
+  for (const Slack& slack : slack_in(data)) {
+    const platform::Descriptor file(::open(slack.file.c_str(), O_RDONLY | O_CLOEXEC));
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
   std::vector<Slack> slacks = slack_in(data);
   slacks.push_back(slack_of(reserve, true));
   for (const Slack& slack : slacks) within_reach += slack.bytes;
-  if (within_reach < bytes) {
+  if (within_reach + margin_bytes - margin_bytes_min < bytes) {
     return failure(fmt::format("the disk of {} is nearly full: etcd needs {} MiB more to rejoin",
                                folder.string(), (bytes - within_reach) / MiB + 1));
   }

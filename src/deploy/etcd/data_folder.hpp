@@ -49,12 +49,18 @@ std::uint64_t as_database_bytes(std::uint64_t files_bytes);
 // One that `may_copy_files` also holds room for the older of the two files that another's log may have.
 void reserve_room(const std::filesystem::path& reserve, const std::filesystem::path& data,
                   bool may_copy_files);
+// Gives the database room to grow into, beyond its end. Its size and its bytes stay as they are.
+void claim_room_for_database(const std::filesystem::path& data);
+// For a member that runs: frees a little of the reserve, or else of its log's next file.
+void yield_room(const std::filesystem::path& reserve, const std::filesystem::path& data, std::uint64_t bytes);
+// Where etcd's claims have left no room for its database, it gives up half of its log's next file.
+void make_do_without_reserve(const std::filesystem::path& reserve, const std::filesystem::path& data);
 // Whether etcd may fail here for lack of room, whatever its data.
 bool is_nearly_full(const std::filesystem::path& folder);
 // For a member that is stopped, and is to start on its data: gives up the reserve, and its log's next file.
 void release_room(const std::filesystem::path& reserve, const std::filesystem::path& data);
 // For a member that is stopped. If less than `bytes` are free, it gives up the reserve, and the space that
-// etcd has claimed but not written to. If even that would be too little, it changes nothing and says so.
+// etcd has claimed but not written to. If even that would be far too little, it changes nothing and says so.
 Result<> make_room(const std::filesystem::path& reserve, const std::filesystem::path& data,
                    std::uint64_t bytes);
 

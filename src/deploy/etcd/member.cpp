@@ -9,6 +9,7 @@
 #include <limits>
 #include <random>
 
+#include "deploy/etcd/headroom.hpp"
 #include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/ports.hpp"
@@ -323,6 +324,13 @@ Result<> EtcdMember::drop_old_data() {
   return discard_data(old_data());
 }
 
+void EtcdMember::keep_room() {
+  reserve_room(reserve(), process_.data(), cluster_.etcd.size() > 3);
+  // The results of `up` would take that room.
+  if (!cluster_.etcd[index_].node.empty()) make_do_without_reserve(reserve(), process_.data());
+  claim_room_for_database(process_.data());
+}
+
 // Leaves it in `data`.
 Result<> EtcdMember::keep_only_better_data() {
   if (!has_old_data()) return {};
@@ -391,8 +399,8 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
            // It would refuse a learner until the others had been connected for five seconds.
            "--strict-reconfig-check=false",
            // These bound its disk, its memory and its log. Any stranger can cause a warning.
-           "--auto-compaction-retention=1m", "--snapshot-count=2000", "--max-wals=2", "--max-snapshots=2",
-           "--logger=zap", "--log-level=error",
+           "--auto-compaction-retention=1m", fmt::format("--snapshot-count={}", entries_between_snapshots),
+           "--max-wals=2", "--max-snapshots=2", "--logger=zap", "--log-level=error",
            // Room for the seeds of deleted jobs, which linger until the next compaction. And more
            // than 0.4.0 gave it, so that one which was full can still record a deletion.
            fmt::format("--quota-backend-bytes={}", 9 * GiB)},

@@ -78,7 +78,7 @@ class EtcdMember {
   std::array<std::filesystem::path, 2> all_old_data() const { return {old_data(), old_data() / "older"}; }
   // To be called once the new data has been read and checked.
   Result<> drop_old_data();
-  void keep_room() { reserve_room(reserve(), process_.data(), cluster_.etcd.size() > 3); }
+  void keep_room();
 
  private:
   enum class Known : std::uint8_t { nothing, learner, damaged };
