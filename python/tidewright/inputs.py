@@ -10,8 +10,6 @@ import numpy as np
 import xarray as xr
 
 from .command import BadInput
-from .netcdf import open_raw
-from .origins import unreadable_ignored
 
 _DEPTH_MAX = 5  # as deep as a release's region lies in a job
 
@@ -39,39 +37,16 @@ def sources_of(arrays: list[Any]) -> list[str]:
     return sorted(filter(os.path.exists, found))
 
 
-def note_sources(table: dict[str, Any], arrays: list[Any]) -> None:
-    """So that no later export of the job replaces them either."""
+def note_sources(table: dict[str, Any], arrays: list[Any], has_places: bool) -> None:
+    """So that no export of the job replaces them. The program judges any other file by what it holds."""
+    if arrays or has_places:
+        table["unnamed_inputs"] = True
     for source in sources_of(arrays):
         with contextlib.suppress(UnicodeEncodeError):  # a job cannot hold that name
             table["inputs"] = [*table.get("inputs", []), source.encode().decode()]
 
 
-def _has_ends_of(array: Any, export: xr.Dataset) -> bool:
-    """Whether some of its trajectories end where one of the export's does, and none of those begins."""
-    name = "lon" if "lon" in export else "x"
-    ours = array.get(name) if isinstance(array, xr.Dataset) else array
-    if not isinstance(ours, xr.DataArray) or ours.name != name or "trajectory" not in ours.dims:
-        return False
-    if name not in export or export[name].dims != ("trajectory", "obs") or 0 in (export[name].size, ours.size):
-        return False
-    first, last = export[name].isel(obs=[0, -1]).values.T
-    return bool(np.isin(ours.isel(obs=-1, missing_dims="ignore"), np.setdiff1d(last, first)).any())
-
-
 def refuse_to_overwrite(out: Path, arrays: list[Any]) -> None:
-    if not arrays or not out.exists():
-        return
-    for source in sources_of(arrays):
+    for source in sources_of(arrays) if out.exists() else ():
         if out.samefile(source):
             raise BadInput(f"out: that would overwrite the job's own input {source}; choose another name")
-    may_be_input = False
-    with unreadable_ignored(), open_raw(out) as file:
-        is_export = file.attrs.keys() & {"tidewright_start", "tidewright_grid"}
-        may_be_input = any(_has_ends_of(each, file) for each in arrays) if is_export else bool(file.variables)
-        # A part of a result that xarray has saved as seeds still has the result's attributes.
-        may_be_input |= "trajectory" in file.dims and "obs" not in file.dims
-    if may_be_input:
-        raise BadInput(
-            f"out: {out} holds data that may be the job's own input, since arrays do not always remember their "
-            "files; remove it, or choose another name"
-        )

@@ -55,7 +55,8 @@ def job_file(
         return
 
     table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
-    note_sources(table, list(arrays_in([job, changes, seeds, release])))
+    has_places = seeds is not None or "release" in (job if isinstance(job, Mapping) else changes or {})
+    note_sources(table, list(arrays_in([job, changes, seeds, release])), has_places)
     home = Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent
     with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
         physics = take_physics(table)

@@ -132,7 +132,7 @@ def trace(
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": given["physics"],
         }
-        note_sources(job, arrays)
+        note_sources(job, arrays, has_places=bool(columns or releases))
         with _in_own_words(path):
             write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd(), seeds)
             if cluster:
@@ -265,7 +265,7 @@ def _in_own_words(job: Path) -> Iterator[None]:
         message = in_own_words(message.replace(f"{job.with_name('earlier.nc')}: ", ""), job, _arguments())
         for key, flag in _GRID_OPTIONS.items():
             message = re.sub(rf"{flag}\b", f"the grid's {key}", message)
-        message = with_pythons_remedies(message, "time")
+        message = re.sub("^-o ", "out: ", with_pythons_remedies(message, "time"))
         if "is also in" in message:
             message += ". A list of files is one member; for an ensemble, give a list of lists"
         raise type(error)(message).with_traceback(error.__traceback__) from None

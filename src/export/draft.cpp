@@ -13,6 +13,7 @@
 #include <optional>
 #include <random>
 
+#include "export/unnamed_inputs.hpp"
 #include "export/zarr_store.hpp"
 #include "job/inputs.hpp"
 
@@ -144,7 +145,12 @@ Result<Format> format_of_destination(const fs::path& out, const job::Job& job) {
     return bad_input(fmt::format("-o {}: that would overwrite the job's own input {}; choose another name",
                                  out.string(), **input));
   }
-  return format_of_destination(out);
+  Result<Format> format = format_of_destination(out);
+  TW_TRY(format);
+  if (const Result<> spared = check_is_no_unnamed_input(plain(out), job); !spared)
+    return bad_input(
+        fmt::format("-o {}: {}; remove it, or choose another name", out.string(), spared.error().message));
+  return format;
 }
 
 Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {

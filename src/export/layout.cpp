@@ -7,6 +7,7 @@
 #include <limits>
 #include <set>
 
+#include "export/unnamed_inputs.hpp"
 #include "job/grids.hpp"
 #include "job/times.hpp"
 #include "platform/url.hpp"
@@ -213,6 +214,7 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
   std::string names;  // in the order of their numbers
   for (const std::string& name : job.seeding.sources()) names += (names.empty() ? "" : "\n") + name;
   if (!names.empty()) attributes.emplace_back("tidewright_releases", names);
+  if (!job.sampled_seeds.empty()) attributes.emplace_back("tidewright_seeds", mark_of_seeds(job));
   return attributes;
 }
 

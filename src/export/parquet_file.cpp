@@ -44,6 +44,8 @@ Bytes text_of(const Json& json) {
 
 }  // namespace
 
+Result<std::vector<std::string>> ParquetFile::command() { return writer_command(); }
+
 Result<> ParquetFile::check_writer() {
   TW_TRY(writer_command());
   return {};

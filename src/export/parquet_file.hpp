@@ -11,6 +11,7 @@ namespace tidewright::exports {
 
 class ParquetFile {
  public:
+  static Result<std::vector<std::string>> command();  // that runs parquet_command.py
   static Result<> check_writer();
 
   ParquetFile(std::filesystem::path path, const Schema& schema) : path_(std::move(path)), schema_(schema) {}

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <set>
 
 #include "job/section.hpp"
@@ -14,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds patience{2}, patience_if_alike{20};
 constexpr std::size_t hung_folders_max = 3;
+constexpr std::uint64_t sampled_max = 64;
 
 std::vector<platform::Object> all_inputs_of(const Job& job) {
   std::vector<platform::Object> inputs = {{.path = job.physics.file()}};
@@ -65,6 +67,26 @@ std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file
       paths.push_back(file.parent_path() / name);
   }
   return paths;
+}
+
+std::uint64_t sampled_row(std::uint64_t rows, std::uint64_t nth) {
+  return rows <= sampled_max ? nth : nth * (rows - 1) / (sampled_max - 1);
+}
+
+std::vector<field::Vec> sample_of_seeds(const Submission& submission) {
+  const Seeding& seeding = submission.job.seeding;
+  std::vector<field::Vec> places;
+  const std::uint64_t rows = seeding.continued > 0 ? seeding.continued : submission.seeds.size();
+  for (std::uint64_t nth = 0; nth < std::min(rows, sampled_max); ++nth) {
+    const std::uint64_t row = sampled_row(rows, nth);
+    for (const Seed& seed : submission.rows_of({row, row + 1}))
+      if (seed.release != Seed::ended && std::isfinite(seed.position[0])) places.push_back(seed.position);
+  }
+  for (std::uint64_t nth = 0; nth < std::min(seeding.releases.size(), sampled_max); ++nth) {
+    const auto& [x, y, z] = seeding.releases[sampled_row(seeding.releases.size(), nth)].region;
+    if (x[0] == x[1] && y[0] == y[1]) places.push_back({x[0], y[0], z[0]});
+  }
+  return places;
 }
 
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {

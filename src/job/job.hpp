@@ -109,6 +109,7 @@ struct Physics {
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
+  std::vector<std::string> carried_columns;  // see physics/seeds/footprint_classes.hpp
   Bytes trial;                   // one step of a user's physics, as the client took it: see physics/probe.hpp
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
@@ -130,6 +131,7 @@ struct Physics {
     visit(10, trial);
     visit(11, program);
     visit(12, keywords);
+    visit(140, carried_columns);
   }
 };
 
@@ -207,7 +209,9 @@ struct Job {
   bool overcommit = false;    // it is taken though its results cannot fit on the disks
   // The room that later jobs should leave for one copy of its results; 0 if that is too little to matter.
   std::uint64_t result_bytes = 0;
-  std::vector<std::string> inputs;  // the local files that it names, beside its wind and physics
+  std::vector<std::string> inputs;        // the local files that it names, beside its wind and physics
+  bool has_unnamed_inputs = false;        // arrays or numbers, which may have come from any file
+  std::vector<field::Vec> sampled_seeds;  // if so, a few of its seeds: see export/unnamed_inputs.hpp
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -273,6 +277,8 @@ struct Job {
     visit(122, overcommit);
     visit(123, result_bytes);
     visit(124, inputs);
+    visit(140, has_unnamed_inputs);
+    visit(141, sampled_seeds);
   }
 };
 

@@ -297,7 +297,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 
 void refuse_unknown_sections(const Section& root) {
   root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
-                   "physics", "grid", "tuning", "inputs"});
+                   "physics", "grid", "tuning", "inputs", "unnamed_inputs"});
 }
 
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
@@ -330,6 +330,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
   job.inputs = inputs_in(root, file);
+  job.has_unnamed_inputs = root.flag("unnamed_inputs");
+  if (job.has_unnamed_inputs) job.sampled_seeds = sample_of_seeds(submission);
   return submission;
 }
 

@@ -1,5 +1,6 @@
 """No command writes over one of its job's inputs."""
 
+import numpy as np
 import pandas as pd
 import pytest
 import tidewright as tw
@@ -124,3 +125,51 @@ def test_a_later_export_spares_the_seeds_and_its_own_arguments(job, seeds, clust
     assert "own input" in refused(seeds, *export, "-o", seeds)
     (ids := job.with_name("ids.nc")).write_text("0\n")
     assert "own input" in refused(ids, *export, "--ids-from", ids, "-o", ids)
+
+
+def test_nor_the_file_that_arrays_have_forgotten(job, seeds, cluster):
+    table = xr.load_dataset(seeds).to_dataframe()
+    table.to_parquet(seeds.with_suffix(".parquet"))
+    done = tw.Cluster(cluster.file).submit(job, seeds=table.to_dict("list")).wait(progress=False)
+    for victim in (seeds, seeds.with_suffix(".parquet")):
+        assert "own input" in refused(victim, "export", done.id, "--cluster", cluster.file, "-o", victim)
+
+
+GYRE = {"source": "double-gyre", "cells": [16, 8], "interval": 0.25}
+LEG = {"runtime": 1, "step": 0.25, "record_every": 0.5, "progress": False, "threads": 1}
+
+
+def places(count, seed=0):
+    return np.random.default_rng(seed).uniform(0.1, 0.9, (count, 2))
+
+
+@pytest.mark.parametrize(
+    "taken",
+    [
+        lambda records: records[:, -1].tolist(),
+        lambda records: records[::-7, 1].astype(np.float32),
+        lambda records: records[:, -1].round(3),
+        lambda records: np.vstack([places(500, seed=1), records[:1, -1]]),
+    ],
+)
+def test_nor_the_result_that_gave_bare_numbers(tmp_path, taken):
+    first = tw.trace(tw.rk4, GYRE, places(100), out=tmp_path / "a.nc", **LEG).load()
+    assert is_kept(tmp_path / "a.nc", GYRE, taken(np.dstack([first.x, first.y])), **LEG)
+
+
+@pytest.mark.parametrize("ending", [".nc", ".zarr", ".parquet"])
+def test_a_result_is_replaced_by_any_run_but_one_that_starts_from_it(tmp_path, cluster, ending):
+    def traced(seeds, end=1):
+        time = {"start": 0, "end": end, "step": 0.25, "record_every": 0.5}
+        job = {"field": GYRE, "time": time, "physics": {"name": "rk4"}}
+        return tw.Cluster(cluster.file).submit(job, seeds=seeds).wait(progress=False)
+
+    first, whole, last = traced(places(100)), tmp_path / f"whole{ending}", tmp_path / f"last{ending}"
+    for job in (first, traced(places(100), end=2), traced(places(100, seed=1)), first, traced(places(10)), first):
+        job.export(whole)
+        job.export(last, time=1)
+    ends = first.dataset().isel(obs=-1)
+    onward = traced(np.column_stack([ends.x, ends.y]))
+    for victim in (whole, last):
+        with pytest.raises(tw.BadInput, match="own input"):
+            onward.export(victim)
