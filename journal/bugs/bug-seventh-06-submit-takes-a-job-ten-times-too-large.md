@@ -17,7 +17,11 @@ that figure by packing. So no job is refused whose sample takes over a second to
 
 Also, the slices that are packed stop at 64 MiB, and all later records counted as shrinking 147 times.
 
-**Fix.** If the first sample passes the room only before packing, a second goes as far as the packing calls for. Once the slices hold 32 MiB, later records count as packing like them.
+**Fix.** The packing is sampled first, for a quarter of the time. One sample of the size then goes as far as that packing calls for. Once the slices hold 32 MiB, later records count as packing like them.
 
-**Cost.** A doubtful job's `submit` may take twice as long. A job whose long tracks pack far better late than early may be refused though it fits, as in 0.11.0; `overcommit = true` takes it.
+The first fix sampled both twice, for up to a minute, which broke P192's 20 seconds. `test_samples_that_never_end_take_twenty_seconds_in_all` took 30 s on it.
+
+**Cost.** A job whose long tracks pack far better late than early may be refused though it fits, as in 0.11.0; `overcommit = true` takes it. That is what is left of P181, and `test_long_tracks_that_pack_well_only_late_are_taken` is expected to fail.
+Its 500 tracks of 60,000 records take 18 bytes a record in their first tenth, and 4 after. With the default legs, or legs of 100 steps, the job was taken. With legs of 20 steps a slice has more tracks, so 64 MiB hold less of each, and it is refused.
+To count the unseen records as shrinking all that they can was this very bug. Only to trace them could tell the two jobs apart, and P192 allows no time for that.
 A job whose sample cannot pass the room in its time is still taken with a warning.

@@ -68,8 +68,13 @@ std::size_t packed_bytes(const job::Job& job, job::TrajectoryRange slice,
 
 }  // namespace
 
-double packed_bytes_min(const job::Submission& submission, double unpacked_bytes,
-                        std::chrono::duration<double> time_max) {
+// Records that a small sample did not get to may shrink as far as any can.
+double Packing::bytes_min(double unpacked_bytes) const {
+  const double seen = std::min(unpacked_bytes, seen_bytes);
+  return share * seen + (unpacked_bytes - seen) / shrinking_max;
+}
+
+Packing sample_packing(const job::Submission& submission, std::chrono::duration<double> time_max) {
   const std::vector<job::TrajectoryRange> slices = draw_slices(submission);
   std::vector<Trajectory> trajectories;
   for (const job::TrajectoryRange slice : slices)
@@ -85,12 +90,10 @@ double packed_bytes_min(const job::Submission& submission, double unpacked_bytes
       share = std::min(share, static_cast<double>(packed_bytes(submission.job, slice, tracks)) / bytes);
     sampled_bytes += bytes;
   }
-  if (is_whole || sampled_bytes >= telling_bytes) return share * unpacked_bytes;
-  // Records that a small sample did not get to may shrink as far as any can.
+  if (is_whole || sampled_bytes >= telling_bytes) return {share, std::numeric_limits<double>::infinity()};
   const double scale =
       static_cast<double>(submission.job.trajectories()) / static_cast<double>(trajectories.size());
-  const double seen_bytes = std::min(unpacked_bytes, scale * sampled_bytes);
-  return share * seen_bytes + (unpacked_bytes - seen_bytes) / shrinking_max;
+  return {share, scale * sampled_bytes};
 }
 
 }  // namespace tidewright::client

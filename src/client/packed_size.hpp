@@ -8,9 +8,14 @@
 
 namespace tidewright::client {
 
-// For a job with its plan, whose records take at least `unpacked_bytes`. It goes by the slice that shrinks
-// most.
-double packed_bytes_min(const job::Submission& submission, double unpacked_bytes,
-                        std::chrono::duration<double> time_max);
+struct Packing {
+  double share = 1;       // that is left of the slice that shrinks most
+  double seen_bytes = 0;  // of the job's records, that the slices speak for
+
+  double bytes_min(double unpacked_bytes) const;
+};
+
+// For a job with its plan.
+Packing sample_packing(const job::Submission& submission, std::chrono::duration<double> time_max);
 
 }  // namespace tidewright::client

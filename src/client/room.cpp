@@ -16,10 +16,10 @@ std::string size_text(double bytes) {
 
 // A sample reads much wind for few steps, and could take longer than the job itself.
 std::chrono::duration<double> sampling_time(const job::Job& job) {
-  constexpr double steps_for_each_second = 1e10;
+  constexpr double steps_for_each_second = 5e9;
   if (job.field.flow != field::Flow::files) return 20s;
   const double steps = static_cast<double>(job.trajectories()) * job.timeline.steps;
-  return 1s * std::clamp(steps / steps_for_each_second, 1.0, 20.0);
+  return 1s * std::clamp(steps / steps_for_each_second, 2.0, 20.0);
 }
 
 struct Estimate {
@@ -27,21 +27,17 @@ struct Estimate {
   bool is_whole = false;
 };
 
-Estimate sample_up_to(const job::Submission& submission, double enough_bytes) {
-  const auto time = sampling_time(submission.job);
-  const auto [least, is_whole, share_of_records] =
-      physics::sample_result_bytes(submission, enough_bytes, time);
-  const double records = least * share_of_records;
-  return {least, least - records + packed_bytes_min(submission, records, time / 2), is_whole};
-}
-
-// A sample that stopped as it passed the room must go further, to pass it when packed too.
+// The packing comes first, since it says how far the sample must go to pass the room.
 Estimate estimate(const job::Submission& submission, double room) {
-  constexpr double margin = 1.25;
-  const Estimate first = sample_up_to(submission, room);
-  if (first.is_whole || first.least <= room || first.packed > room) return first;
-  const Estimate second = sample_up_to(submission, margin * room * first.least / std::max(first.packed, 1.0));
-  return second.least > first.least ? second : first;
+  const auto time = sampling_time(submission.job);
+  const Packing packing = sample_packing(submission, time / 4);
+  const auto packed = [&](const physics::SampledSize& size) {
+    const double records = size.bytes_min * size.share_of_records;
+    return size.bytes_min - records + packing.bytes_min(records);
+  };
+  const physics::SampledSize size = physics::sample_result_bytes(
+      submission, [&](const physics::SampledSize& so_far) { return packed(so_far) > room; }, time * 3 / 4);
+  return {size.bytes_min, packed(size), size.is_whole};
 }
 
 }  // namespace

@@ -73,6 +73,8 @@ class Sample final : public Outlet {
         {all * (mean - standard_errors * error) * (1 - unseen_particles / count), sum, one_record_each});
   }
 
+  SampledSize size() const { return {.bytes_min = bytes_min(), .share_of_records = share_of_records()}; }
+
  private:
   struct Life {
     std::uint64_t records = 0;
@@ -129,7 +131,7 @@ std::vector<Trajectory> draw_sample(const job::Submission& submission, std::uint
 
 // Returns whether they have all ended.
 bool trace_sample(const job::Submission& submission, std::span<const Trajectory> trajectories,
-                  double enough_bytes, std::chrono::duration<double> time_max, Sample& sample) {
+                  const IsEnough& is_enough, std::chrono::duration<double> time_max, Sample& sample) {
   const auto deadline = Clock::now() + time_max;
   const std::uint64_t size = trajectories.size();
   auto job = std::make_shared<job::Job>(submission.job);
@@ -156,7 +158,7 @@ bool trace_sample(const job::Submission& submission, std::span<const Trajectory>
   }
   // A quick sample goes on to its end, so that a refusal can give the whole figure.
   const auto soon = Clock::now() + time_max / 8;
-  while (Clock::now() < (sample.bytes_min() > enough_bytes ? soon : deadline) &&
+  while (Clock::now() < (is_enough(sample.size()) ? soon : deadline) &&
          sample.make_a_visit(*stepper, provider)) {
   }
   return sample.have_all_ended();
@@ -169,17 +171,16 @@ double result_bytes_if_all_last(const job::Job& job) {
   return static_cast<double>(job.trajectories()) * bytes_of(job, records, job.legs() - 1);
 }
 
-SampledSize sample_result_bytes(const job::Submission& submission, double enough_bytes,
+SampledSize sample_result_bytes(const job::Submission& submission, const IsEnough& is_enough,
                                 std::chrono::duration<double> time_max) {
   SampledSize best;
   for (const std::uint64_t size : sample_sizes) {
     Sample sample(submission.job, false);
-    const bool is_whole = trace_sample(submission, draw_sample(submission, size), enough_bytes,
+    const bool is_whole = trace_sample(submission, draw_sample(submission, size), is_enough,
                                        time_max / sample_sizes.size(), sample);
-    if (sample.bytes_min() > best.bytes_min)
-      best = {.bytes_min = sample.bytes_min(), .share_of_records = sample.share_of_records()};
+    if (sample.bytes_min() > best.bytes_min) best = sample.size();
     best.is_whole = is_whole;
-    if (best.bytes_min > enough_bytes || best.is_whole) break;
+    if (is_enough(best) || best.is_whole) break;
   }
   return best;
 }
@@ -187,8 +188,8 @@ SampledSize sample_result_bytes(const job::Submission& submission, double enough
 SampledTracks sample_tracks(const job::Submission& submission, std::span<const Trajectory> trajectories,
                             std::chrono::duration<double> time_max) {
   Sample sample(submission.job, true);
-  const bool is_whole =
-      trace_sample(submission, trajectories, std::numeric_limits<double>::infinity(), time_max, sample);
+  const bool is_whole = trace_sample(
+      submission, trajectories, [](const SampledSize&) { return false; }, time_max, sample);
   return {std::move(sample).tracks(), is_whole};
 }
 

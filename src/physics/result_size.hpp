@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 #include "job/track.hpp"
 
@@ -17,9 +18,11 @@ struct SampledSize {
   double share_of_records = 1;  // the rest is States
 };
 
-// From a sample that is traced here. It stops once the bound is over `enough_bytes`, or after
+using IsEnough = std::function<bool(const SampledSize&)>;
+
+// From a sample that is traced here. It stops once the bound `is_enough`, or after
 // `time_max`, or if the physics or the wind fails: the job itself will show that.
-SampledSize sample_result_bytes(const job::Submission& submission, double enough_bytes,
+SampledSize sample_result_bytes(const job::Submission& submission, const IsEnough& is_enough,
                                 std::chrono::duration<double> time_max);
 
 struct SampledTracks {

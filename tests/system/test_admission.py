@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+from time import monotonic
 
 import pytest
 import tidewright as tw
@@ -120,5 +121,56 @@ def test_a_few_long_tracks_that_are_far_too_large_are_refused(start_cluster, tmp
         least, most, room = figures(cluster("submit", job, expect=1))
         assert room < least <= most == pytest.approx(2 * 500 * 2e6 * 24, rel=0.01)
         assert not cluster.status()["jobs"]
+    finally:
+        subprocess.run(["umount", "--lazy", data], check=True)
+
+
+def test_samples_that_never_end_take_twenty_seconds_in_all(cluster, tmp_path):
+    """They took 30 at least. The first `submit` compiles the physics."""
+    code = LADEN.replace(
+        "if (random.uniform() < 0.01) p.stop();", "for (int i = 0; i < 2000; ++i) p.state.load[0] += random.uniform();"
+    )
+    job = write_job(
+        tmp_path, code=code, particles={"count": 2000}, time={"end": 1e6, "record_every": 0.01}, field={"interval": 1e4}
+    )
+    cluster("delete", cluster.submit(job, "--set", "overcommit=true"))
+    began = monotonic()
+    line = [BINARY, "submit", job, "--cluster", cluster.file]
+    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as submit:
+        warning, took = submit.stderr.readline(), monotonic() - began
+        cluster("delete", submit.stdout.read().strip())
+    assert "unless its particles stop early" in warning
+    assert took < 29
+
+
+SETTLING = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Settling {
+  struct State {};
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random& random) const {
+    if (p.time < 60) p.position[0] = random.uniform(), p.position[1] = random.uniform();
+  }
+};
+TIDEWRIGHT_PHYSICS(Settling)
+"""
+
+
+@pytest.mark.xfail(raises=OverflowError, reason="seventh-06")
+def test_long_tracks_that_pack_well_only_late_are_taken(start_cluster, tmp_path):
+    time = {"end": 600.0, "step": 0.01, "record_every": 0.01}
+    job = write_job(
+        tmp_path, code=SETTLING, time=time, particles={"count": 500}, field={"interval": 0.5}, tuning={"leg_steps": 20}
+    )
+    cluster = start_cluster(2)
+    cluster.down()
+    data = cluster.node_folder(1) / "data"
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", data], check=False).returncode != 0:
+        pytest.skip("cannot mount a tmpfs")
+    try:
+        cluster.up()
+        cluster("delete", cluster.trace(job, "--set", "overcommit=true"))
+        if "cannot fit" in (refusal := cluster("submit", job, expect=None).stderr):
+            raise OverflowError(refusal)
     finally:
         subprocess.run(["umount", "--lazy", data], check=True)
