@@ -1,17 +1,16 @@
-# steward-01: deleting a job in a hard-linked copy of `up`'s folder erases it from the original
+# steward-01: deleting a job in a hard-linked copy of `up`'s folder erased it from the original
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/steward-01-a-linked-copy-of-ups-folder-shares-its-deletions.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_etcd_members.py`, `test_a_job_that_is_deleted_in_a_linked_copy_of_the_folder_stays_in_the_other`
 - Found by: an independent test (steward)
 
-**How it showed.** Deleting a job in a hard-linked copy of `up`'s folder erases it from the original, and the other way round.
+**How it showed.** A cluster was down while `cp -al` copied it. A job was deleted in one of the two folders. `up` on the other then removed every copy of it.
 
-The cluster is down while `cp -al` copies it. One of the two folders is brought up, the job is deleted there, and it is brought down.
-`up` on the other folder then removes every copy of the job. In the control the copy is made by `cp -a`.
+**Cause.** etcd writes its log and its database in place, so the other folder got the deletion.
 
-Promises: P243 (a copied cluster folder loses no data), P186 and P253 (a back-up holds even a job that is deleted later), P203.
-docs/moving.md allows back-ups of hard links, and `move --backup` tells a user of `up` to copy the folder and run `up` on that.
+**Fix.** Before any member starts, under `up` or a node, each of its files that has other links is replaced with a copy. Without room for that it does not start.
 
-**Cause.** nodes give their papers files of their own before they append, but start_etcd (src/deploy/local_cluster.cpp) starts etcd on a
-log and a database that have other names. etcd writes both in place, so the other folder gets the deletion.
+**Limit.** Links that are made while etcd runs go on sharing its writes until it next starts. So run `down` before you link the folder of `up`. Other clusters' back-ups do not use etcd's files.
+
+**Cost.** Such a start copies at least 61 MiB for each member.

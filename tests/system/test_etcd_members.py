@@ -75,6 +75,20 @@ def test_up_and_down_find_processes_that_have_no_pid_files(start_cluster, job):
     cluster.up().wait(job_id)
 
 
+def test_a_job_that_is_deleted_in_a_linked_copy_of_the_folder_stays_in_the_other(start_cluster, job):
+    cluster = start_cluster(2)
+    records = cluster.read(job_id := cluster.trace(job))
+    cluster.down()
+    other = cluster.folder.with_name(f"{cluster.folder.name}-linked")
+    subprocess.run(["cp", "-al", cluster.folder, other], check=True)
+    cluster.up()("delete", job_id)
+    cluster.down()
+    shutil.rmtree(cluster.folder)
+    other.rename(cluster.folder)
+    cluster.up().wait(job_id)
+    assert cluster.read(job_id) == records
+
+
 def test_a_folder_that_was_moved_while_it_ran_is_left_alone(start_cluster, job):
     cluster = start_cluster(2)
     job_id, pids = cluster.trace(job), all_pids(cluster)

@@ -99,6 +99,33 @@ Result<> discard_data(const fs::path& data) {
   return {};
 }
 
+Result<> unshare_data(const fs::path& data) {
+  const fs::path draft = data / "draft";
+  std::error_code error, ignored;
+  std::vector<fs::path> shared;
+  for (const char* part : {"member/wal", "member/snap"}) {
+    for (fs::directory_iterator at(data / part, error), end; !error && at != end; at.increment(error)) {
+      if (at->is_regular_file(error) && at->hard_link_count(error) > 1) shared.push_back(at->path());
+      if (error) break;
+    }
+    if (error && error != std::errc::no_such_file_or_directory)
+      return unavailable("cannot read " + (data / part).string() + ": " + error.message());
+  }
+  for (const fs::path& path : shared) {
+    if (path.extension() == ".tmp" && fs::remove(path, ignored)) continue;  // it holds nothing
+    fs::remove(draft, ignored);
+    if (!fs::copy_file(path, draft, error)) {
+      fs::remove(draft, ignored);
+      return failure(fmt::format("{} has other hard links, and cannot be given a copy of its own: {}",
+                                 path.string(), error.message()));
+    }
+    const platform::Descriptor file(::open(draft.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || ::fsync(file.get()) != 0) return platform::system_failure("sync", draft);
+    TW_TRY(move_data(draft, path));
+  }
+  return {};
+}
+
 // The entries may come as a log, and then take their room twice.
 std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes) {
   return 2 * segment_bytes + 2 * database_bytes + margin_bytes;

@@ -36,6 +36,9 @@ struct DataFolder {
 Result<> move_data(const std::filesystem::path& from, const std::filesystem::path& to);
 // By way of another name, so that a crash leaves no half of it to be taken for data.
 Result<> discard_data(const std::filesystem::path& data);
+// etcd writes its files in place. So each that has other hard links, as in a copy by `cp -al`, is replaced
+// with one of its own.
+Result<> unshare_data(const std::filesystem::path& data);
 
 // What a member needs free to copy a database of this size.
 std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes);

@@ -378,6 +378,7 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
   if (::chmod(process_.data().c_str(), 0700) != 0)
     return platform::system_failure("protect", process_.data());
   TW_TRY(write_credentials());
+  TW_TRY(unshare_data(process_.data()));
 
   std::vector<std::string> peers;
   peers.reserve(seats.size());
