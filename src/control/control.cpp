@@ -335,7 +335,10 @@ class Control::Parts final : public platform::Network::Receiver {
     for (job::Activity& activity : report.activities) {
       if (activity.trouble) activity.trouble->message = abridged(std::move(activity.trouble->message));
     }
-    if (route_.relay() == id_) {
+    // It has missed the news that names this coordinator, and its route leads to an earlier one.
+    if (beat_.epoch > lead_epoch_) {
+      links_.reply(pulse_sender_, std::move(report));
+    } else if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);
     } else {
       links_.send(view().members[route_.relay()].address, std::move(report));

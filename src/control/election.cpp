@@ -156,6 +156,12 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   if (!place_ && discontented_since_ && now - *discontented_since_ > left_out_after && vigil.is_minority())
     look_at_ = std::min(look_at_, now + turn() * std::max(vigil.nodes, 4U));
 
+  // Its next turn may be a minute away, and by then weaker sides may have passed the lead on, again and
+  // again. Never twice running, so that this at most doubles the looks.
+  const Duration term_end = term_ends_at(vigil) + 1ms;
+  looks_early_ = !looks_early_ && place_ && vigil.is_minority() && term_end > now && term_end < look_at_;
+  if (looks_early_) look_at_ = term_end;
+
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
   if (!discontented_since_ || lead.incarnation == self_.incarnation) return;
   const auto disk = std::ranges::find(entries, keys::lead_disk, &Registry::Entry::key);
@@ -180,6 +186,13 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bo
     return "it was an earlier process at this address";
   if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
+  if (!vigil.is_minority() || now <= term_ends_at(vigil)) return nullptr;
+  if (would_disturb(vigil)) ++tries_;
+  return "it cannot reach most nodes";
+}
+
+Duration Election::term_ends_at(const Vigil& vigil) const {
+  const Duration now = watch_.now();
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
@@ -187,11 +200,7 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bo
   // Each turn costs a side that can run jobs the legs that it has begun. So turns grow rarer, until any leg
   // fits between two.
   if (would_disturb(vigil)) term *= 1 << (std::clamp(tries_, 2U, 18U) - 2);
-  if (vigil.is_minority() && now - lead_since_ > term + pace_.slack + 4 * strain_) {
-    if (would_disturb(vigil)) ++tries_;
-    return "it cannot reach most nodes";
-  }
-  return nullptr;
+  return lead_since_ + term + pace_.slack + 4 * strain_;
 }
 
 // With a `vigil` revision, only if the holder has not written since.

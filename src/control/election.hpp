@@ -49,6 +49,7 @@ class Election {
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
   bool would_disturb(const Vigil& vigil) const { return vigil.reached >= std::max(reached_, 2U); }
+  Duration term_ends_at(const Vigil& vigil) const;  // of a coordinator that reaches only a minority
   Duration turn() const;
   Duration back_off(std::uint32_t& attempts);
   // In a crowd etcd may take no write for long, and a successor would do no better.
@@ -72,7 +73,8 @@ class Election {
   bool has_checked_disk_ = false;
 
   std::optional<Duration> discontented_since_;
-  bool waiting_ = false;  // for the registry
+  bool waiting_ = false;      // for the registry
+  bool looks_early_ = false;  // next time, as a term ends
   Duration look_at_{}, join_at_{};
   std::uint32_t looks_ = 0, joins_ = 0;
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;

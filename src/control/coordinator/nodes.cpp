@@ -325,7 +325,10 @@ void Nodes::send(Filing filing) {
 std::uint32_t Nodes::with_sound_disks() const {
   std::uint32_t count = 0;
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (view().alive(node) && facts_[node].status.disk.fault.empty()) ++count;
+    // A full disk is tried again now and then, and has no fault meanwhile.
+    if (view().alive(node) && facts_[node].status.disk.fault.empty() &&
+        !view().members[node].has_useless_disk)
+      ++count;
   }
   return count;
 }
