@@ -358,6 +358,7 @@ OrdersByNode Coordinator::reconcile() {
     leave.ending_is_overdue = supervisor.is_open() && deeds_->overdue_ending(id);
     leave.deed_is_safe =
         supervisor.catalog().is_done() && deeds_->safety(id).copies >= supervisor.outline().copies;
+    seeds_.recount(id, census);
     if (informed_ && supervisor.state() != JobState::deleted)
       seeds_.spread(id, supervisor.outline(), leave.checking && !supervisor.can_be_traced(), census, orders);
     const auto seed_copies =

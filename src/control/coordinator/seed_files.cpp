@@ -41,6 +41,10 @@ bool SeedFiles::report(NodeId node, store::ShardKey key, std::span<const store::
     if (++file.held[node] == 1) ++file.holder_changes;
     if (had == 0) std::tie(file.grown_at, file.rounds) = std::pair(now, 0);
   }
+  // The next count comes only with the next pulse, and a client may ask before that.
+  const auto at_most = static_cast<std::uint32_t>(piece.size());
+  file.least.copies = std::min(file.least.copies, at_most);
+  if (key.second < file.next_counted) file.least_so_far.copies = std::min(file.least_so_far.copies, at_most);
   if (piece.empty()) file.pieces.erase(key.second);
   if (file.held[node] == 0) file.held.erase(node);
   if (file.held.empty()) files_.erase(id);
@@ -245,7 +249,9 @@ bool SeedFiles::awaits_copies(JobId id, const job::Job& outline, const Census& c
   return file.is_awaited;
 }
 
-void SeedFiles::recount(File& file, const Census& census) const {
+void SeedFiles::recount(JobId id, const Census& census) {
+  if (!files_.contains(id)) return;
+  File& file = files_.at(id);
   const std::array as_of{census.view.version, sites_.changes(), file.changes};
   if (file.next_counted == 0 && std::exchange(file.counted_as_of, as_of) == as_of) return;
   auto each = file.pieces.lower_bound(file.next_counted);
@@ -264,7 +270,6 @@ void SeedFiles::spread(JobId id, const job::Job& outline, bool can_wait, const C
                        OrdersByNode& orders) {
   if (!files_.contains(id)) return;
   File& file = files_.at(id);
-  recount(file, census);
   if (census.now < file.due || (can_wait && !file.awaited_since)) return;
   file.due = census.now + round_time + census.pace.slack;
   const std::vector<NodeId> members = etcd_nodes(file.pieces.size(), census);

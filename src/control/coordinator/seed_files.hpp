@@ -40,7 +40,9 @@ class SeedFiles {
   // Whether that has lately been so.
   bool has_lacked(JobId id, Duration now) const;
 
-  // Once a pulse, for each job that is not deleted. One that `can_wait` gets no copies for now.
+  // Once a pulse, for each job that is not deleted.
+  void recount(JobId id, const Census& census);
+  // Likewise. One that `can_wait` gets no copies for now.
   void spread(JobId id, const job::Job& outline, bool can_wait, const Census& census, OrdersByNode& orders);
   // Likewise. Has the pieces that no living node has taken from the vault, if there is one.
   void recall(JobId id, const job::Job& outline, const Census& census, OrdersByNode& orders);
@@ -77,7 +79,6 @@ class SeedFiles {
   static std::vector<NodeId> counted(const Piece& piece, const membership::View& view,
                                      Counted on = &membership::View::stays);
   Safety safety_of(const Piece& piece, const Census& census, Counted on = &membership::View::stays) const;
-  void recount(File& file, const Census& census) const;
   // The nodes that should get the piece yet, with those of etcd's `members` that lack it.
   std::vector<NodeId> targets(const File& file, const Piece& piece, std::uint32_t copies,
                               std::span<const NodeId> members, const Census& census) const;

@@ -100,6 +100,20 @@ TEST(Healthy, TheWardenCatchesAHealthThatCountsOnlyChunks) {
   });
 }
 
+// Seeds that were out of sight come back on one drive, and clients ask before the coordinator's next pulse.
+TEST(Healthy, NotWhileSeedsThatHaveJustComeBackHaveOneCopy) {
+  Scenario scenario = in_zones(3, 0);
+  scenario.errands[0].job = listed_sample_job(Dice(1), scenario.errands[0].job.submission.job.text);
+  operate(scenario, [](Operator& it) {
+    ASSERT_TRUE(it.await_done());
+    for (const std::size_t node : {0, 1, 2}) restart_without(it, node, ".seeds");
+    sleep(it.client, 10s);
+    ASSERT_TRUE(it.stage.durability.put_seeds_back({1, 0, 2}, {}));
+    while (!control::Health::of(it.client.cluster_status().value()).is_healthy) sleep(it.client, 1ms);
+    EXPECT_GE(it.stage.durability.input_copies(it.id), 2U);
+  });
+}
+
 // The files go from all drives but the first behind the nodes' backs, so "healthy" is a lie.
 Findings disaster_after_hiding(std::string_view suffix) {
   const Scenario scenario = with_small_jobs(0);
