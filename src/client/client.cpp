@@ -21,6 +21,7 @@ using control::JobStatus;
 namespace ask = control::ask;
 
 constexpr auto recount_time_max = std::chrono::seconds(5);
+constexpr auto withdrawal_time_max = std::chrono::seconds(5);
 constexpr auto unconfirmed_time_max =
     std::chrono::seconds(10);  // of rereading that may have to be done again
 
@@ -92,6 +93,18 @@ Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submi
   return {};
 }
 
+// Whoever sees `submit` fail submits again, and would have two jobs. One that has ended meanwhile is kept.
+Result<JobId> withdraw(Enquirer& enquirer, platform::Clock& clock, JobId id, const std::string& why) {
+  const platform::Instant until = clock.now() + withdrawal_time_max;
+  const Result<> kept = acceptance_in(
+      enquirer.ask(ask::Submit{.job = id, .is_withdrawn = true}, [&] { return clock.now() < until; }));
+  if (kept) return id;
+  if (kept.error().kind == Error::Kind::bad_input) return unavailable(why + " (the job was not taken)");
+  return unavailable(
+      fmt::format("{} (if the job was taken after all, its id is {}: delete that before you submit it again)",
+                  why, control::job_id_text(id)));
+}
+
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
 void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
   if (control::has_ended(status.state) || (enquirer.is_crowded() && !status.reason.empty())) return;
@@ -136,10 +149,8 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   const JobId id = drawn ? *drawn : connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
-  if (!accepted && accepted.error().kind == Error::Kind::unavailable) {
-    return unavailable(accepted.error().message + " (if the job was taken after all, its id is " +
-                       control::job_id_text(id) + ")");
-  }
+  if (!accepted && accepted.error().kind == Error::Kind::unavailable)
+    return withdraw(*enquirer_, connection_->clock(), id, accepted.error().message);
   TW_TRY(accepted);
   return id;
 }

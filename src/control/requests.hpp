@@ -48,8 +48,11 @@ struct DropSeeds {
 struct Submit {
   JobId job = 0;
   job::Job definition;
+  // Its client gives up, and sends no definition. Unless the job has ended, it is deleted, or barred from
+  // coming, and the answer is no_such_job().
+  bool is_withdrawn = false;
 
-  void serialize(auto& archive) { archive(job, definition); }
+  void serialize(auto& archive) { archive(job, definition, is_withdrawn); }
 };
 // Answer: JobStatus.
 struct Status {

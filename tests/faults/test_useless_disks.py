@@ -2,6 +2,7 @@
 
 import jobs
 import machines
+from harness import until
 from rig import shell
 
 
@@ -45,3 +46,16 @@ def test_wind_is_read_though_some_cache_disks_hang(root, begin, tmp_path):
         demand_done_before(thaw, rig, submit(rig, file))
     finally:
         thaw()
+
+
+def test_a_submit_that_gives_up_leaves_no_job(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3, True, lambda _: ["--threads=1"])).rig
+    arguments = jobs.flat_out(tmp_path, "small", "gyre", 100).file, "--set=copies=3"
+    rig.disks[2].fill()
+    refusal = rig.call("submit", *arguments)
+    rig.disks[2].make_room()
+    assert (refusal.returncode, refusal.stdout) == (1, "")
+    job = until(lambda: rig.call("submit", *arguments).stdout.strip(), "the job is taken", 120)
+    assert rig.call("wait", job, "--timeout", "120").returncode == 0
+    assert [each["id"] for each in rig.status()["jobs"]] == [job]
+    assert "the job was not taken" in refusal.stderr

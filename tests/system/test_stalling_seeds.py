@@ -7,32 +7,21 @@ import pytest
 from harness import BINARY
 
 
-@pytest.mark.parametrize("seed", ["950080016", "950036285"])
+def simulate(seed):
+    """Only a stall is a TimeoutError, so that no other breach or crash can pass for an expected one."""
+    line = [Path(BINARY).with_name("tidewright-sim"), "--seeds=1", "-j1", "--from", *seed.split()]
+    ran = subprocess.run(line, capture_output=True, text=True, check=False)
+    if "FAILED: waited in vain" in ran.stdout:
+        raise TimeoutError(ran.stdout)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+@pytest.mark.parametrize("seed", ["955017560 --unequal", "950036285", "950080016", "1000950006927", "3000930000029"])
 def test_the_cluster_recovers(seed):
-    line = [Path(BINARY).with_name("tidewright-sim"), "--seed", seed]
-    subprocess.run(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
+    simulate(seed)
 
 
-# Not strict, since a seed's run changes with every change to a protocol.
-@pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="sim-04")
-def test_verify_passes_beside_a_restarting_node():
-    test_the_cluster_recovers("6000000000711")
-
-
-@pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="sim-06 and sim-07")
-@pytest.mark.parametrize(
-    "story",
-    [
-        "Minority.DISABLED_TheOnlySideWithRoomGetsATurnInALargeCluster",
-        "Retry.DISABLED_ASubmitThatIsTriedAgainLeavesOneJob",
-    ],
-)
-def test_the_story_of_an_open_bug(story):
-    line = [Path(BINARY).with_name("sim_stories"), "--gtest_also_run_disabled_tests", f"--gtest_filter={story}"]
-    subprocess.run(line, check=True)
-
-
-@pytest.mark.xfail(strict=False, raises=subprocess.CalledProcessError, reason="stalling-seeds")
-@pytest.mark.parametrize("seed", ["1000950006927", "1000930007334"])
-def test_a_job_gets_its_seeds(seed):
-    test_the_cluster_recovers(seed)
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="sim-04 and stalling-seeds")
+@pytest.mark.parametrize("seed", ["6000000000711", "1000930007334"])
+def test_an_open_stall(seed):
+    simulate(seed)

@@ -15,7 +15,7 @@ constexpr std::size_t spare_keepers_max = 8;
 constexpr std::size_t witnesses_max = 64;  // since the coordinator keeps count of each, for every job
 constexpr std::size_t turns_max = 3;       // of a fetch, before it makes way
 constexpr Duration another_keeper_after = 1s;
-constexpr Duration overdue_after = 5s;
+constexpr Duration overdue_after = 5s, turn_awaited_for = 10min;
 constexpr Duration fetch_again_after = 2s;
 constexpr Duration gathering_max = 10s;
 constexpr std::size_t slow_link_bytes_each_second = MiB;
@@ -40,7 +40,10 @@ void Deeds::report(NodeId node, JobId id, const store::Filed& filed) {
   Kept& kept = jobs_[id];
   kept.filed[node] = filed;
   if (filed == store::Filed()) kept.filed.erase(node);
-  if (kept.sent.contains(node) && has(filed, kept.sent.at(node).stamp)) kept.sent.erase(node);
+  if (kept.sent.contains(node) && has(filed, kept.sent.at(node).stamp)) {
+    kept.sent.erase(node);
+    filed_at_[node] = nodes_.census().now;
+  }
   kept.settled.reset();
   unjudged_.insert(id);
 }
@@ -129,6 +132,17 @@ bool Deeds::may_confirm(JobId id, Safety safety) const {
   const std::optional<Duration>& since = jobs_.at(id).short_since;
   const Census census = nodes_.census();
   return safety.is_distant || (since && census.now - *since > distant_copy_awaited_for + census.pace.slack);
+}
+
+bool Deeds::awaits_its_turn(JobId id) const {
+  if (!jobs_.contains(id)) return false;
+  const Kept& kept = jobs_.at(id);
+  const Census census = nodes_.census();
+  if (kept.short_since && census.now - *kept.short_since > turn_awaited_for) return false;
+  return std::ranges::any_of(kept.sent, [&](const auto& each) {
+    const auto filed_at = filed_at_.find(each.first);
+    return filed_at != filed_at_.end() && census.now - filed_at->second < overdue_after + census.pace.slack;
+  });
 }
 
 std::optional<Safety> Deeds::overdue_ending(JobId id) const {

@@ -38,6 +38,8 @@ class Deeds {
   Safety lasting_safety(JobId id) const { return safety(id, needed(id), &membership::View::stays); }
   // Whether a client may be told that the job is taken, or has ended.
   bool is_safe(JobId id) const { return may_confirm(id, safety(id)); }
+  // A node has yet to file it, and is busy filing others.
+  bool awaits_its_turn(JobId id) const;
   // Of the ending of a job that is about to be done, if that has been awaited for some seconds.
   std::optional<Safety> overdue_ending(JobId id) const;
   bool is_on_a_living_node(JobId id) const;
@@ -92,7 +94,8 @@ class Deeds {
   const Sites& sites_;
 
   std::map<JobId, Kept> jobs_;
-  std::set<JobId> unjudged_;  // reported since the last pulse
+  std::map<NodeId, Duration> filed_at_;  // when each last filed what it was sent
+  std::set<JobId> unjudged_;             // reported since the last pulse
   std::uint64_t judged_view_ = 0;
   std::map<JobId, Duration> returning_;  // since when
   std::set<JobId> withheld_;

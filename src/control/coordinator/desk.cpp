@@ -13,6 +13,7 @@ constexpr Duration linger_max = 200ms;
 constexpr Duration erasure_max = 3s;
 constexpr Duration outcomes_sought_for = 4s;
 constexpr Duration wait_max = 5s;
+constexpr Duration lead_taken_within = 15s;  // by the larger side of a partition
 constexpr Duration client_gone_after = 10min;
 // A successor is seldom both chosen and informed sooner than this after our last write.
 constexpr Duration fresh_for = 1s;
@@ -42,6 +43,7 @@ Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& ro
       seeds_(seeds),
       supervisors_(supervisors),
       outlook_(outlook),
+      began_at_(nodes.census().now),
       departures_(roster, nodes, deeds, seeds, supervisors) {}
 
 void Desk::on_request(platform::Peer from, Request request) {
@@ -50,7 +52,7 @@ void Desk::on_request(platform::Peer from, Request request) {
   const auto* cancellation = std::get_if<ask::Cancel>(&question);
   const auto* deletion = std::get_if<ask::Delete>(&question);
   if (const auto* submission = std::get_if<ask::Submit>(&question)) {
-    submit(ticket, *submission);
+    submission->is_withdrawn ? withdraw(ticket, submission->job) : submit(ticket, *submission);
   } else if (const auto* upload = std::get_if<ask::DropSeeds>(&question)) {
     seeds_.abandon(upload->job);
     reply(ticket, Accepted{});
@@ -79,6 +81,18 @@ void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
     return reply(ticket, not_now("some of the job's seeds are on no living node: submit it again"));
   book_.submit(id, submission.definition, nodes_.census(), [this, ticket, id](Result<> written) {
     written ? wait(ticket, ask::Submit{id}) : reply(ticket, written.error());
+  });
+}
+
+// Also of a job that it does not know: the request may be on its way, or a successor may have had it.
+void Desk::withdraw(const Ticket& ticket, JobId id) {
+  const JobRecord* record = book_.find(id);
+  if (record != nullptr && !record->is_open()) return wait(ticket, ask::Submit{id});
+  if (deeds_.is_returning(id) || book_.is_damaged(id) || (record == nullptr && outlook_.gathering))
+    return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
+  book_.end({.id = id, .state = JobState::deleted}, [this, ticket, id](Result<> written) {
+    if (written) platform_.log.info("job {}: withdrawn, since its `submit` has given up", job_id_text(id));
+    reply(ticket, written ? no_such_job(id) : written.error());
   });
 }
 
@@ -181,8 +195,10 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const auto awaits_distant_deed = [&] {
     return deeds_.safety(*id).copies >= record->outline.copies && !deeds_.is_safe(*id);
   };
-  const bool advancing = std::holds_alternative<ask::Submit>(question) &&
-                         (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed());
+  const bool advancing =
+      std::holds_alternative<ask::Submit>(question) &&
+      (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed() || deeds_.awaits_its_turn(*id) ||
+       (record->is_open() && may_strand_seeds(supervisors_.at(*id))));
   if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
   return answer.has_value();
 }
@@ -243,6 +259,8 @@ std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration wai
   if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
       (!needs_seeds || (deeds_.lasting_safety(job.id()).copies >= job.outline().copies &&
                         seeds_.confirm_copies(job.id(), job.outline(), census)))) {
+    if (may_strand_seeds(job))
+      return waited < fresh_for ? std::nullopt : std::optional<Answer>(not_now("most nodes do not answer"));
     if (have_holders_confirmed(job.id(), census)) return Accepted{};
   }
   if (waited < fresh_for) return std::nullopt;
@@ -250,6 +268,22 @@ std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration wai
   return not_now(outlook_.trouble.empty()
                      ? fmt::format("the job is not yet on {} nodes' disks", copies > 2 ? "three" : "two")
                      : outlook_.trouble);
+}
+
+// If most nodes have only just fallen silent, they may be about to take the lead beyond a partition. They
+// would keep it, and have the job but not its seeds.
+bool Desk::may_strand_seeds(const Supervisor& job) const {
+  if (!job.is_open() || !job.outline().seeding.listed) return false;
+  const Census census = nodes_.census();
+  const auto are_most_silent_since = [&](Duration time) {
+    std::uint32_t silent = 0;
+    for (NodeId node = 0; node < census.nodes.size(); ++node)
+      silent += census.view.members[node].is_expected() && census.nodes[node].as_of < time ? 1 : 0;
+    return 2 * silent > census.pace.nodes;
+  };
+  const Duration lately = census.now - lead_taken_within - census.pace.slack;
+  return are_most_silent_since(book_.written_at(job.id())) &&
+         (began_at_ > lately || !are_most_silent_since(lately));
 }
 
 bool Desk::have_holders_confirmed(JobId id, const Census& census) {

@@ -35,6 +35,7 @@ class Desk {
     Duration came_in{};  // the same by the watch, as rounds are
   };
   void submit(const Ticket& ticket, const ask::Submit& submission);
+  void withdraw(const Ticket& ticket, JobId id);
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);
 
@@ -42,6 +43,7 @@ class Desk {
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
+  bool may_strand_seeds(const Supervisor& job) const;
   bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
@@ -65,6 +67,7 @@ class Desk {
   SeedFiles& seeds_;
   const Supervisors& supervisors_;
   const Outlook& outlook_;
+  const Duration began_at_;
   Departures departures_;
   std::vector<std::pair<Ticket, Question>> waiting_;
   std::map<JobId, RollCall> roll_calls_;

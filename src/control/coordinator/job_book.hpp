@@ -32,6 +32,7 @@ class JobBook {
   std::set<JobId> damaged() const;
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
+  Duration written_at(JobId id) const { return entries_.at(id).written_at; }  // or first read
 
   // Each of these is `unavailable` while another write to the same job is under way.
   void submit(JobId id, const job::Job& job, const Census& census, Done done);

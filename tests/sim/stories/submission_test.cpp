@@ -23,5 +23,75 @@ TEST(Submission, ACopyThatWasGoneBeforeTheNextWasMadeDoesNotCount) {
   }));
 }
 
+void expect_one_job_after_a_disk_hangs_for(Duration time) {
+  const Findings findings = tell(plain_scenario({"a", "b"}), [=](const Stage& stage) {
+    stage.world.after(990ms, [=] { stage.cluster.machine(1).running()->disk.freeze(time); });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_FALSE(findings.marks.contains("a job was taken without its client knowing"));
+}
+
+TEST(Retry, ASubmitThatOnlyWaitsLeavesOneJob) { expect_one_job_after_a_disk_hangs_for(2s); }
+
+TEST(Retry, ASubmitThatIsTriedAgainLeavesOneJob) { expect_one_job_after_a_disk_hangs_for(70s); }
+
+// Most of them wait for longer than a client bears with a cluster that does nothing.
+TEST(Retry, SubmitsWaitTheirTurnAtSlowDisks) {
+  Scenario scenario = plain_scenario({"a", "b"});
+  scenario.conditions.disk.sync_latency = 400ms;
+  scenario.extra_time = 10min;
+  scenario.errands.clear();
+  for (int number = 0; number < 60; ++number) {
+    scenario.errands.push_back({.job = sample_job(fmt::format("name = 'j{}'", number) + R"(
+        field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+        time = {start = 0, end = 1, step = 0.5, record_every = 0.5}
+        particles.count = 1
+        physics.name = "rk4")"),
+                                .submitted_at = 5s});
+  }
+  const Findings findings = tell(scenario, {});
+  EXPECT_SOUND(findings);
+  EXPECT_FALSE(findings.marks.contains("a submission was tried again"));
+}
+
+Scenario with_a_seed_file_on(std::size_t nodes) {
+  Scenario scenario = plain_scenario(std::vector<std::string>(nodes, "a"));
+  scenario.errands[0].job = listed_sample_job(Dice(1), scenario.errands[0].job.submission.job.text);
+  return scenario;
+}
+
+// The coordinator and one more are cut off, and the job comes before the others take the lead.
+TEST(Submission, SeedsAreNotLeftWithASideThatIsAboutToLoseTheLead) {
+  for (Duration delay = 0s; delay < 6s; delay += 500ms) {
+    Scenario scenario = with_a_seed_file_on(6);
+    scenario.errands[0].submitted_at = 3s + delay;
+    const Findings findings = tell(scenario, [](const Stage& stage) {
+      for (std::size_t one = 0; one < 6; ++one) {
+        for (std::size_t other = 0; other < 6; ++other) {
+          if ((one < 2) == (other < 2)) continue;
+          const std::size_t from = stage.cluster.machine(one).number,
+                            to = stage.cluster.machine(other).number;
+          stage.world.after(3s, [=] { stage.world.fabric.cut(from, to); });
+          // Too late for the job, but they must erase what was withdrawn.
+          stage.world.after(185s, [=] { stage.world.fabric.mend(from, to); });
+        }
+      }
+    });
+    EXPECT_SOUND(findings) << delay / 1ms;
+  }
+}
+
+TEST(Submission, AMinorityThatIsLeftToLeadTakesSeeds) {
+  Scenario scenario = with_a_seed_file_on(6);
+  scenario.errands[0].submitted_at = 4s;
+  const Findings findings = tell(scenario, [](const Stage& stage) {
+    stage.world.after(3s, [=] {
+      for (std::size_t node = 2; node < 6; ++node) stage.cluster.machine(node).lose_power();
+    });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_FALSE(findings.marks.contains("a submission was tried again"));
+}
+
 }  // namespace
 }  // namespace tidewright::sim
