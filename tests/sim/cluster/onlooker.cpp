@@ -11,6 +11,7 @@ Onlooker::Onlooker(World& world) {
   world.registry.on_commit = [this](const auto& transaction) { read_commit(transaction); };
   world.fabric.tap = [this](std::size_t from, std::size_t to, platform::Channel channel, Bytes& frame) {
     if (from == to && channel == platform::Channel::control) read_own_frame(frame);
+    if (channel == platform::Channel::control) read_request(platform::Overlay::contents_of(frame));
     return true;
   };
 }
@@ -32,6 +33,14 @@ void Onlooker::read_commit(const RegistryService::Transaction& transaction) {
       jobs_[record.status.id] = record.status;
     }
   }
+}
+
+void Onlooker::read_request(ByteView frame) {
+  if (!control::glimpse_request(frame)) return;
+  const std::optional<control::Message> message = control::decode(frame);
+  const auto* request = message ? std::get_if<control::Request>(&*message) : nullptr;
+  const auto* submission = request ? std::get_if<control::ask::Submit>(&request->question) : nullptr;
+  if (submission && submission->is_withdrawn) on_withdrawal(submission->job);
 }
 
 void Onlooker::read_own_frame(ByteView frame) {

@@ -24,8 +24,10 @@ class Onlooker {
   std::function<void(JobId, const job::Pulse&)> on_pulse = [](JobId, const auto&) {};
   std::function<void(const control::JobStatus&)> on_progress = [](const auto&) {};  // with each pulse
   std::function<void(const control::JobRecord&)> on_record = [](const auto&) {};
+  std::function<void(JobId)> on_withdrawal = [](JobId) {};  // as a `submit` that gives up asks for it
 
  private:
+  void read_request(ByteView frame);
   void read_commit(const RegistryService::Transaction& transaction);
   void read_own_frame(ByteView frame);
 

@@ -47,6 +47,11 @@ void Judge::on_record(const control::JobRecord& record) {
     breach(Promise::honest_status, id, "its record changed after it had ended");
   }
   if (status.state == JobState::failed) judge_failure(status, job);
+  if (status.state == JobState::deleted && withdrawn_.contains(id)) {
+    if (job.when_acknowledged || job.recorded_done)
+      breach(Promise::never_forgotten, id, "withdrawn after it was acknowledged or done");
+    return findings_.mark("a job was withdrawn");
+  }
   if ((status.state == JobState::cancelled || status.state == JobState::deleted) &&
       !regretted(id, status.state)) {
     breach(Promise::never_forgotten, id, "was ended though nobody asked");
@@ -101,6 +106,12 @@ void Judge::on_progress(const control::JobStatus& status, Duration now) {
     breach(Promise::honest_status, status.id, "running, with no progress and no reason");
 }
 
+bool Judge::has_unclaimed_job() const {
+  return std::ranges::any_of(jobs_, [this](const auto& each) {
+    return !each.second.when_acknowledged && onlooker_.jobs().at(each.first).state != JobState::deleted;
+  });
+}
+
 // A view is published a moment after it is acted on, so this can be judged only afterwards.
 void Judge::close() {
   if (acknowledged_too_soon_)
@@ -139,6 +150,9 @@ void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
 void Judge::on_acknowledged(JobId id) {
   if (!jobs_.contains(id))
     return breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
+  if (onlooker_.jobs().at(id).state == JobState::deleted)
+    return breach(Promise::never_forgotten, id, "acknowledged after it was withdrawn");
+  withdrawn_.erase(id);
   if (jobs_.at(id).when_acknowledged.emplace(durability_.best_input_cover(id)).drives <
           durability_.copies_wanted(id) ||
       (!durability_.any_damage() && durability_.input_copies(id) < durability_.copies_wanted(id)))

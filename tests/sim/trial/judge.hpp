@@ -19,6 +19,7 @@ class Judge {
 
   // From clients.
   void on_acknowledged(JobId id);
+  void on_withdrawal(JobId id) { withdrawn_.insert(id); }                    // as it is sent
   void on_regret(JobId id, control::JobState wish) { regrets_[id] = wish; }  // before it is sent
   void on_regret_accepted(JobId id);
   void on_status(JobId id, const Result<control::JobStatus>& status);
@@ -33,6 +34,7 @@ class Judge {
     breach(Promise::exact_trajectories, id, "after done, a read gave prefixes and succeeded");
   }
 
+  bool has_unclaimed_job() const;  // it exists, and no client was given its id
   void close();
 
  private:
@@ -61,6 +63,7 @@ class Judge {
   Findings& findings_;
   std::map<JobId, Job> jobs_;
   std::map<JobId, control::JobState> regrets_;
+  std::set<JobId> withdrawn_;
   std::optional<JobId> acknowledged_too_soon_;  // told at the end, since what comes of it may be worse
 };
 

@@ -89,8 +89,7 @@ class Trial {
     judge_.close();
     if (!findings_.sound()) world_.remark("BROKEN " + findings_.how);
     if (cluster_.effort().steps > scenario_.steps()) findings_.mark("seeds in which steps were repeated");
-    if (onlooker_.jobs().size() > scenario_.errands.size())
-      findings_.mark("a job was taken without its client knowing");
+    if (judge_.has_unclaimed_job()) findings_.mark("a job was taken without its client knowing");
     findings_.marks["virtual seconds"] = world_.now() / 1s;
     findings_.marks["events"] = world_.scheduler.events_run();
     findings_.trace = world_.scheduler.trace();
@@ -140,6 +139,7 @@ class Trial {
     onlooker_.on_progress = [this](const control::JobStatus& status) {
       judge_.on_progress(status, world_.now());
     };
+    onlooker_.on_withdrawal = [this](JobId id) { judge_.on_withdrawal(id); };
     onlooker_.on_record = [this](const control::JobRecord& record) {
       judge_.on_record(record);
       if (record.is_open()) saboteur_.cue(Cue::submission);
@@ -229,6 +229,13 @@ class Trial {
     }
     if (found->damaged_copies > 0) findings_.mark("verify found a damaged copy");
     if (found->chunks_missing > 0) findings_.mark("verify found a chunk with no copy");
+    if (!found->sound()) {
+      world_.remark(fmt::format(
+          "UNSOUND job {}: {} chunks missing and {} short, seeds {}, deed {}, silent: {}",
+          control::job_id_text(id), found->chunks_missing,
+          found->chunks_on_one_disk + found->chunks_without_third, found->seed_copies ? "short" : "sound",
+          found->deed_copies ? "short" : "sound", fmt::join(found->silent, " ")));
+    }
     return found->sound();
   }
 
