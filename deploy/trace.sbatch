@@ -176,7 +176,12 @@ await_nodes 2
 # STATE/submitted has the id of each job under its fingerprint, and STATE/job the id of this one.
 # STATE/earlier has the ends of the jobs that `from` has named, since a fingerprint covers those.
 mkdir -p "$STATE/submitted"
-fingerprint=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier")
+# While nodes are late, the cluster may not have those jobs yet.
+until present=$(ready || true) && fingerprint=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier"); do
+  status=$?
+  ((status == 1 && present < count && SECONDS < 240)) || exit $status
+  sleep 1
+done
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
@@ -216,14 +221,12 @@ fi
 if [[ -z $id ]]; then
   # A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
   await_nodes "$count"
-  # The id is noted before the job is taken, since the allocation may end at any moment.
-  rm -f "$known"
-  id=$("$TIDEWRIGHT" submit "$job" --note-id "$known")
-  now=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier") || (($? < 128)) # a signal says nothing of the files
-  if [[ $now != "$fingerprint" ]]; then
-    rm "$known"
+  # The id is noted before the job is taken, since the allocation may end at any moment. `submit` takes its own
+  # fingerprint for that, as the files may have changed.
+  id=$("$TIDEWRIGHT" submit "$job" --note-id-in "$STATE/submitted")
+  if [[ $(cat "$known" 2>/dev/null) != "$id" ]]; then
     echo "A file of $job has just changed, or its server does not say when it does." \
-      "A later allocation cannot know this job again, and will trace it anew." >&2
+      "A later allocation may not know this job again, and will then trace it anew." >&2
   fi
 fi
 echo "$id" >"$STATE/job"

@@ -1,8 +1,8 @@
 # steward-03: the Slurm script exports the job of an edit that was undone
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_slurm.py`, `test_a_job_that_was_edited_just_as_it_was_submitted_is_not_taken_for_the_first`
 - Found by: an independent test (steward)
 
 **How it showed.** The Slurm script exports another job than its job file describes, and exits 0.
@@ -15,3 +15,7 @@ Promises: P256 (a new job is traced if the job may have changed, and the earlier
 
 **Cause.** deploy/trace.sbatch notes the id under the fingerprint that it took before waiting for the nodes. Only a second fingerprint,
 after `submit` has returned, takes a false note back. Large seeds make both slow, and a note that was never confirmed is believed.
+
+**Fix.** `submit` notes the id under the fingerprint of the very job that it sends. The script's second fingerprint is gone.
+
+**Cost.** A copy of 0.12.0's script needs replacing, as its hidden option `--note-id` is now `--note-id-in`. That of 0.11.0 used neither.

@@ -204,6 +204,8 @@ void add_up(CLI::App& app, Action& action) {
       "Example: tidewright up --dir /tmp/tw --nodes 8 && export TIDEWRIGHT_CLUSTER=/tmp/tw/cluster.toml");
   up.add_option("--dir", options->folder, "The cluster's folder")->required()->type_name("DIR");
   up.add_option("--nodes", options->nodes, "How many: at least 2. More than before adds nodes");
+  up.add_flag("--backup", options->is_backup,
+              "The folder is a back-up: keep the jobs that were deleted while it was copied");
   add_resource_options(up, *options, "Stepping threads in each node (default: its share of the cores)");
   when_chosen(up, action, [options] { return deploy::up(options->folder, *options); });
 }

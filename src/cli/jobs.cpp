@@ -14,15 +14,28 @@ namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string cluster_file, job_file, id, id_file, ends_folder;
+  std::string cluster_file, job_file, id, ids_folder, ends_folder;
   std::vector<std::string> settings;
   std::optional<double> timeout_s;
   std::optional<int> priority;
 };
 
+// Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
+std::string fingerprint_of(const job::Submission& submission) {
+  job::Job job = submission.job;
+  job.inputs.clear();         // a file that a parameter names may come and go
+  job.physics.trial.clear();  // whether there is one depends on the machine's speed
+  std::uint64_t hash = 0;
+  const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
+  add(wire::encode(job));
+  constexpr std::uint64_t rows_at_once = 1024;
+  const std::uint64_t rows = job.seeding.listed ? job.seed_rows() : 0;
+  for (std::uint64_t first = 0; first < rows; first += rows_at_once)
+    add(wire::encode(submission.rows_of({first, std::min(first + rows_at_once, rows)})));
+  return fmt::format("{:016x}", hash);
+}
+
 Result<> submit(Options options) {
-  if (std::filesystem::exists(options.id_file))
-    return bad_input(options.id_file + " exists; choose another name");
   if (options.priority) options.settings.push_back(fmt::format("priority={}", *options.priority));
   auto submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
@@ -30,30 +43,22 @@ Result<> submit(Options options) {
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);
   const JobId drawn = (*client)->connection().random();
-  if (!options.id_file.empty())
-    TW_TRY(platform::write_private(options.id_file, control::job_id_text(drawn) + "\n"));
+  if (!options.ids_folder.empty()) {
+    TW_TRY(platform::write_private(std::filesystem::path(options.ids_folder) / fingerprint_of(*submission),
+                                   control::job_id_text(drawn) + "\n"));
+  }
   const Result<JobId> id = (*client)->submit(std::move(*submission), drawn);
   TW_TRY(id);
   fmt::print("{}\n", control::job_id_text(*id));
   return {};
 }
 
-// Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
 Result<> print_fingerprint(const Options& options) {
   job::JobReader read_job = reader_of(options.cluster_file);
   if (!options.ends_folder.empty()) read_job = keeping_ends(read_job, options.ends_folder);
   auto submission = physics::read_and_prepare(options.job_file, options.settings, read_job);
   TW_TRY(submission);
-  submission->job.inputs.clear();         // a file that a parameter names may come and go
-  submission->job.physics.trial.clear();  // whether there is one depends on the machine's speed
-  std::uint64_t hash = 0;
-  const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
-  add(wire::encode(submission->job));
-  constexpr std::uint64_t rows_at_once = 1024;
-  const std::uint64_t rows = submission->job.seeding.listed ? submission->job.seed_rows() : 0;
-  for (std::uint64_t first = 0; first < rows; first += rows_at_once)
-    add(wire::encode(submission->rows_of({first, std::min(first + rows_at_once, rows)})));
-  fmt::print("{:016x}\n", hash);
+  fmt::print("{}\n", fingerprint_of(*submission));
   return {};
 }
 
@@ -102,7 +107,9 @@ void add_submit(CLI::App& app, Action& action) {
       "Examples:\n"
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"
       "  ID=$(tidewright submit co2.toml --set particles.count=1000 --set 'time.step=\"1min\"')");
-  command.add_option("--note-id", options->id_file, "For trace.sbatch: first write the id to this new file")
+  command
+      .add_option("--note-id-in", options->ids_folder,
+                  "For trace.sbatch: first write the id in this folder, under the job's fingerprint")
       ->group("");
   when_chosen(command, action, [options] { return submit(*options); });
 }

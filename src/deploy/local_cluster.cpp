@@ -14,6 +14,7 @@
 #include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/local_settings.hpp"
+#include "deploy/move.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
 
@@ -272,6 +273,30 @@ Result<bool> end_homeless(const fs::path& folder) {
   return !homeless.empty();
 }
 
+// etcd's files may have been copied after a deletion too, so the jobs are restored from their deeds.
+Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const Process::Census& census) {
+  for (const char* kind : {"nodes", "etcd"}) {
+    for (Process& process : processes_in(folder / kind, census))
+      if (process.running())
+        return bad_input(folder.string() + " is up, and so is no back-up: leave out --backup");
+  }
+  for (const Process& member : processes_in(folder / "etcd")) {
+    if (fs::exists(member.data() / "member") && !fs::exists(member.data() / "label"))
+      return bad_input(folder.string() +
+                       " is of Tidewright 0.4.0, whose jobs are only in etcd: leave out --backup");
+  }
+  std::vector<fs::path> data_folders;
+  for (const Process& node : processes_in(folder / "nodes"))
+    if (fs::exists(node.data())) data_folders.push_back(node.data());
+  TW_TRY(keep_done_jobs(data_folders, cluster.id()));
+  if (!fs::exists(folder / "etcd")) return {};
+  fs::path aside = folder / "etcd";
+  while (fs::exists(fs::symlink_status(aside))) aside += ".before";
+  if (::rename((folder / "etcd").c_str(), aside.c_str()) != 0)
+    return platform::system_failure("move", folder / "etcd");
+  return platform::sync_folder(folder);
+}
+
 Result<> end_all(const fs::path& folder) {
   const Process::Census census = Process::take_census();
   auto nodes = processes_in(folder / "nodes", census), etcd = processes_in(folder / "etcd", census);
@@ -285,6 +310,8 @@ Result<> end_all(const fs::path& folder) {
 
 Result<> up(const fs::path& given, const LocalOptions& options) {
   TW_TRY(check_etcd_version());
+  if (options.is_backup && !fs::exists(cluster_file_in(given)))
+    return bad_input(given.string() + " holds no cluster; give the copy of the --dir that you gave to `up`");
   const auto claimed = claim_folder(given);
   TW_TRY(claimed);
   const fs::path& folder = *claimed;
@@ -302,6 +329,7 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
   TW_TRY(check_no_twin(folder, *cluster, *settings, census));
   TW_TRY(check_one_version(folder, *settings, census));
+  if (options.is_backup) TW_TRY(open_backup(folder, *cluster, census));
   Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
   if (etcd || etcd.error().kind == Error::Kind::unavailable)
     etcd = check_awake(processes_in(folder / "etcd", census)).and_then([&] { return etcd; });

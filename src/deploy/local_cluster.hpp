@@ -17,6 +17,7 @@ struct LocalOptions {
   std::optional<std::uint64_t> field_memory_bytes;
   std::optional<std::uint64_t> particle_memory_bytes;
   std::optional<std::uint64_t> cache_disk_bytes;
+  bool is_backup = false;
   bool ends_with_caller = false;  // the processes are killed if the calling thread ends first
 };
 

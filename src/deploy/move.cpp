@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <list>
 #include <map>
 #include <set>
 
@@ -148,6 +149,15 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
       "--backup");
 }
 
+Result<> keep_and_name_done_jobs(store::IdleFolders folders, store::ClusterId cluster) {
+  const Result<std::set<JobId>> kept = store::keep_done_jobs(folders, cluster);
+  TW_TRY(kept);
+  for (const JobId job : *kept)
+    fmt::print(stderr, "tidewright: job {:016x} was deleted, but the back-up has it as done, and keeps it\n",
+               job);
+  return {};
+}
+
 // Raises the file's generation above every folder's.
 Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& old, ClusterFile& cluster) {
   const Result<std::vector<fs::path>> surveyed = survey(root, cluster.nodes, old);
@@ -188,11 +198,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   for (const fs::path& path : paths) TW_TRY(enter_generation(path, cluster));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index)
     TW_TRY(folders.at(index).begin_to_leave());
-  const auto kept = is_backup ? store::keep_done_jobs(all, cluster.id()) : std::set<JobId>();
-  TW_TRY(kept);
-  for (const JobId job : *kept)
-    fmt::print(stderr, "tidewright: job {:016x} was deleted, but the back-up has it as done, and keeps it\n",
-               job);
+  if (is_backup) TW_TRY(keep_and_name_done_jobs(all, cluster.id()));
   TW_TRY(store::regroup(std::span(all).first(cluster.nodes), std::span(all).subspan(cluster.nodes),
                         cluster.id()));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index) folders.at(index).leave(cluster);
@@ -200,6 +206,21 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
 }
 
 }  // namespace
+
+Result<> keep_done_jobs(const std::vector<fs::path>& data_folders, std::uint64_t cluster_id) {
+  platform::allow_many_descriptors();
+  std::list<LockedFolder> folders;
+  std::vector<store::IdleFolder*> all;
+  for (const fs::path& path : data_folders) {
+    TW_TRY(drop_linked_lock(path));
+    Result<Locks> locks = lock(path);
+    TW_TRY(locks);
+    all.push_back(&folders.emplace_back(path, std::move(*locks)));
+  }
+  TW_TRY(store::check_papers(all, cluster_id));
+  for (LockedFolder& folder : folders) TW_TRY(folder.make_papers_own());
+  return keep_and_name_done_jobs(all, cluster_id);
+}
 
 // The new file is written last. Until then nobody has its keys, so no node starts on folders that are half
 // dealt.
@@ -209,7 +230,10 @@ Result<> move_cluster(const Move& move) {
   TW_TRY(old);
   if (old->credentials.read_only) return tl::unexpected(control::may_only_read());
   if (old->etcd.front().node.empty())
-    return bad_input("this is a cluster of `up`, which needs no move: copy its folder, and run `up` on that");
+    return bad_input(
+        move.is_backup
+            ? "this is a back-up of a cluster of `up`: open it with `up --backup`"
+            : "this is a cluster of `up`, which needs no move: copy its folder, and run `up` on that");
   Result<ClusterFile> next = etcd_beside(move.etcd_nodes).and_then([&](auto etcd) {
     return old->moved(std::move(etcd), move.nodes);
   });

@@ -18,5 +18,7 @@ struct Move {
 };
 
 Result<> move_cluster(const Move& move);
+// Takes back the deletion of each job that one of a back-up's data folders has as done, and names it.
+Result<> keep_done_jobs(const std::vector<std::filesystem::path>& data_folders, std::uint64_t cluster_id);
 
 }  // namespace tidewright::deploy

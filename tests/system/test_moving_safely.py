@@ -208,6 +208,26 @@ def test_a_move_erases_no_deleted_job_from_folders_that_were_put_back(tmp_path, 
     assert cluster.read(job) == records
 
 
+@pytest.mark.parametrize("copied_last", ["nodes/1", "etcd"])
+def test_a_backup_of_ups_folder_keeps_a_job_that_was_deleted_while_it_was_copied(start_cluster, tmp_path, copied_last):
+    live, backup = start_cluster(2), Cluster(tmp_path / "backup")
+    job = live.trace(write_job(tmp_path))
+    records = live.read(job)
+    assert "is up" in tidewright("up", "--dir", live.folder, "--backup", expect=2).stderr
+    shutil.copytree(live.folder, backup.folder)
+    live("delete", job)
+    live.down()
+    shutil.rmtree(backup.folder / copied_last)
+    shutil.copytree(live.folder / copied_last, backup.folder / copied_last)
+    try:
+        tidewright("up", "--dir", backup.folder, "--backup")
+        backup.wait(job)
+        assert backup.read(job) == records
+    finally:
+        backup.down()
+        shutil.rmtree(backup.folder)
+
+
 def test_a_backup_is_not_opened_without_its_folders(nodes):
     backup = nodes().init()
     before = backup.file.read_bytes()

@@ -193,6 +193,35 @@ def test_a_job_that_was_taken_as_its_allocation_ended_is_not_submitted_again(slu
     shutil.rmtree(state)
 
 
+def test_a_job_that_was_edited_just_as_it_was_submitted_is_not_taken_for_the_first(slurm, tmp_path):
+    state, job = tmp_path / "state", write_job(tmp_path)
+    shutil.copy(write_job(tmp_path, particles={"count": 7}), tmp_path / "edited")
+    write_job(tmp_path)
+    options = wrapped(tmp_path, f'[ "$1" = submit ] && cp {tmp_path}/edited {job} && $real "$@" >{tmp_path}/id && exit 143')
+    slurm("sbatch", *options, f"--output={tmp_path}/%j.out", ROOT / "deploy/trace.sbatch", state, job, tmp_path / "out.nc")
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    edited = (tmp_path / "id").read_text()
+    assert trace_to_its_end(slurm, state, write_job(tmp_path)) != edited
+    assert trace_to_its_end(slurm, state, write_job(tmp_path, particles={"count": 7})) == edited
+    shutil.rmtree(state)
+
+
+def test_a_job_that_goes_on_from_another_waits_for_a_late_machine(slurm, tmp_path):
+    state = tmp_path / "state"
+    earlier = trace_to_its_end(slurm, state, write_job(tmp_path), ["--nodes=4"]).strip()
+    job = write_job(tmp_path, time={"start": 2.0, "end": 3.0}, particles={"from": earlier, "count": None, "seed": None})
+    _, program = wrapped(
+        tmp_path,
+        f'[ "$1 $SLURMD_NODENAME" = "node n4" ] && until [ -e {tmp_path}/asked ]; do sleep 1; done\n'
+        f'[ "$1" = fingerprint ] && {{ $real "$@"; status=$?; touch {tmp_path}/asked; exit $status; }}',
+    )
+    out = tmp_path / "later.nc"
+    slurm("sbatch", "--nodes=4", program, f"--output={tmp_path}/told", ROOT / "deploy/trace.sbatch", state, job, out, "--threads", "1")
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    assert out.exists(), (tmp_path / "told").read_text()
+    shutil.rmtree(state)
+
+
 def test_a_lost_job_is_traced_anew_though_the_cluster_cannot_tell_at_first(slurm, tmp_path):
     state, job = tmp_path / "state", write_job(tmp_path)
     first = trace_to_its_end(slurm, state, job, ["--nodes=2"])
