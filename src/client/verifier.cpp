@@ -84,6 +84,17 @@ void Verifier::count(store::Verified report) {
   }
 }
 
+// A holder that keeps restarting says Busy in each life, and begins its work anew.
+void Verifier::on_broken(platform::Peer peer) {
+  constexpr std::size_t lives_max = 3;
+  constexpr std::uint32_t ticks_min = 2 * silent_ticks_max;  // a burst of resets is over by then
+  for (auto& [id, call] : calls_) {
+    if (network_.peer(call.address) != peer) continue;
+    call.last_words.insert(call.ticks - call.silent_ticks);
+    if (call.last_words.size() >= lives_max && call.ticks >= ticks_min) call.ticks = busy_ticks_max;
+  }
+}
+
 void Verifier::begin(Call call) {
   const std::uint64_t id = next_id_++;
   ask(id, calls_[id] = std::move(call));

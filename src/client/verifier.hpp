@@ -2,6 +2,8 @@
 // copies. Like Reader it never blocks. A holder drops what it finds damaged, and the cluster then repairs it.
 #pragma once
 
+#include <set>
+
 #include "client/store_channel.hpp"
 #include "store/holders.hpp"
 
@@ -57,11 +59,12 @@ class Verifier : private StoreChannel {
   struct Call {
     std::string address;
     store::ChunkKey from;
+    std::set<std::uint32_t> last_words;  // the tick of its last answer before each break of the connection
     std::uint32_t ticks = 0, silent_ticks = 0;
   };
 
   void on_message(platform::Peer from, store::Message message) override;
-  void on_broken(platform::Peer) override {}
+  void on_broken(platform::Peer peer) override;
   void count(store::Verified report);
   void begin(Call call);
   void ask(std::uint64_t id, const Call& call);

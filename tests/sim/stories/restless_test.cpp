@@ -1,4 +1,5 @@
 // Whatever finishes with a node dead also finishes while that node keeps restarting.
+#include "client/results.hpp"
 #include "sim/stories/operator.hpp"
 
 namespace tidewright::sim {
@@ -48,6 +49,23 @@ TEST(Restless, AnOnlyCopyOnARestartingNodeIsMadeAgain) {
         },
         45s);
   }
+}
+
+// In each life it answers, but does not get as far as checking its disk.
+TEST(Restless, VerifyDoesNotWaitForANodeThatKeepsRestarting) {
+  operate(in_zones(4, 0), [](Operator& it) {
+    ASSERT_TRUE(it.await_done());
+    ASSERT_TRUE(it.await([&] { return it.copies() >= 3; }));
+    it.stage.world.conditions.disk.latency = 20ms;
+    const auto slow_down = [stage = it.stage] {
+      if (Process* process = stage.cluster.machine(3).running()) process->disk.slow_down(25);
+    };
+    for (Duration at = 0s; at < 400s; at += 100ms) it.stage.world.after(at, slow_down);
+    it.stage.world.after(100ms, [stage = it.stage] { keep_restarting(stage, 3, 250ms, 1s); });
+    const Duration began = it.stage.world.now();
+    EXPECT_TRUE(client::Results::open(it.client, it.id).value().verify().value().sound());
+    EXPECT_LT((it.stage.world.now() - began) / 1s, 30);
+  });
 }
 
 TEST(Restless, ARestartingNodeHoldsUpNeitherADrainNorAnAnswer) {
