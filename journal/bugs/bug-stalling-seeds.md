@@ -1,24 +1,28 @@
 # stalling-seeds: six fresh seeds of the simulator stall
 
 - Class: other promise
-- State: open
-- Test: `system/test_stalling_seeds.py`
+- State: fixed
+- Test: all six in `system/test_stalling_seeds.py`, and stories in `tests/sim/stories/submission_test.cpp`
 - Found by: an independent review, in 136,460 fresh seeds on three builds of 0.11.0
 
-None gave a wrong record. An independent test (stall) found their causes on 0.11.0.
+None gave a wrong record. An independent test (stall) blamed the simulator for the last four. Three of those could be mended in the product.
 
 | `tidewright-sim --seed` | How it showed | Cause |
 |---|---|---|
 | `955017560 --unequal` | The job stays `running` while no node has particles. | stall-05, after a leap of the clock. |
-| `950036285` | The job pauses for good, since no living node seems to have part of its seed file. | stall-04, which is fixed. No seeds were lost. |
-| `950080016` | Coordinators keep deposing each other, and `verify` never passes. | The simulator empties every disk, and puts the seeds back on the smaller side of a lasting partition. |
-| `1000950006927` | The job pauses for want of its seeds. | The simulator lets two nodes that are cut off for good take the job. |
-| `1000930007334` | The same pause. | Bits flip in both copies, on the only two nodes, and the simulator has no sound one to put back. |
-| `3000930000029` | It waited in vain for copies to be made. | Spares for some 400 jobs go one at a time, with slow syncs. With a longer limit it passes, at 779 s. |
+| `950036285` | The job pauses for good, since no living node seems to have part of its seed file. | stall-04. No seeds were lost. |
+| `950080016` | Coordinators keep deposing each other, and `verify` never passes. | The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. The seed only runs differently by now. |
+| `1000950006927` | The job pauses for want of its seeds. | Two nodes of twelve, just cut off, confirmed the job. The other ten then took the lead for good. |
+| `1000930007334` | The same pause. | Bits flipped in both copies between their writes and their syncs. `submit` succeeded, though no sound copy had ever been on a disk. |
+| `3000930000029` | It waited in vain for copies to be made. | [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md). |
 
-**Fix.** The first three pass, and the last three are open.
+**Fixes.** In `1000950006927` and `1000930007334` the client still had the seeds, and was let go too soon.
 
-- The first two were the product's faults, stall-05 and stall-04. Seed `950080016` only runs differently by now.
-- In `1000950006927` the smaller side of a lasting partition has the seeds, and could finish the job if it were left to lead. It is not: the job pauses, and says why.
-- Carrying seeds across the partition made that seed pass, and putting back seeds that were never synced did the same for `1000930007334`. An independent check found that both weakened the trial. They were undone, and both seeds are expected to fail.
-- `3000930000029` is [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md). A later seed, `1200019713`, is [sim-06](bug-sim-06-the-only-side-with-room-never-leads.md).
+- A job with seeds is confirmed only once half of the nodes have spoken since it was recorded, or most have been silent for 15 s of this coordinator's lead. If a larger side takes over meanwhile, `submit` fails and withdraws the job, and can be run again.
+- A node reads a piece of seeds back after its sync, before it says that it has stored it. The read may come from the page cache, so this catches what was damaged in the file, and not a disk that lies.
+
+**Cost.** `submit` of a job with seeds takes up to 15 s longer just after most nodes have gone. Each copy of seeds is read once more.
+
+**What failed.** Letting the simulator carry seeds across the partition, or put back seeds that were never synced, made those two pass. An independent check found that both weakened the trial, and they were undone.
+
+**What remains.** A job still pauses, and says why, if a lasting partition cuts off every holder of its seeds after `submit` has returned. To the side that leads, that is the loss of every copy.

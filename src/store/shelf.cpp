@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "store/seeds.hpp"
+
 namespace tidewright::store {
 namespace {
 
@@ -245,10 +247,24 @@ void Shelf::write(ChunkKey key, const SharedView& chunk) {
       if (inventory_.find(key)->fingerprint != fingerprint) verdict = {Kind::wait};
       changed_();
     }
-    later_([waiters = std::move(arriving_.extract(key).mapped().waiters), verdict] {
-      for (const auto& waiter : waiters) waiter(verdict);
-    });
+    const auto tell = [waiters = std::move(arriving_.extract(key).mapped().waiters)](const Verdict& last) {
+      for (const auto& waiter : waiters) waiter(last);
+    };
+    if (verdict.kind == Kind::stored && holds_seeds(inventory_.find(key)->tally))
+      return read_back(key, chunk, tell);
+    later_([tell, verdict] { tell(verdict); });
   });
+}
+
+// A read that fails tells nothing against the copy.
+void Shelf::read_back(ChunkKey key, const SharedView& chunk, std::function<void(Verdict)> done) {
+  const Place place = inventory_.find(key)->place;
+  platform_.disk.read(place.file, place.offset, chunk.size(),
+                      [this, key, place, chunk, done = std::move(done)](const Result<Bytes>& bytes) {
+                        if (!bytes || std::ranges::equal(*bytes, chunk.view())) return done({Kind::stored});
+                        lose(key, place, "it is damaged");
+                        done({Kind::refused, "its disk damaged what was written"});
+                      });
 }
 
 void Shelf::erase(JobId job) {

@@ -95,6 +95,8 @@ class Shelf {
   bool was_just_erased(JobId job) const;
   void rewrite(ChunkKey key, const Entry& entry);
   void write(ChunkKey key, const SharedView& chunk);
+  // For seeds, which cannot be made again once their sender has let go of them.
+  void read_back(ChunkKey key, const SharedView& chunk, std::function<void(Verdict)> done);
   void drop(ChunkKey key, const Place& place, std::string_view why);
   void lose(ChunkKey key, const Place& place, std::string_view why);
   void doubt(JobId job, const std::function<bool(const Entry&)>& is_suspect);

@@ -60,6 +60,29 @@ Scenario with_a_seed_file_on(std::size_t nodes) {
   return scenario;
 }
 
+TEST(Submission, SeedsThatAreDamagedOnTheirWayToBothDisksAreWrittenAgain) {
+  Scenario scenario = with_a_seed_file_on(2);
+  scenario.conditions.disk.sync_latency = 100ms;
+  std::set<std::size_t> harmed;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    const auto harm = [&harmed, stage](std::size_t node) {
+      for (const auto& [name, file] : Drive::Files(stage.cluster.machine(node).drive.files())) {
+        if (!name.ends_with(".seeds") || file.bytes.size() < 200 || !harmed.insert(node).second) continue;
+        EXPECT_EQ(file.synced_bytes, 0U);
+        Bytes bytes = file.bytes;
+        bytes[bytes.size() / 2] ^= std::byte{1};
+        stage.durability.damage(node, [&, &name = name](Drive& drive) {
+          drive.remove(name);
+          EXPECT_TRUE(drive.append(name, bytes));
+        });
+      }
+    };
+    for (Duration at = 1s; at < 3s; at += 10ms)
+      for (const std::size_t node : {0, 1}) stage.world.after(at, [=] { harm(node); });
+  }));
+  EXPECT_EQ(harmed.size(), 2U);
+}
+
 // The coordinator and one more are cut off, and the job comes before the others take the lead.
 TEST(Submission, SeedsAreNotLeftWithASideThatIsAboutToLoseTheLead) {
   for (Duration delay = 0s; delay < 6s; delay += 500ms) {
