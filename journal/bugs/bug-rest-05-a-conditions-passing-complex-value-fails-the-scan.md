@@ -1,8 +1,8 @@
 # rest-05: a scan fails if a condition's keyword is complex for a moment
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/rest-05-a-conditions-passing-complex-value-fails-the-scan.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_python_types.py`, `test_a_conditions_keyword_may_be_complex_until_it_ends`
 - Found by: an independent test (rest)
 
 **How it showed.** A condition puts the root of a negative number in a keyword, and the next line replaces it, unused. The scan fails.
@@ -12,4 +12,6 @@ Promises: P178, P73.
 
 **Cause.** python/tidewright/language/conditions.py, set() calls real() at once, and not when the condition ends (fourth-04).
 
-**Fix.** None yet. The plan is to check the keywords when the condition ends, as for a step.
+**Fix.** Conditions and physics share python/tidewright/language/complex_keywords.py, which checks the keywords when the routine ends.
+
+**Cost.** None.

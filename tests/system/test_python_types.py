@@ -171,6 +171,9 @@ def in_two_legs(physics):
         ("p.a += p.kept + p.kept\np.kept = np.isfinite(p.x)", 3),
         ("p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = bool(np.isfinite(p.x))", 6),
         ("p.a += math.copysign(1, -p.kept)\np.kept = 0.0 * abs(p.x)", -2),
+        ("p.a += 1 / (1 + -p.kept * 2.0 + 1)\np.kept = max(0, p.x - 9)", 2),
+        ("p.a += math.copysign(1, -p.kept)\np.kept = max(0, 0.5 + 0 * p.x)", -2),
+        ("p.a += math.copysign(1, -p.kept)\nif p.x < 9:\n    p.kept = 0\nelse:\n    p.kept = 0.5", 4),
     ],
 )
 def test_going_on_keeps_the_type_that_a_step_left(tmp_path, body, expected):
@@ -181,6 +184,29 @@ def test_going_on_fails_if_nothing_tells_whose_truth_a_keyword_held(tmp_path):
     physics = with_body(tmp_path, "p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = np.isfinite(p.x)")
     with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
         in_two_legs(physics)
+
+
+@pytest.mark.parametrize("use", ["math.atan2(-p.kept, -1.0)", "math.copysign(1, p.kept * -2)"])
+def test_going_on_fails_if_nothing_tells_the_sign_of_a_zero(tmp_path, use):
+    with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
+        in_two_legs(with_body(tmp_path, f"p.a += {use}\np.kept = max(0, p.x - 9)"))
+
+
+def test_a_conditions_keyword_may_be_complex_until_it_ends(cluster, tmp_path):
+    def rooted(replaced):
+        @tw.condition(root=0.0)
+        def condition(p):
+            p.root = (p.x - 9) ** 0.5
+            if replaced:
+                p.root = p.id
+            return p.id == 1
+
+        return condition
+
+    job = tw.Cluster(cluster.file).submit(write_job(tmp_path, physics={"name": "rk4"}, particles={"count": 3}))
+    assert job.wait(progress=False).scan(rooted(replaced=True)).trajectory.values.tolist() == [1]
+    with pytest.raises(tw.TidewrightError, match=r"complex[\s\S]*p\.root = \(p\.x - 9\)"):
+        job.scan(rooted(replaced=False))
 
 
 def test_a_keyword_may_be_complex_until_its_step_ends(tmp_path):

@@ -54,6 +54,7 @@ class Value:
     marks: Marks = Marks()  # as far as its kind leaves them open
     reach: float = math.inf  # no integer that it stands for is larger, so small ones need no checks
     alias_of: "Value | None" = None  # what instructions know it as, if it has marks or methods
+    starts_unset: bool = False  # it is a variable that every path assigns to
 
     def itself(self) -> "Value":
         other = self.alias_of or self.part_of
@@ -471,6 +472,7 @@ class Builder:
         with self._inside(before):
             (variable,) = self.emit("variable", [kind], self.value(initial, kind), pure=True)
         variable.block = self.open[-1]
+        variable.starts_unset = not any(_same(item, initial) for item in items)
         for item, path in zip(items, exits):
             is_simple = not path.in_loop and not path.conditional
             if is_simple and self._can_absorb(item, holds, kind, path):

@@ -12,9 +12,10 @@ from typing import Any
 
 from ..command import BadInput
 from .api import ALIASES, IDENTITY, Misuse, Record
-from .arithmetic import plain, widened, widest
+from .arithmetic import plain, widest
 from .builder import Kind, Value, kind_of
 from .compiler import Compiler
+from .complex_keywords import ComplexKeywords
 from .keyword_marks import KeywordMarks
 from .physics import Function
 from .program import encoded, used_in
@@ -60,12 +61,14 @@ class _Test:
         self.compiler = Compiler()
         self.b = self.compiler.b
         self.keywords: list[str] = []
+        self._complex = ComplexKeywords(self.b)
         self.looks_back = dict.fromkeys(needs.records, 0)
         with self.compiler.explaining(), self.b.routine() as self.code:
             self._load()
             result = self.compiler.call(given.function, [Record(self)], {})
             if kind_of(result) is None:
                 raise Misuse("a condition must return True or False, on every path")
+            self._complex.make_real()
             self._store()
             with self.b.block() as end:
                 self.b.leave(end, self.b.truth(result), when=False)
@@ -146,7 +149,7 @@ class _Test:
     def set(self, name: str, value: Any) -> None:
         if name not in self._needs.keywords:
             raise Misuse(f"`{name}` cannot be changed; declare what is to last, as in @tw.condition(highest=0.0)")
-        self.b.names[name] = widened(self.b.real(value))
+        self._complex.set(name, value)
 
 
 def compile_condition(given: Condition | Function, recorded: Mapping[str, bool]) -> str:

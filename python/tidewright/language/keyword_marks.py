@@ -4,7 +4,8 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from .arithmetic import Arithmetic
-from .builder import Kind, Marks, Value, common_marks, marked, own_of, settled_marks, unmarked
+from .builder import Instruction, Kind, Marks, Value, common_marks, marked, own_of, settled_marks, unmarked
+from .zero_signs import shows_a_sign, with_one_whole_number
 
 _BITS = 63
 
@@ -20,6 +21,9 @@ class KeywordMarks:
         self._kept: list[tuple[str, str]] = []  # keywords and the names of their marks
         self._lacking: dict[Value, tuple[str, str]] = {}  # stand-ins for those that vary and are not kept
         self._stepped: dict[str, Marks] = {}  # as from common_marks, of the keywords that a step may set
+        self._are_ints: dict[str, list[Value]] = {}  # by keyword, where its mark `is_int` was loaded
+        self._signed: set[str] = set()  # those for which that mark may show in the sign of a zero
+        self._told_by_value: set[int] = set()  # places of keywords that are ints just if they are whole
         self._has_changed = False
 
     def hidden(self) -> list[str]:
@@ -33,7 +37,10 @@ class KeywordMarks:
                 return stand_in
             place, bit = divmod(self._kept.index((name, mark)), _BITS)
             (word,) = b.emit("keyword", [Kind.INT], literal=first_hidden + place, pure=True)
-            return b.truth(b.binary("&", word, 1 << bit))
+            truth = b.truth(b.binary("&", word, 1 << bit))
+            if mark == "is_int":
+                self._are_ints.setdefault(name, []).append(truth)
+            return truth
 
         always = self._always[name]._asdict()
         return marked(value, Marks(*(load(mark) if its is None else its for mark, its in always.items())), value.own)
@@ -47,6 +54,16 @@ class KeywordMarks:
         stepped = {name: settled_marks(value) for name, value in values.items()}
         self._has_changed |= bool(self._kept) and stepped != self._stepped
         self._stepped = stepped
+
+    def note_code(self, code: list[Instruction], step: list[Instruction]) -> None:
+        """All the routines, and the step after the constants. They are flattened."""
+        told = with_one_whole_number(step) if self._kept else set()
+        self._has_changed |= not told <= self._told_by_value
+        self._told_by_value |= told
+        loads, self._are_ints = self._are_ints, {}
+        signed = {name for name in loads if shows_a_sign(code, [x.itself() for x in loads[name]], len(self._always))}
+        self._has_changed |= not signed <= self._signed
+        self._signed |= signed
 
     def as_brought(self, b: Arithmetic, name: str, value: Any, place: int, kind: Kind) -> Any:
         """A seeded keyword. Records hold no marks, so one from an earlier job gets those that every step leaves."""
@@ -62,6 +79,17 @@ class KeywordMarks:
                 "up in their own way; set it with bool(...), int(...) or float(...)",
             )
         marks = b.marks_as(value, kind)._asdict()
+        if "is_int" in unknown and kind == Kind.FLOAT:
+            number = unmarked(b.value(value, kind))
+            is_whole = b.both(is_brought, b.compare("==", b.binary("-", number, b.floats("floor", number)), 0))
+            if place in self._told_by_value:
+                marks["is_int"] = b.either(is_whole, marks["is_int"])
+            elif name in self._signed:
+                b.forbid(
+                    is_whole,
+                    f"cannot go on with `{name}`, since no record says whether it held an int or a float, and only a "
+                    "float has a minus zero; set it with float(...)",
+                )
         for mark in sorted(kept - unknown):
             is_left = getattr(left, mark)
             marks[mark] = b.either(is_brought, marks[mark]) if is_left else b.both(b.opposite(is_brought), marks[mark])

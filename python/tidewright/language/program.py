@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 
 from .api import IDENTITY, POSITION, Field, Misuse, Particle
-from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, marks_of, own_of
+from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, own_of
 from .compiler import Compiler
-from .arithmetic import widened, widest
+from .arithmetic import widest
+from .complex_keywords import ComplexKeywords
 from .constancy import changed_keywords, varying_columns
 from .keyword_marks import KeywordMarks
 from .physics import Physics, check_parameters, parameters_for
@@ -37,7 +38,7 @@ class _Routines:
         self.owns = dict(owns)  # by keyword, as in Value.own
         self.columns: list[dict[str, Any]] = []
         self.sampled: list[Value] = []
-        self._set_at: dict[str, str] = {}  # by keyword, the last line that may have made it complex
+        self._complex = ComplexKeywords(self.b)
         self._marks, self._recording = marks, False
         with self.compiler.explaining():
             self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
@@ -60,9 +61,10 @@ class _Routines:
     def set(self, name: str, value: Any) -> None:
         if self._recording:
             raise Misuse("recording cannot change the particle; do that in the step")
-        self.b.names[name] = widened(value) if name in self.kinds else self.b.to_float(self.b.real(value))
-        if widest(value) == Kind.FLOAT and marks_of(value).is_complex:
-            self._set_at[name] = self.b.where()
+        if name in self.kinds:
+            self._complex.set(name, value)
+        else:
+            self.b.names[name] = self.b.to_float(self.b.real(value))
 
     def _load(self) -> dict[Any, Any]:
         def load(operation: str, kind: Kind, literal: int = 0) -> Value:
@@ -74,14 +76,6 @@ class _Routines:
         self.b.names |= {name: self.b.having(self.b.names[name], own) for name, own in self.owns.items()}
         self.b.names |= {name: self._marks.loaded(self.b, name, self.get(name), len(self.kinds)) for name in self.kinds}
         return dict(self.b.names)
-
-    def _make_real(self) -> None:
-        """Until its routine ends, a keyword's complex value may yet be replaced."""
-        where = self.b.where
-        for name, line in self._set_at.items():
-            self.b.where = line.__str__
-            self.b.names[name] = self.b.real(self.get(name)) if marks_of(self.get(name)).is_complex else self.get(name)
-        self.b.where = where
 
     def _store(self, loaded: dict[Any, Any]) -> None:
         for operation, names in (("set_position", POSITION), ("set_keyword", self.kinds)):
@@ -119,7 +113,7 @@ class _Routines:
                 self.b.names[name] = self.b.having(self._as_declared(starting, widest(value)), own_of(value))
             for function in self._physics.seeds():
                 self._run(function)
-            self._make_real()
+            self._complex.make_real()
             for place, name in enumerate(self.kinds):
                 self.b.names[name] = self._marks.as_brought(self.b, name, self.get(name), place, self.kinds[name])
             self._store(loaded)
@@ -131,7 +125,7 @@ class _Routines:
             loaded = self._load()
             for function in self._physics.steps():
                 self._run(function, self.b.pure("dt", Kind.FLOAT))
-            self._make_real()
+            self._complex.make_real()
             self._marks.note_step({name: self.get(name) for name in self.kinds if self.get(name) is not loaded[name]})
             self._store(loaded)
         return routine
@@ -218,12 +212,13 @@ def compile_physics(
     marks = KeywordMarks(physics.keywords())
     while True:
         routines = _Routines(physics, parameters, kinds, owns, marks, skips_printing)
+        seed, step, record = (list(_flatten(routine)) for routine in routines.code.values())
+        marks.note_code(seed + step + record, [*_flatten(routines.b.setup), *step])
         if marks.settled(used_in(routines.code.values())) and (routines.kinds, routines.owns) == (kinds, owns):
             break
         kinds, owns = routines.kinds, routines.owns
 
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
-    step, record = (list(_flatten(routines.code[name])) for name in ("step", "record"))
     varying = varying_columns(record, changed_keywords(step) & set(range(len(kinds))), routines.sampled)
     for place, column in enumerate(routines.columns):
         column["varies"] = place in varying
