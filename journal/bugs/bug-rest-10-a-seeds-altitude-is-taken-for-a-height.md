@@ -1,8 +1,8 @@
 # rest-10: a seed array that is marked as an altitude is taken for a height above the ground
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/rest-10-a-seeds-altitude-is-taken-for-a-height.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_seed_meanings.py`, `test_an_altitude_is_no_height_above_the_ground`
 - Found by: an independent test (rest)
 
 **How it showed.** A seed array whose standard_name is `altitude` gives 1,500 m, which is 500 m above a ground of 1,000 m. On levels that are `height` above
@@ -12,4 +12,6 @@ Promises: P70, P85.
 
 **Cause.** python/tidewright/seeds.py hands over an array's `units` and `positive`, but not its `standard_name` (client-15).
 
-**Fix.** None yet. The plan is to compare the array's `standard_name` with the field's.
+**Fix.** Python hands over `standard_name` and `long_name` too, even for zeros, and they are read as a wind file's are. A z that is counted from another datum than the field's is refused. So is one in a region, a release's place or a grid, and an altitude given as a `height`.
+
+**Cost.** None, beyond the refusal.

@@ -25,6 +25,7 @@ ALIASES = {
 }
 _VALUES_JUDGED = 100  # of an unused column, as in src/job/unused_columns.cpp
 _ROWS_AT_ONCE = 8192
+_MEANINGS = ("standard_name", "long_name")  # they may say what a height is counted from
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -45,9 +46,10 @@ class SeedTable(Columns):
         ]
         self.attributes: dict[str, dict[str, str]] = {}
         for (ours, (_, values)), heading in zip(given.items(), self.headings):
-            if ours != "time" and columns[ours].any():
-                for attributes in filter(None, map(attributes_of, _parts_of(values))):
-                    add_attributes(self.attributes, heading, attributes)
+            has_units = ours != "time" and columns[ours].any()  # zero is zero in any, but not from any datum
+            for attributes in map(attributes_of, _parts_of(values)) if has_units or ours == "z" else ():
+                if kept := {key: text for key, text in attributes.items() if (ours == "z" if key in _MEANINGS else has_units)}:
+                    add_attributes(self.attributes, heading, kept)
         # pandas gives each column the attributes of its table, which may speak of any.
         shared = [each.attrs.get("units") for _, each in given.values() if isinstance(each, pd.Series)]
         for (_, values), heading in zip(given.values(), self.headings):
@@ -72,15 +74,15 @@ def add_attributes(noted: dict[str, dict[str, str]], name: str, attributes: dict
 
 
 def attributes_of(values: Any) -> dict[str, str]:
-    """The units and direction that xarray, pandas, netCDF4, pint or astropy keep with an array."""
+    """The units, direction and meaning that xarray, pandas, netCDF4, pint or astropy keep with an array."""
     found = dict(getattr(values, "attrs", {}))
     if isinstance(values, pd.Series):  # it has its table's, which may be by column
         found = {key: each.get(values.name) if isinstance(each, Mapping) else each for key, each in found.items()}
     holder = values.data if isinstance(values, xr.DataArray) else values
     if not isinstance(holder, pd.Series | pd.DataFrame):
-        for key, theirs in (("units", "unit"), ("units", "units"), ("positive", "positive")):
+        for key, theirs in (("units", "unit"), *((key, key) for key in ("units", "positive", *_MEANINGS))):
             found[key] = getattr(holder, theirs, found.get(key))
-    return {key: str(found[key]) for key in ("units", "positive") if found.get(key) is not None}
+    return {key: str(found[key]) for key in ("units", "positive", *_MEANINGS) if found.get(key) is not None}
 
 
 def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> SeedTable:

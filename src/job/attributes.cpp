@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "dataset/cf/datum.hpp"
 #include "job/carried_values.hpp"
 #include "job/grids.hpp"
 #include "job/unit_spellings.hpp"
@@ -37,7 +38,7 @@ bool are_degrees(const std::string& units) {
 // Empty if it has none.
 std::string attribute_of(const Section& particles, const std::string& name, const char* attribute) {
   const Section attributes = particles.section("attributes").section(name);
-  attributes.allow_only({"units", "table_units", "positive"});
+  attributes.allow_only({"units", "table_units", "positive", "standard_name", "long_name"});
   return attributes.has(attribute) ? attributes.text(attribute, "\"hPa\"") : "";
 }
 
@@ -72,6 +73,20 @@ void check_units_of_one(const Section& particles, const std::string& name, const
     refuse(name, "units", shared, units);
 }
 
+void check_datum(const Section& particles, const std::string& name, field::Datum ours) {
+  for (const std::string& each : variants_of(particles, name)) {
+    dataset::Array array;
+    for (const char* attribute : {"standard_name", "long_name"})
+      array.attributes[attribute].text = attribute_of(particles, each, attribute);
+    const field::Datum theirs = dataset::cf::datum_of(array).value_or(ours);
+    if (theirs == ours) continue;
+    throw Mistake{fmt::format(
+        "`{}` says that it is counted from {}, but must be from {}; {} the ground's height, and remove its "
+        "standard_name and long_name",
+        name, name_of(theirs), name_of(ours), ours == field::Datum::sea ? "add" : "subtract")};
+  }
+}
+
 }  // namespace
 
 void check_units(const Section& particles, const std::string& name, const std::string& units) {
@@ -81,6 +96,8 @@ void check_units(const Section& particles, const std::string& name, const std::s
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
                       int axis) {
   check_units(particles, name, axis < 2 && field.radius > 0 ? "degrees" : field.axes[axis].units);
+  if (const auto datum = field.vertical.datum(); datum && axis == 2 && field.axes[2].points.size() > 1)
+    check_datum(particles, name, *datum);
   for (const std::string& each : variants_of(particles, name)) {
     const std::string direction = attribute_of(particles, each, "positive");
     if (axis == 2 && !direction.empty() && !field.z_positive.empty() &&
@@ -91,6 +108,8 @@ void check_along_axis(const Section& particles, const std::string& name, const f
 
 void check_attributes_of_keys(const Section& particles, const field::Description& field) {
   for (const auto& [key, units] : units_of_keys) check_units(particles, key, units);
+  for (const char* key : {"particles.height", "release.height", "grid.vertical.height"})
+    check_datum(particles, key, field::Datum::ground);
   for (const char* key : {"particles.region", "release.region", "release.place"})
     for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("{}[{}]", key, a), field, a);
   for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("grid.{}", "xyz"[a]), field, a);

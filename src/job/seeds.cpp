@@ -17,6 +17,7 @@
 #include "job/releases.hpp"
 #include "job/seed_columns.hpp"
 #include "job/times.hpp"
+#include "job/totals.hpp"
 #include "job/unused_columns.hpp"
 #include "job/written_dates.hpp"
 
@@ -222,14 +223,20 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     Releases known;
     const Bounds bounds(job.field);
     UnusedColumns unused(particles, table, columns, job);
+    Totals totals;
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
+      const bool is_summary = totals.is_summary(seed->position, line == table.line() ? &table : nullptr);
       unused.note_place(seed->position);
       if (const double z = seed->position[2]; z >= 1 && z <= columns.level_numbers && z == std::floor(z))
         table.refuse(line, fmt::format("the level {} may be a model level's number, but z is in {}; give the "
                                        "seeds' z in those units, and call it z",
                                        z, job.field.axes[2].units));
       if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
+        if (is_summary)
+          table.refuse(line,
+                       "this row holds the totals or the means of those above it; remove it, or if it is a "
+                       "seed, put it first");
         if (job.field.vertical.has_uneven_walls())
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));

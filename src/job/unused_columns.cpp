@@ -41,6 +41,11 @@ bool has_its_zone(std::string_view time) {
   return matches(time, form);
 }
 
+// In capitals these are heights, diameters and salinities.
+double seconds_in_unit(std::string_view heading) {
+  return heading == "h" ? 3600 : heading == "d" ? day_seconds : heading == "s" ? 1 : 0;
+}
+
 // Whether a physics in C++ asks for this starting value in so many words.
 bool asks_for(const Physics& physics, const std::string& name) {
   return physics.source.find(".number(\"" + name + '"') != std::string::npos &&
@@ -59,8 +64,12 @@ UnusedColumns::UnusedColumns(const Section& particles, const Table& table, const
     if (!table.is_used(column) ||
         (particles.flag("offered") && std::ranges::count(columns.values, column) > 0 &&
          !asks_for(job.physics, table.names()[column])))
-      watched_.push_back(
-          {.column = column, .heading = Heading(table.names()[column]), .left = values_judged});
+      watched_.push_back({.column = column,
+                          .heading = Heading(table.names()[column]),
+                          .left = values_judged,
+                          .unit_seconds = job.field.flow == field::Flow::files
+                                              ? seconds_in_unit(table.names()[column])
+                                              : 0});
   }
 }
 
@@ -94,7 +103,23 @@ void UnusedColumns::check(Watched& watched, std::string_view text) {
   watched.last = text;
   if (job_.field.radius > 0) note_hemisphere(watched, text);
   if (columns_.time) return check_beside_times(watched, text);
-  if (!job_.seeding.release) check_without_times(watched, text);
+  if (job_.seeding.release) return;
+  check_without_times(watched, text);
+  if (watched.unit_seconds > 0) note_offset(watched, text);
+}
+
+// `h` may as well be a height. Times lie within the run, at whole minutes or steps.
+void UnusedColumns::note_offset(Watched& watched, std::string_view text) const {
+  const Timeline& timeline = job_.timeline;
+  const double given = number_in(text).value_or(NAN) * watched.unit_seconds;
+  const double seconds = timeline.dt < 0 ? std::abs(given) : given;
+  const auto is_multiple_of = [&](double unit) { return std::abs(std::remainder(seconds, unit)) < 1e-6; };
+  if (!(seconds >= 0 && seconds <= timeline.steps * std::abs(timeline.dt)) ||
+      !(is_multiple_of(60) || is_multiple_of(timeline.dt)))
+    watched.unit_seconds = 0;
+  (seconds == 0 ? watched.has_zero : watched.has_later) = true;
+  watched.has_odd_hours |=
+      watched.unit_seconds == day_seconds || !is_multiple_of(3 * 3600) || seconds > day_seconds;
 }
 
 void UnusedColumns::check_without_times(const Watched& watched, std::string_view text) const {
@@ -176,6 +201,12 @@ std::string UnusedColumns::way_to_keep(const Watched& watched) const {
 void UnusedColumns::finish(const std::function<bool(double)>& are_multiples_of) const {
   for (const Watched& watched : watched_) {
     const std::string& name = table_.names()[watched.column];
+    if (watched.unit_seconds > 0 && watched.has_later &&
+        (watched.has_zero || (!watched.has_odd_hours && watched.left < values_judged - 1)))
+      table_.refuse(
+          fmt::format("the column `{}` may count the time since the start (though it would have to "
+                      "hold full dates), but {}{}",
+                      name, ways_to_give_times(name, job_), way_to_keep(watched)));
     const double divided = watched.heading.seconds_divided();
     if (!watched.clock.text.empty() && are_multiples_of(divided > 0 ? divided : day_seconds))
       table_.refuse(

@@ -33,6 +33,9 @@ class UnusedColumns {
     std::string last;
     double last_number = 0;
     Sighting clock;
+    double unit_seconds =
+        0;  // if its heading is a bare unit, as `h` is, and its numbers so far lie in the run
+    bool has_zero = false, has_later = false, has_odd_hours = false;
     std::array<Sighting, 2> west_or_south;
     std::array<bool, 2> has_east_or_north{};
     std::array<bool, 2> has_only_hemispheres = {true, true};
@@ -40,6 +43,7 @@ class UnusedColumns {
 
   void check(Watched& watched, std::string_view text);
   void check_without_times(const Watched& watched, std::string_view text) const;
+  void note_offset(Watched& watched, std::string_view text) const;
   void check_beside_times(Watched& watched, std::string_view text) const;
   void note_hemisphere(Watched& watched, std::string_view text) const;
   bool gives_hemispheres(const Watched& watched, int axis) const;

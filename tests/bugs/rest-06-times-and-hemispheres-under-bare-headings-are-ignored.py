@@ -1,8 +1,7 @@
-"""A seed table's hours under the heading `h` are ignored, so all seeds start at once. A lone column of S and N under the heading `c` is
-ignored too, so a seed at 3° S starts at 3° N. Under `hour` and `hemisphere`, both are refused.
+"""A seed table's hours under the heading `h` are ignored, so all seeds start at once. Under `hour`, they are refused.
 
 Promises: P303, and job-file.md: "Other columns are ignored, unless they could change where or when a seed starts".
-Cause: src/job/unused_columns.cpp needs the heading to agree, since sound tables have other numbers, and an `element` of S (fourth-03).
+Cause: src/job/unused_columns.cpp needs the heading to agree, since sound tables have other numbers (fourth-03).
 """
 
 from user_lib import *
@@ -28,6 +27,6 @@ def refused(case, heading):
 
 
 judge(
-    {"hour": lambda: refused(hours, "hour"), "hemisphere": lambda: refused(sides, "hemisphere")},
-    {"h": lambda: hours("h"), "c": lambda: sides("c")},
+    {"hour": lambda: refused(hours, "hour"), "S and N": lambda: refused(sides, "c")},
+    {"h": lambda: hours("h")},
 )

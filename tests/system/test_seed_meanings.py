@@ -69,6 +69,12 @@ REFUSED = {
     "lon,lat,z,time\n10,20,500,2020 01 02 06 10": "cannot be read",
     "lon,lat,z,time\n10,20,500,2020-01-02_06-10": "cannot be read",
     "lon,lat,z,time\n10,20,500,2020-01-02 06:00 10": "cannot be read",
+    "lon,lat,z,h\n10,20,500,0\n10,20,500,6": "`h`",
+    "lon,lat,z,h\n10,20,500,6\n10,20,500,18": "`h`",
+    "lon,lat,z,d\n10,20,500,1.5\n10,20,500,0": "`d`",
+    "lon,lat,z,site\n10,20,300,a\n11,21,310,b\n21,41,610,Total": "totals",
+    "lon,lat,z,site\n10,20,300,a\n11,21,310,b\n10.5,20.5,305,mean": "means",
+    "lon,lat,z\n" + "1,0.25,500\n" * 120 + "120,30,500": "totals",
     "lon,lat,z,date\n10,20,500,20200102_06": "`date`",
     "lon,lat,z,release_date\n10,20,500,06Z02JAN2020": "`release_date`",
     "lon,lat,z,year,month,day,hour\n10,20,500,20,1,2,6": "`year`",
@@ -116,6 +122,31 @@ def test_a_column_that_would_move_a_seed_is_not_ignored(either, table):
 )
 def test_ordinary_columns_change_nothing(either, headings, cells, time):
     assert either(f"lon,lat,z,{headings}\n10,20,500,{cells}\n") == [(10, 20, 500, time)]
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells"),
+    [("h", (2, 10, 30)), ("h", (0, 10, 100)), ("H", (0, 6, 6)), ("h", (0, 0, 0)), ("site", ("Total", "b", "c"))],
+)
+def test_heights_are_no_hours_and_places_may_add_up(either, heading, cells):
+    rows = "".join(f"{10 * n},{n},500,{cell}\n" for n, cell in enumerate(cells, 1))
+    assert either(f"lon,lat,z,{heading}\n{rows}") == [(10 * n, n, 500, START) for n in (1, 2, 3)]
+
+
+def test_an_altitude_is_no_height_above_the_ground():
+    def metres(value, **said):
+        return xr.DataArray(value, attrs={"units": "m", **said})
+
+    def traced(**seeds):
+        return starts(tw.trace("rk4", field, **seeds, **RUN, **QUIET))
+
+    field = box()
+    field.z.attrs["standard_name"] = "height"
+    assert traced(x=9, y=9, z=metres(10, standard_name="height")) == traced(x=9, y=9, z=metres(10, long_name="z"))
+    for z in (metres(10, standard_name="altitude"), metres(0, long_name="height above sea level")):
+        for seeds in ({"x": 9, "y": 9, "z": z}, {"releases": [{"name": "a", "place": [9, 9, z], "count": 1}]}):
+            with pytest.raises(tw.BadInput, match="counted from the sea"):
+                traced(**seeds)
 
 
 def test_a_letter_between_the_degrees_is_a_hemisphere(from_file):

@@ -228,10 +228,10 @@ def test_nor_is_it_in_python_or_a_duration_or_a_month(columns):
 
 def test_on_trust_plain_numbers_may_be_anything_and_a_row_of_totals_is_a_seed(run):
     places = pd.DataFrame({"name": ["a", "b"], "x": [20, 21], "y": [1, 2], "z": [300, 310]})
-    released_after, living_for = places.assign(h=[0, 6]), places.assign(h=np.arange(2) * 6)
+    released_after, living_for = places.assign(n=[0, 6]), places.assign(n=np.arange(2) * 6)
     assert released_after.to_csv(index=False) == living_for.to_csv(index=False)
     totals, third = places.copy(), places.copy()
-    totals.loc[2], third.loc[2] = ["all", *places[["x", "y", "z"]].sum()], ["all", 41, 3, 610]
+    totals.loc[2], third.loc[2] = ["c", *places[["x", "y", "z"]].sum()], ["c", 41, 3, 610]
     assert totals.to_csv(index=False) == third.to_csv(index=False)
     assert run(living_for.to_csv(index=False)) == run(places.to_csv(index=False)) != run(third.to_csv(index=False))
 
