@@ -146,6 +146,9 @@ job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const
   const std::optional<bool> varies = may_vary(job_.physics, name);
   if (varies == false || (are_the_releases_ && name == "source" && (!varies || has_every_step_)))
     return Kind::receptor;
+  if (std::ranges::count(job_.physics.carried_columns, name) > 0 && !are_the_releases_ &&
+      std::ranges::count(job_.seeding.columns, name) == 0)
+    return has_every_step_ ? Kind::receptor : Kind::unstated;
   const bool is_given = release_ends_.empty() && std::ranges::count(job_.seeding.columns, name) > 0;
   const bool may_be_given = is_given || (!varies && release_ends_.empty() && !job_.seeding.columns.empty());
   // That nobody happened to cross a coast does not make land and sea receptors.

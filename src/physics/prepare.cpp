@@ -185,6 +185,12 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
     return bad_input(
         fmt::format("particles.values: it names over {} columns; use fewer", starting_values_max));
   if (!is_native(physics)) return {};
+  physics.carried_columns =
+      carried_columns(submission.job, *findings, [&](Trajectory trajectory, bool is_moved) {
+        worker::ProbeRecord request{trajectory, row_of(submission, trajectory)};
+        if (is_moved) request.in_place_of = {0, row_of(submission, 0)};
+        return ask_worker(submission.job, confinement, request, source, false).and_then(findings_in);
+      });
   mark_worked_out_classes(submission, first_released);
   physics.trial = trial_of(submission, confinement, bricks, source);
   return {};

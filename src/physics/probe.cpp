@@ -23,9 +23,21 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
                           windows.snapshots(windows.containing(particle->step)));
 }
 
-Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::Seed>& row) {
+Result<> Probe::move_to(const OtherParticle& other) {
+  const Bytes state(one_.state(0), one_.state(1));
+  const std::uint64_t id = one_.id[0];
+  runner_.let_go();
+  TW_TRY(seed(other.trajectory, other.row));
+  std::ranges::copy(state, one_.state(0));
+  one_.id[0] = id;
+  return {};
+}
+
+Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::Seed>& row,
+                               const std::optional<OtherParticle>& in_place_of) {
   runner_.forgive_indices();
   TW_TRY(seed(trajectory, row));
+  if (in_place_of) TW_TRY(move_to(*in_place_of).and_then([&] { return take_step(); }));
   const Result<ByteView> record = runner_.record(one_, 1);
   TW_TRY(record);
   const std::set<std::string>& asked = runner_.parameters_asked();
@@ -37,9 +49,7 @@ Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::S
                   Bytes(record->begin(), record->end())};
 }
 
-// The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.
-Result<std::uint64_t> Probe::step(const std::optional<job::Seed>& row) {
-  TW_TRY(seed(0, row));
+Result<> Probe::take_step() {
   const Result<LaneMask> missing = has_ended_ ? 1 : runner_.step(one_);
   TW_TRY(missing);
   if (!has_ended_ && *missing != 0) return failure("after a fill value a step may do anything");
@@ -50,6 +60,14 @@ Result<std::uint64_t> Probe::step(const std::optional<job::Seed>& row) {
     set_lane(one_.position, 0, position);
     one_.time[0] = job_.timeline.time_at(++one_.step[0]);
   }
+  return {};
+}
+
+// The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.
+Result<std::uint64_t> Probe::step(const std::optional<job::Seed>& row) {
+  TW_TRY(seed(0, row));
+  TW_TRY(take_step());
+  const Vec position = lane_of(one_.position, 0);
   const Result<ByteView> record = runner_.record(one_, 1);
   TW_TRY(record);
   Bytes outcome(record->begin(), record->end());

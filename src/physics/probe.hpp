@@ -30,6 +30,13 @@ struct Trial {
   void serialize(auto& archive) { archive(row, bricks, hash); }
 };
 
+struct OtherParticle {
+  Trajectory trajectory = 0;
+  std::optional<job::Seed> row;
+
+  void serialize(auto& archive) { archive(trajectory, row); }
+};
+
 // The runner uses `bricks`, of probe_bricks, and is constructed. `row` is the particle's, if there are any.
 class Probe {
  public:
@@ -37,13 +44,17 @@ class Probe {
       : job_(job), bricks_(bricks), runner_(runner), provider_(provider), one_(runner.state_size(), 1) {}
   ~Probe() { runner_.let_go(); }
 
-  // Seeds and records a particle, to see what the columns are.
-  Result<Findings> record(Trajectory trajectory, const std::optional<job::Seed>& row);
+  // Seeds and records a particle, to see what the columns are. If another is given, it first takes a step
+  // from where and when that one starts.
+  Result<Findings> record(Trajectory trajectory, const std::optional<job::Seed>& row,
+                          const std::optional<OtherParticle>& in_place_of = {});
   // A hash of what becomes of particle 0 in its first step.
   Result<std::uint64_t> step(const std::optional<job::Seed>& row);
 
  private:
   Result<> seed(Trajectory trajectory, const std::optional<job::Seed>& row);
+  Result<> move_to(const OtherParticle& other);
+  Result<> take_step();
 
   const job::Job& job_;
   const field::Bricks& bricks_;

@@ -153,6 +153,32 @@ def test_land_in_cpp_is_a_part_though_its_records_are_those_of_a_receptor(tmp_pa
     assert got == pytest.approx(expected)
 
 
+WORKED_OUT = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct P {
+  struct State { int home, land; };
+  void seed(tw::Particle<State>& p, tw::Random&) const { p.state.home = p.state.land = p.position[0] < 35; }
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { p.state.land = p.position[0] < 35; }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out("tower", p.id / 4);
+    out("home", p.state.home);
+    out("land", p.state.land);
+  }
+};
+TIDEWRIGHT_PHYSICS(P)
+"""
+
+
+def test_a_class_that_cpp_works_out_is_a_receptor_if_the_particle_carries_it(tmp_path):
+    (source := tmp_path / "mine.cpp").write_text(WORKED_OUT)
+    seeds = {"lon": [50.0] * 4 + [20.0], "lat": 0, "z": 500}
+    for name in ("tower", "home"):
+        assert footprints(source, name, 2, seeds, record_every="10min") == pytest.approx([1, 1])
+        with pytest.raises(tw.BadInput, match="class_is"):
+            footprints(source, name, 2, seeds, record_every="1h")
+    assert footprints(source, "land", 2, seeds, record_every="1h") == pytest.approx([0.8, 0.2])
+
+
 def lifted(value, units):
     air = globe()
     air["sp"] = (0 * air.u.isel(level=0, drop=True) + 1e5).assign_attrs(units="Pa")

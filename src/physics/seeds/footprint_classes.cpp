@@ -1,5 +1,7 @@
 #include "physics/seeds/footprint_classes.hpp"
 
+#include <set>
+
 namespace tidewright::physics {
 namespace {
 
@@ -29,13 +31,49 @@ std::optional<double> recorded(const Result<Findings>& found, const std::string&
 
 }  // namespace
 
+std::vector<std::string> carried_columns(
+    const job::Job& job, const Findings& first,
+    const std::function<Result<Findings>(Trajectory, bool in_place_of_first)>& probe) {
+  const std::uint64_t count = job.seeding.count;
+  if (job.timeline.dt > 0 || job.seeding.continued > 0 || count < 2) return {};
+  const auto is_a_class = [](std::optional<double> x) { return x && *x >= 0 && *x == std::floor(*x); };
+  std::vector<std::string> open, carried;
+  for (const job::Column& column : first.columns)
+    if (!std::set<std::string>{"x", "y", "z", "lon", "lat"}.contains(column.name) &&
+        is_a_class(recorded(first, column.name)))
+      open.push_back(column.name);
+  // Receptors mostly come in runs of ids, or in turns.
+  for (const Trajectory other : std::set<Trajectory>{1, 2, 3, count / 3, count / 2, count - 2, count - 1}) {
+    if (open.empty() || other == 0 || other >= count) continue;
+    const Result<Findings> own = probe(other, false);
+    std::optional<Result<Findings>> moved;
+    std::erase_if(open, [&](const std::string& name) {
+      const std::optional<double> its = recorded(own, name);
+      if (!its || its == recorded(first, name)) return false;
+      if (!is_a_class(its)) return true;
+      if (!moved) moved = probe(other, true);
+      const std::optional<double> then = recorded(*moved, name);
+      if (then == its) carried.push_back(name);
+      return then.has_value();
+    });
+  }
+  if (carried.empty()) return {};
+  // The first particle's own step may lead into that class.
+  const Result<Findings> stepped = probe(0, true);
+  std::erase_if(carried, [&](const std::string& name) {
+    return stepped && recorded(stepped, name) != recorded(first, name);
+  });
+  return carried;
+}
+
 void mark_worked_out_classes(job::Submission& submission,
                              const std::function<Result<Findings>(const job::Submission&)>& probe) {
   job::Job& job = submission.job;
   const job::Seeding& seeding = job.seeding;
   const auto is_in_doubt = [&](const job::Grid& grid) {
     return grid.classes > 1 && grid.class_is == job::Grid::ClassKind::unstated &&
-           std::ranges::count(seeding.columns, grid.class_column) == 0;
+           std::ranges::count(seeding.columns, grid.class_column) == 0 &&
+           std::ranges::count(job.physics.carried_columns, grid.class_column) == 0;
   };
   const bool by_release = seeding.releases.size() > 1;
   if (job.timeline.dt > 0 || seeding.continued > 0 || std::ranges::none_of(job.grids, is_in_doubt) ||

@@ -73,7 +73,8 @@ struct Advance {
 struct ProbeRecord {
   Trajectory trajectory = 0;
   std::optional<job::Seed> row;
-  void serialize(auto& archive) { archive(trajectory, row); }
+  std::optional<OtherParticle> in_place_of;
+  void serialize(auto& archive) { archive(trajectory, row, in_place_of); }
 };
 struct ProbeStep {
   std::optional<job::Seed> row;

@@ -215,7 +215,7 @@ class Server {
   Result<Done> operator()(const ProbeRecord& probe) {
     Loans loans(owner_, stage_.bricks);
     return Probe(job_, stage_.bricks, runner_, loans)
-        .record(probe.trajectory, probe.row)
+        .record(probe.trajectory, probe.row, probe.in_place_of)
         .map([](const Findings& found) { return Done{.findings = wire::encode(found)}; });
   }
 
