@@ -18,6 +18,7 @@
 #include <cmath>
 #include <cstdint>
 #include <new>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string_view>
@@ -76,7 +77,8 @@ struct Particle {
   std::uint32_t member;
   bool stopped;
   State state;
-  detail::Ahead ahead_{};  // the engine's own
+  detail::Guard guard_{};  // these two are the engine's own
+  detail::Ahead ahead_{};
 
   void stop() { stopped = true; }  // the end of this step is its last record
 };
@@ -282,8 +284,9 @@ class Recorder {
 }  // namespace tidewright
 
 #include "detail/bunch.hpp"
+#include "detail/members.hpp"
 #include "detail/packer.hpp"
-// It needs both of those.
+// It needs all of those.
 #include "detail/entry.hpp"
 
 // The physics' type; and then NoSeed or NoRecord, if it needs them.

@@ -1,7 +1,7 @@
 # lead-11: a `std::optional` in the State turns off the check that steps repeat
 
 - Class: wrong answer
-- State: fixed, but for rest-02
+- State: fixed
 - Test: `tests/system/test_unnoticed_mistakes.py`, `test_a_repeated_step_is_compared_whatever_else_the_state_holds`
 - Found by: an independent test (lead)
 
@@ -17,6 +17,6 @@ Runner::same_outcome (src/physics/calls/runner.cpp) compares nothing. Nothing wa
 
 **Fix.** If the bytes of such a State differ after a repeated step, both are recorded, and the records compared.
 
-Comparing all its bytes is no option: an empty `std::optional` holds whatever was on the stack, and `test_guest.py` has a sound physics that would fail. So a difference in such a State is still missed if `record` does not show it, or if `seed` makes it.
+Comparing all its bytes is no option: an empty `std::optional` holds whatever was on the stack, and `test_guest.py` has a sound physics that would fail. A difference that `record` does not show is rest-02.
 
 **Cost.** Two more calls of `record` for such a step.

@@ -1,8 +1,8 @@
 # rest-03: a write beyond an array through a pointer changes another particle
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/rest-03-a-write-through-a-pointer-changes-another-particle.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_unnoticed_mistakes.py`, `test_a_write_into_the_next_state_fails_the_job` and the next two
 - Found by: an independent test (rest)
 
 **How it showed.** A write one past the end of a State's array, through a pointer, changes another particle's State, and the job is done.
@@ -14,4 +14,13 @@ Promises: P77, P5, P2. physics.md admits it.
 
 **Cause.** a Bunch (src/physics/calls/bunch.hpp) keeps States end to end, and a pointer carries no bounds for the compiler to check (lead-12).
 
-**Fix.** None yet. The plan is to leave it, since a stray write within a batch looks like a sound one.
+**Fix.** The header works out whether a State has an array, other than a `tw::Vec`. If so:
+
+- A one-particle step has a copy of its State, and 24 known bytes now follow that. They are checked after each call.
+- A batch has 256 known bytes on either side. Each of its steps is taken again with the particles in the opposite order, where each has other neighbours. If an outcome differs, they step alone, and the one that meets a guard is named.
+
+Guards between the States would be cheaper. But `batch.state` is a plain pointer, and sound physics may walk along it.
+
+What is left leaves no sign. A stray write within the particle's own State, or into a local or the heap, is the same instruction as a sound one, since a pointer carries no bounds. The first harms no other particle.
+
+**Cost.** A batch physics with an array in its State takes every step twice. Other physics is not slowed, but for the comparison of 24 bytes.

@@ -13,6 +13,14 @@ def test_a_repeated_step_is_compared_whatever_else_the_state_holds(cluster, tmp_
     assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
 
 
+@pytest.mark.parametrize("unrecorded", ["next", "landed_at", "parts[1].mass"])
+def test_even_what_is_not_recorded_is_compared(cluster, tmp_path, unrecorded):
+    step = f"static long calls = 0; if (p.time > 0.1) p.state.{unrecorded} = ++calls"
+    state = "double next; std::optional<double> landed_at; struct { std::optional<int> kind; float mass; } parts[2]"
+    job = write_mine(tmp_path, step, SHORT, state=state)
+    assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
+
+
 KEEPS_ITS_PLACE = """#include <cassert>
 #include <cstring>
 #include <optional>
@@ -45,6 +53,55 @@ def test_an_index_just_beyond_an_array_fails_the_job(cluster, tmp_path, bins):
     job = write_mine(tmp_path, "p.state.bins[3 + (p.id == 7 && p.time > 0.1)] = 7", SHORT, state=bins)
     said = cluster("wait", cluster.submit(job), expect=1).stderr
     assert "an index beyond its array" in said and "particle 7" in said
+
+
+IN_BATCHES = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Base { double age; };
+struct P {
+  struct State %s;
+  static void fill(double* bins, int n) { bins[n] += 7; }
+  void step(tw::Batch<State>& batch, const tw::Field& field, double dt) const {
+    tw::rk4(batch, field, dt);
+    for (int i = 0; i < batch.size; ++i) {
+      const int n = 3 + (batch.id[i] == %d && batch.time[i] > 0.4);
+      State& s = batch.state[i];
+      %s;
+    }
+  }
+};
+TIDEWRIGHT_PHYSICS(P)
+"""
+
+
+@pytest.mark.parametrize(
+    ("state", "write"),
+    [
+        ("{ double mass; tw::Vec trail[4]; }", "s.trail[n] = {7, 8, 9}"),
+        ("{ double mass, bins[4]; }", "fill(s.bins, n)"),
+        (": Base { std::array<double, 4> bins; }", "fill(s.bins.data(), n)"),
+    ],
+)
+def test_a_write_into_the_next_state_fails_the_job(cluster, tmp_path, state, write):
+    job = write_job(tmp_path, code=IN_BATCHES % (state, 7, write), **SHORT)
+    for said in (cluster("wait", cluster.submit(job), expect=1), tidewright("reference", job, expect=1)):
+        assert "an index beyond its array" in said.stderr and "particle 7" in said.stderr
+
+
+def test_a_batch_that_stays_within_its_arrays_is_done(cluster, tmp_path):
+    code = IN_BATCHES % (
+        "{ double bins[4]; }",
+        999,
+        "fill(s.bins, n); if (batch.random(i).uniform() < 0.02) batch.stop(i)",
+    )
+    job = write_job(tmp_path, code=code, **SHORT)
+    assert cluster.read(cluster.trace(job)) == Reference(job).csv
+
+
+def test_one_particles_write_beyond_its_state_fails_the_job(cluster, tmp_path):
+    step = "p.state.trail[3 + (p.id == 7 && p.time > 0.1)][1] = 0"
+    job = write_mine(tmp_path, step, SHORT, state="tw::Vec trail[4]")
+    assert "an index beyond its array" in cluster("wait", cluster.submit(job), expect=1).stderr
 
 
 def test_the_address_of_an_end_may_be_taken(tmp_path):

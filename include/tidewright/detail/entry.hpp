@@ -74,6 +74,9 @@ struct Entry {
   // alone.
   void (*step_ahead)(const void* physics, Bunch&, const Vecs& ahead, const Field&, double dt) = nullptr;
   bool (*is_wide)() = nullptr;
+  // Optional: sets the bytes of this State that have a meaning, beyond `compared`.
+  void (*mark)(const void* state, std::span<unsigned char> compared) = nullptr;
+  bool has_arrays = false;  // in its State, so that a step may write beyond that
 };
 
 constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a Random's `when` that no step has
@@ -83,37 +86,6 @@ struct StateOf : std::type_identity<NoState> {};
 template <class P>
 requires requires { typename P::State; }
 struct StateOf<P> : std::type_identity<typename P::State> {};
-
-// Puts 1 into the first few of every 16 bytes, and sees which of those come back from being a State. Padding
-// does not. (__builtin_clear_padding would tell, but g++ 12 has it wrong for arrays.)
-template <class State>
-constexpr std::array<bool, sizeof(State)> bytes_kept(std::size_t few) {
-  struct Raw {
-    unsigned char bytes[sizeof(State)];
-  } given{};
-  for (std::size_t i = 0; i < sizeof(State); ++i) given.bytes[i] = i % 16 < few;
-  const Raw back = __builtin_bit_cast(Raw, __builtin_bit_cast(State, given));
-  std::array<bool, sizeof(State)> kept{};
-  for (std::size_t i = 0; i < sizeof(State); ++i)
-    kept[i] = __builtin_constant_p(back.bytes[i] + 0) && back.bytes[i] == 1;
-  return kept;
-}
-template <class State, std::size_t few>
-concept can_try = requires {
-  typename std::bool_constant<bytes_kept<State>(few)[0]>;
-};
-
-// The compiler refuses those casts of a type that holds a pointer, or a union as std::optional does. It also
-// refuses a long double with ones beyond its first 7 bytes.
-template <class State>
-constexpr std::array<bool, sizeof(State)> compared_bytes() {
-  if constexpr (can_try<State, 16>)
-    return bytes_kept<State>(16);
-  else if constexpr (can_try<State, 7>)
-    return bytes_kept<State>(7);
-  else
-    return {};
-}
 
 // A name that a physics has too is ambiguous here, whatever its signature. A final type has no such test.
 struct OptionalNames {
@@ -282,11 +254,20 @@ struct Adapter {
             false,
             static_cast<const State*>(bunch.states)[i]};
   }
-  [[gnu::always_inline]] static void put_back(const One& one, Bunch& bunch, int i) {
+  [[gnu::always_inline]] static void put_back(One& one, Bunch& bunch, int i) {
+    if constexpr (may_have_arrays<State>()) {
+      // Or the compiler would know that no sound code changes the guard.
+      asm("" : "+m"(reinterpret_cast<unsigned char(&)[sizeof(One)]>(one)));
+      if (__builtin_memcmp(one.guard_.bytes, Guard().bytes, sizeof(Guard)) != 0) __builtin_trap();
+    }
     bunch.position[0][i] = one.position[0], bunch.position[1][i] = one.position[1],
     bunch.position[2][i] = one.position[2];
     bunch.stopped[i] = one.stopped;
     new (static_cast<State*>(bunch.states) + i) State(one.state);
+  }
+
+  static void mark(const void* state, std::span<unsigned char> bytes) {
+    if constexpr (!can_try<State, 7>) Marking{state, bytes}.mark(*static_cast<const State*>(state));
   }
 
   static void create(void* physics, const Parameters& parameters, const void* /*shared*/) {
@@ -419,7 +400,9 @@ constexpr Entry entry_of() {
           nullptr,
           true,
           A::steps_batch ? nullptr : A::step_ahead,
-          is_wide};
+          is_wide,
+          A::mark,
+          may_have_arrays<State>()};
 }
 
 }  // namespace tidewright::detail

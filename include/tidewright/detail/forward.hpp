@@ -43,4 +43,9 @@ struct Cue {
   int lane;
 };
 
+// It lies just beyond a particle's State. These bytes are small numbers, so that adding to one shows.
+struct Guard {
+  unsigned char bytes[24] = {1, 2, 3, 4, 5, 6, 7, 8, 1, 2, 3, 4, 5, 6, 7, 8, 1, 2, 3, 4, 5, 6, 7, 8};
+};
+
 }  // namespace tidewright::detail

@@ -48,6 +48,10 @@ def with_one_whole_number(step: list[Instruction]) -> set[int]:
         if x in seen or x not in makers or makers[x][0].operation not in ("select", "variable"):
             return np.inf
         seen.add(x)
-        return sum(count(y, seen) for each in makers[x][x.starts_unset :] for y in each.arguments[each.operation != "variable" :])
+        return sum(
+            count(y, seen)
+            for each in makers[x][x.starts_unset :]
+            for y in each.arguments[each.operation != "variable" :]
+        )
 
     return {each.literal for each in step if each.operation == "set_keyword" and count(each.arguments[0], set()) == 1}

@@ -33,9 +33,12 @@ inline void copy_lanes(const Vecs& from, Vecs& to) {
 
 class Bunch : public detail::Bunch {
  public:
+  static constexpr std::size_t margin =
+      256;  // bytes that are no State's, before the first and after the last
+
   Bunch(std::size_t state_size, int lanes)
-      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes, 64) {
-    states = memory_.data();
+      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes + 2 * margin, 64) {
+    states = static_cast<std::byte*>(memory_.data()) + margin;
   }
   Bunch(const Bunch&) = delete;
 

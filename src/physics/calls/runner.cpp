@@ -9,6 +9,7 @@
 #include "field/edges.hpp"
 #include "field/maths/randoms.hpp"
 #include "physics/calls/float_mode.hpp"
+#include "physics/calls/guards.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -75,7 +76,8 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const detail::E
       field_(job.field, *sampler_, complaint_, progress_),
       memory_(entry.size, entry.alignment),
       before_(entry.state_size, batch_size_max),
-      alone_(entry.state_size, 1) {
+      alone_(entry.state_size, 1),
+      reversed_(entry.state_size, entry.has_arrays && entry.takes_batches ? batch_size_max : 0) {
   alone_.size = 1;
   use(bricks);
 }
@@ -169,14 +171,18 @@ Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
   return {};
 }
 
-bool Runner::same_outcome(const Bunch& bunch, int lane) const {
-  const ByteView first(bunch.state(lane), entry_.state_size), second(alone_.state(0), entry_.state_size);
-  for (std::size_t i = 0; i < entry_.state_size; ++i) {
-    if (first[i] == second[i] || (entry_.compared && !entry_.compared[i])) continue;
+bool Runner::same_outcome(const Bunch& bunch, int lane, const Bunch& other, int its_lane) {
+  const ByteView first(bunch.state(lane), entry_.state_size),
+      second(other.state(its_lane), entry_.state_size);
+  const bool differ = std::memcmp(first.data(), second.data(), first.size()) != 0;
+  if (differ) marked_.assign(entry_.state_size, 0);
+  if (differ && entry_.mark) entry_.mark(first.data(), marked_);
+  for (std::size_t i = 0; differ && i < entry_.state_size; ++i) {
+    if (first[i] == second[i] || (entry_.compared && !entry_.compared[i] && marked_[i] == 0)) continue;
     if (!is_in_nans<double>(first, second, i) && !is_in_nans<float>(first, second, i)) return false;
   }
-  return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
-         same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0];
+  return std::ranges::equal(lane_of(bunch.position, lane), lane_of(other.position, its_lane), same_bits) &&
+         same_bits(bunch.time[lane], other.time[its_lane]) && bunch.stopped[lane] == other.stopped[its_lane];
 }
 
 Result<> Runner::seed(Bunch& bunch) {
@@ -194,7 +200,8 @@ Result<> Runner::seed(Bunch& bunch) {
   auto trouble = seed(bunch);
   if (checks && !trouble) trouble = seed(alone_);
   if (trouble) return tl::unexpected(error_of(*trouble, bunch));
-  if (checks && !same_outcome(bunch, 0)) return tl::unexpected(blame(bunch, 0, Function::seed, differs));
+  if (checks && !same_outcome(bunch, 0, alone_, 0))
+    return tl::unexpected(blame(bunch, 0, Function::seed, differs));
   return {};
 }
 
@@ -270,6 +277,7 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   }
   announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
   entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
+  if (entry_.takes_batches && entry_.has_arrays) return try_guarded_step(bunch);
   while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {
     if (!trouble->is_the_physics || progress_.lane == Progress::whole_batch || !progress_.met_fill_value())
       return trouble;
@@ -277,6 +285,15 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
     progress_.move_to(progress_.lane + 1);
   }
   return std::nullopt;
+}
+
+std::optional<Runner::Trouble> Runner::try_guarded_step(Bunch& bunch) {
+  const Guards guards(bunch);
+  auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, job_.timeline.dt); });
+  if (!trouble && !guards.are_intact())
+    trouble = {{.message = "wrote outside its State, as by an index beyond its array"}};
+  const bool is_undone = trouble && trouble->is_the_physics && bunch.size == 1 && progress_.met_fill_value();
+  return is_undone ? std::nullopt : trouble;
 }
 
 // Takes the lane's step from before_, in alone_. Says whether it met a fill value.
@@ -416,10 +433,30 @@ bool Runner::same_record(const Bunch& bunch, int lane) {
 Result<> Runner::check_step(Bunch& bunch, int lane) {
   const Result<bool> is_missing = step_alone(bunch, lane);
   TW_TRY(is_missing);
-  if (!*is_missing && same_outcome(bunch, lane) && same_record(bunch, lane)) return {};
+  if (!*is_missing && same_outcome(bunch, lane, alone_, 0) && same_record(bunch, lane)) return {};
   const std::string_view hint =
       entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
   return tl::unexpected(blame(bunch, lane, Function::step, fmt::format("{}{}", differs, hint)));
+}
+
+// A batch's States lie end to end, so a write beyond one changes the next, which a step may rightly write to
+// as well. In the opposite order each particle has other neighbours, and so the outcomes differ.
+Result<> Runner::check_neighbours(Bunch& bunch, LaneMask missing) {
+  Lanes<int> lanes;
+  reversed_.size = 0;
+  for (int lane = bunch.size; lane-- > 0;) {
+    if ((missing >> lane & 1) != 0) continue;
+    reversed_.copy_identity(bunch, lane, reversed_.size);
+    reversed_.copy_outcome(before_, lane, reversed_.size);
+    lanes[reversed_.size++] = lane;
+  }
+  bool agree = reversed_.size == 0 || (!try_step(reversed_) && !progress_.met_fill_value());
+  for (int i = 0; agree && i < reversed_.size; ++i) agree = same_outcome(bunch, lanes[i], reversed_, i);
+  if (agree) return {};
+  // First for the particle that did it, which then meets a guard, and only then for one that it harmed.
+  for (const int lane : std::span(lanes).first(reversed_.size)) TW_TRY(step_alone(bunch, lane));
+  for (const int lane : std::span(lanes).first(reversed_.size)) TW_TRY(check_step(bunch, lane));
+  return {};
 }
 
 Result<LaneMask> Runner::step(Bunch& bunch) {
@@ -433,6 +470,8 @@ Result<LaneMask> Runner::step(Bunch& bunch) {
   const Result<LaneMask> missing =
       precautions_.one_at_a_time ? step_each_alone(bunch) : step_together(bunch, is_ahead);
   TW_TRY(missing);
+  if (entry_.has_arrays && entry_.takes_batches && bunch.size > 1 && !trusted_ && !precautions_.one_at_a_time)
+    TW_TRY(check_neighbours(bunch, *missing));
   if (checks) {
     const auto lane = static_cast<int>(steps_checked_++ * 37 % bunch.size);
     if ((*missing >> lane & 1) == 0) TW_TRY(check_step(bunch, lane));

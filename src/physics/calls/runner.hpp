@@ -88,6 +88,7 @@ class Runner {
   Error error_of(const Trouble& trouble, const Bunch& bunch) const;
   std::optional<Trouble> write_records(const Bunch& bunch, LaneMask lanes);
   std::optional<Trouble> try_step(Bunch& bunch, bool is_ahead = false);
+  std::optional<Trouble> try_guarded_step(Bunch& bunch);
   bool takes_turns(const Bunch& bunch) const;
   bool step_in_turns(Bunch& bunch);
   bool look_ahead(const Bunch& bunch);
@@ -95,8 +96,9 @@ class Runner {
   Result<LaneMask> step_each_alone(Bunch& bunch);
   Result<LaneMask> step_together(Bunch& bunch, bool is_ahead);
   Result<> check_step(Bunch& bunch, int lane);
+  Result<> check_neighbours(Bunch& bunch, LaneMask missing);
   Result<> check_missing(const Bunch& bunch, LaneMask missing);
-  bool same_outcome(const Bunch& bunch, int lane) const;
+  bool same_outcome(const Bunch& bunch, int lane, const Bunch& other, int its_lane);
   bool same_record(const Bunch& bunch, int lane);
 
   const job::Job& job_;
@@ -119,10 +121,12 @@ class Runner {
   Precautions precautions_;
   std::unique_ptr<Interleaver> interleaver_;
 
-  Bunch before_;              // the outcomes as the step began
-  Bunch alone_;               // one particle, for a call that is repeated
-  alignas(64) Vecs ahead_{};  // for Entry::step_ahead,
-  int steps_ahead_ = 0;       // which takes so many more steps before the physics is watched again
+  Bunch before_;                       // the outcomes as the step began
+  Bunch alone_;                        // one particle, for a call that is repeated
+  Bunch reversed_;                     // for check_neighbours()
+  std::vector<unsigned char> marked_;  // by Entry::mark
+  alignas(64) Vecs ahead_{};           // for Entry::step_ahead,
+  int steps_ahead_ = 0;                // which takes so many more steps before the physics is watched again
   Bytes first_records_;
   Schedule seed_checks_, step_checks_, record_checks_, pick_checks_;
   unsigned steps_checked_ = 0;

@@ -364,14 +364,14 @@ struct Run {
   }
 };
 
-Result<Bytes> compile(const std::string& source, const std::string& path) {
+Result<Bytes> compile_with(std::string_view macros, const std::string& source, const std::string& path) {
   const Result<fs::path> compiler = find_compiler();
   TW_TRY(compiler);
   Run run{*compiler, path};
-  const std::string text =
-      (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << fs::path(path) << '\n'
-                            << source << '\n')
-          .str();
+  const std::string text = (std::ostringstream() << macros << prelude << unequal_instructions() << "#line 1 "
+                                                 << fs::path(path) << '\n'
+                                                 << source << '\n')
+                               .str();
   if (!write_kit(run.scratch.path(), text)) return failure(cannot_write);
   const Result<std::string> preprocessed = run.preprocess();
   TW_TRY(preprocessed);
@@ -382,6 +382,13 @@ Result<Bytes> compile(const std::string& source, const std::string& path) {
   const Result<std::string> library = run.make_library();
   if (library && entry) keep_library(*entry, *library);
   return library.map(bytes_in);
+}
+
+Result<Bytes> compile(const std::string& source, const std::string& path) {
+  Result<Bytes> library = compile_with("", source, path);
+  if (library || library.error().message.find("tidewright/detail/members.hpp") == std::string::npos)
+    return library;
+  return compile_with("#define TIDEWRIGHT_OPAQUE_STATE\n", source, path);
 }
 
 }  // namespace

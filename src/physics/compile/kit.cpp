@@ -9,6 +9,7 @@ EMBED(kit_header, "tidewright/physics.hpp");
 EMBED(kit_atmosphere, "tidewright/atmosphere.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
+EMBED(kit_members, "tidewright/detail/members.hpp");
 EMBED(kit_packer, "tidewright/detail/packer.hpp");
 EMBED(kit_same_name, "tidewright/detail/same_name.hpp");
 EMBED(kit_forward, "tidewright/detail/forward.hpp");
@@ -24,6 +25,7 @@ std::span<const File> files() {
                              {"tidewright/atmosphere.hpp", {kit_atmosphere, kit_atmosphere_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
+                             {"tidewright/detail/members.hpp", {kit_members, kit_members_end}},
                              {"tidewright/detail/packer.hpp", {kit_packer, kit_packer_end}},
                              {"tidewright/detail/same_name.hpp", {kit_same_name, kit_same_name_end}},
                              {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},
