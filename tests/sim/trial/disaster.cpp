@@ -91,6 +91,7 @@ void Disaster::play_out(const Scenario& scenario, Dice dice, bool show_logs, Fin
   if (show_logs) world.show_logs();
   world.remark("DISASTER " + what);
   Cluster cluster(world, scenario.costs);
+  std::vector<std::string> addresses;
   for (std::size_t node = 0; node < drives_.size(); ++node) {
     // As `move` tells them. Otherwise the first to come cannot know that others hold jobs.
     node::Settings settings = scenario.nodes[node].settings;
@@ -99,6 +100,7 @@ void Disaster::play_out(const Scenario& scenario, Dice dice, bool show_logs, Fin
     cluster.add(settings);
     cluster.idlers.insert(node);
     if (!drives_[node]) continue;
+    addresses.push_back(settings.address);
     cluster.machine(node).drive.replace_with(*drives_[node]);
     world.after(dice.between(0ms, 50ms), [&cluster, node] { cluster.start(node); });
   }
@@ -113,9 +115,12 @@ void Disaster::play_out(const Scenario& scenario, Dice dice, bool show_logs, Fin
     // No node takes a task yet, so what is read was stored, and not traced again.
     for (const JobStatus& job : jobs_) {
       at = &job;
+      TW_TRY(insist(client, [&] { return client.status(job.id); }));
       if (job.digest) TW_TRY(insist(client, [&] { return read_whole(client, job.id, sample_of(job)); }));
     }
     cluster.idlers.clear();
+    // A drain outlives etcd, and may leave too few nodes. The trial's own user would have undone it too.
+    TW_TRY(insist(client, [&] { return client.set_service(addresses, membership::Service::serving); }));
     for (const JobStatus& job : jobs_) {
       at = &job;
       TW_TRY(see_through(client, job, recorded_.at(job.id), sample_of(job)));

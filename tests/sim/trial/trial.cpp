@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/results.hpp"
+#include "control/inventory_feed.hpp"
 #include "sim/trial/cut_watcher.hpp"
 #include "sim/trial/drainer.hpp"
 #include "sim/trial/saboteur.hpp"
@@ -87,7 +88,7 @@ class Trial {
     wreck();
     inspect();
     judge_.close();
-    if (!findings_.sound()) world_.remark("BROKEN " + findings_.how);
+    if (!findings_.sound()) describe_breach();
     if (cluster_.effort().steps > scenario_.steps()) findings_.mark("seeds in which steps were repeated");
     if (judge_.has_unclaimed_job()) findings_.mark("a job was taken without its client knowing");
     findings_.marks["virtual seconds"] = world_.now() / 1s;
@@ -169,6 +170,23 @@ class Trial {
       if (!saboteur_.is_lost(node)) left.push_back(node);
     if (stormy_ && durability_.put_seeds_back(left, jobs_in(JobState::deleted)))
       findings_.mark("every copy of some seeds was lost");
+  }
+
+  void describe_breach() {
+    for (std::size_t node = 0; node < cluster_.size(); ++node) {
+      const Machine& machine = cluster_.machine(node);
+      const std::set<store::ChunkKey> held = durability_.all_on(node);
+      std::string text = "DRIVE " + machine.address + (machine.running() ? "" : ", down") +
+                         (durability_.is_harmed_unnoticed(node) ? ", harmed unnoticed:" : ":");
+      for (const auto& [id, status] : onlooker_.jobs()) {
+        const std::size_t deeds = held.count({id, control::deed_shard, 0});
+        text += fmt::format(" {:.4}: {} deed, {} seeds, {} chunks;", control::job_id_text(id), deeds,
+                            std::ranges::count(held, store::seeds_id(id), &store::ChunkKey::job),
+                            std::ranges::count(held, id, &store::ChunkKey::job) - deeds);
+      }
+      world_.remark(text);
+    }
+    world_.remark("BROKEN " + findings_.how);
   }
 
   bool all_ended() const { return std::ranges::all_of(users_, &User::finished) && !onlooker_.any_job_open(); }
