@@ -34,11 +34,14 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
     return keys;
   };
   const auto before = held();
+  const Pages pages_before = pages_on(index, Kept::once_synced);
   harm(cluster_.machine(index).drive);
   const std::set<store::ChunkKey> spared = chunks_on(index);
   std::erase_if(seeds_held_[index], [&](const store::ChunkKey& key) { return !spared.contains(key); });
   if (!cluster_.machine(index).running()) return;
-  harmed_unnoticed_.insert(index);
+  Pages& pages = harmed_unnoticed_[index];
+  std::ranges::set_difference(pages_before, pages_on(index, Kept::once_synced),
+                              std::inserter(pages, pages.end()));
   std::ranges::set_difference(before, held(), std::inserter(unnoticed_[index], unnoticed_[index].end()));
 }
 
@@ -138,6 +141,7 @@ std::multiset<store::ChunkKey> Durability::copies_as_far_as_known() const {
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     std::set<store::ChunkKey> keys = all_on(index);
     keys.insert(unnoticed_[index].begin(), unnoticed_[index].end());
+    if (is_harmed_unnoticed(index)) keys.merge(deeds_on(index, Kept::durably, harmed_unnoticed_.at(index)));
     held.merge(keys);
   }
   return held;
@@ -156,16 +160,26 @@ std::set<store::ChunkKey> Durability::all_on(std::size_t index) const {
   return keys;
 }
 
-std::set<store::ChunkKey> Durability::deeds_on(std::size_t index, Kept kept) const {
+std::set<store::ChunkKey> Durability::deeds_on(std::size_t index, Kept kept, Pages pages) const {
+  pages.merge(pages_on(index, kept));
   std::set<store::ChunkKey> keys;
+  for (const auto& [id, page] : pages)
+    if (page == Page::definition && pages.contains({id, Page::record}))
+      keys.insert({id, control::deed_shard, 0});
+  return keys;
+}
+
+Durability::Pages Durability::pages_on(std::size_t index, Kept kept) const {
+  Pages pages;
   for (const auto& [name, file] : cluster_.machine(index).drive.files()) {
     const std::optional<JobId> id = store::deed_named_by(name);
     if (!id) continue;
     const Bytes bytes = kept == Kept::durably ? file.durable() : file.once_synced();
     const store::Deed deed = store::deed_file_in(bytes, *id, cluster_.settings(index).cluster_id).deed;
-    if (!deed.definition.empty() && !deed.record.empty()) keys.insert({*id, control::deed_shard, 0});
+    if (!deed.definition.empty()) pages.insert({*id, Page::definition});
+    if (!deed.record.empty()) pages.insert({*id, Page::record});
   }
-  return keys;
+  return pages;
 }
 
 bool Durability::put_seeds_back(const std::vector<std::size_t>& nodes, const std::vector<JobId>& deleted) {

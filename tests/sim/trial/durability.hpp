@@ -64,8 +64,14 @@ class Durability {
   };
   using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node
 
+  // Of a deed. One may be destroyed before the other is written.
+  enum class Page { definition, record };
+  using Pages = std::set<std::pair<JobId, Page>>;
+
   void take_stock();
-  std::set<store::ChunkKey> deeds_on(std::size_t index, Kept kept) const;
+  Pages pages_on(std::size_t index, Kept kept) const;
+  std::set<store::ChunkKey> deeds_on(std::size_t index, Kept kept,
+                                     Pages pages = {}) const;  // if it had these too
   void each_chunk(std::size_t index, Kept kept,
                   const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const;
   Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
@@ -76,10 +82,10 @@ class Durability {
   std::map<store::ChunkKey, Bytes> seeds_;           // all that were ever seen
   std::map<store::ChunkKey, Cover> best_of_inputs_;  // that each deed and piece of seeds has had at once
   bool any_damage_ = false;
-  std::set<std::size_t> harmed_unnoticed_;   // drives, under the running process
-  Shelves unnoticed_;                        // destroyed under the running process
-  Shelves seeds_held_;                       // durably, when stock was last taken, and not harmed since
-  std::set<store::ChunkKey> seeds_removed_;  // by a node
+  std::map<std::size_t, Pages> harmed_unnoticed_;  // drives, under the running process; and what they lost
+  Shelves unnoticed_;                              // destroyed under the running process
+  Shelves seeds_held_;                             // durably, when stock was last taken, and not harmed since
+  std::set<store::ChunkKey> seeds_removed_;        // by a node
 };
 
 }  // namespace tidewright::sim
