@@ -14,7 +14,8 @@ and each change of survey had the log read again. All answers then missed their 
 **Fix.** A question of an earlier survey is dropped. The end of a file of the log is remembered once it has been found twice in a file that has not changed. And a node waits twice as long,
 up to 16 s, each time that the answer which it lacked comes late. A member that is simply away lengthens nothing. The same case now has a quorum in about 3 s.
 
-**Cost.** Damage that comes to a stopped member's log without changing the file's time is not seen by later surveys, but only by etcd as it starts.
+**Cost.** Damage that comes to a stopped member's log without changing the file's time is seen only once etcd has failed on it.
+At first it was never seen, so if another member's disk was empty too, all waited for ever for a log that was no longer the greatest. The logs are now read anew after a failed start (`test_a_log_that_rots_while_it_waits_is_read_again`).
 
 **Review.** An independent review made 20 trials with three and five members and long logs, of which one was late, emptied, behind, rolled back, damaged or mostly paused. A quorum came within 22 s,
 and no confirmed write was lost, even where a remembered end was stale. Slow links were not tried.

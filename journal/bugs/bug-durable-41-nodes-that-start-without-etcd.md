@@ -17,4 +17,7 @@ That promise outweighs this one, so the read is refused until etcd is back. Noth
 No rule can do better, even if every disk is sound. Take two histories. In one, nodes A and B finish a job and stop. In the other they do the same, and then C and D join and the job is deleted.
 A and B start without etcd, with the same bytes on their disks in both. If they serve the job in the first, they serve a deleted job in the second.
 
+Three ways round that were weighed later, and none was built. To confirm a deletion only once every holder has it would make `delete` wait for a lost node, and would not stop an old disk.
+To ask most of etcd's nodes fails against an old disk too. To ask all of them works, but when all are there they start etcd by themselves. `up` starts etcd before any node.
+
 **Cost.** None.

@@ -1,21 +1,18 @@
-# durable-58: five members do not come back if the greatest log is linked only to a learner
+# durable-58: five members did not come back if the greatest log was linked only to a learner
 
 - Class: hang or crash
-- State: a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop). [`move`](../../docs/moving.md) ends it
-- Test: `tests/faults/test_harmed_members.py::test_five_in_a_row_come_back_though_the_second_is_a_learner` (expected to fail)
+- State: fixed
+- Test: `tests/faults/test_harmed_members.py::test_five_in_a_row_come_back_though_the_second_is_a_learner`
 - Found by: an independent tester of the fixes to etcd's members
 
-**How it showed.** As durable-31, but the holder's one neighbour was rejoining when all stopped. There was no quorum, and the logs said only
-"etcd has no quorum yet". It came 5 s after the links were mended. Nothing is lost. Three members cannot come to this.
+**How it showed.** As durable-31, but the holder's one neighbour was rejoining when all stopped. There was no quorum until the links were mended. Nothing was lost.
 
-**Cause.** Only a voter is started without a quorum, and only a voter copies the files. The others learn the seats, and fetch the files,
-only from a holder that they reach directly.
+**Cause.** Only a voter is started without a quorum, and only a voter copies the files. The others learnt the seats, and fetched the files, only from a holder that they reached directly.
 
-**Fix.** None yet. To let the learner copy is not enough: it cannot lead, so it never counts as a holder, and `stop_if_it_cannot_vote` stops
-it. Its node would have to pass on the seats and the files between two others, and a member would have to copy without having run. That
-is a new path through the code that sets data aside, against a pause that ends when a link is mended.
+**Fix.** A holder's sighting has the seats, and sightings already go round cut links. If no voter has reached a holder since then, they all copy its files, by the way that its answer came.
+The nodes between pass each piece on and keep nothing. The conditions for setting data aside are those of any other copy, and the members then start by the usual rule. The zeros that end a piece are not sent.
 
-That path was tried. The learner's node told the seats in its sighting, and passed the files on. On a crowded machine the third member had the log after 20 s, and the fourth after 45 s,
-since it first started blank and waited for an election that could not come. The test's 45 s were then over, with no quorum yet, so the change was not kept. The fourth should copy at once.
+**What failed.** A first attempt let only the learner's neighbour copy. The next member then started blank, and waited for an election that could not come.
+In a second, one member missed the moment at which the others began, and came 23 s late. Now each that begins says so.
 
-**Cost.** After a stop of all, such a cluster waits until the holder has a link to a voter.
+**Cost.** Sightings and the messages that carry files have more fields. Such a start takes about 20 s.

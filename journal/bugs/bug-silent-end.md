@@ -7,8 +7,13 @@
 
 **How it showed.** The process was gone, and its log said nothing. It has not come again.
 
-**Cause.** Unknown. Every exit that the code makes is logged, and so is a crash during a job's work. That leaves a signal from outside, or a crash elsewhere. Reading the waiting requests, the calls to etcd and the connections found no fault.
+**Cause.** Unknown. It may have been a signal from outside, or a crash outside a job's work. Reading the waiting requests, the calls to etcd and the connections found no fault.
 
-**Fix.** None. A node now logs every fatal signal that it catches, with the address or the sender.
+One sender was found by reading. The fault tests took the pids of `up`'s nodes from their files, even once those nodes were dead. With 32,768 pids, such a number soon belongs to another test's node or to one of its threads,
+and SIGKILL leaves no word. Nothing shows that this is what happened.
 
-**Cost.** None.
+**Fix.** That rig no longer signals a stranger (`test_a_stranger_that_has_a_dead_nodes_pid_is_not_killed`).
+A node names every signal that ends it, with the address or the sender. SIGTERM, SIGINT, SIGHUP and their like had left no line. Its threads also get a stack for that handler, which only those that had worked for a job had.
+SIGKILL cannot be caught.
+
+**Cost.** 64 KiB of address space for each thread.

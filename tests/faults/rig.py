@@ -293,10 +293,21 @@ class LocalRig(Rig):
         return int((self.folder / "nodes" / str(node) / "pid").read_text())
 
     def pids(self, nodes):
-        return [self.pid(node) for node in nodes]
+        return self._own(map(self.pid, nodes))
+
+    def _own(self, pids):
+        """A file outlives its process, whose pid may by now be that of another test's node, or of a thread of it."""
+
+        def is_anothers(pid):
+            with contextlib.suppress(OSError):
+                line = Path(f"/proc/{pid}/cmdline").read_bytes()
+                return line and bytes(self.folder.resolve()) + b"/" not in line
+            return False
+
+        return [pid for pid in pids if not is_anothers(pid)]
 
     def etcd_pids(self, members):
-        return [int((self.folder / "etcd" / str(member) / "pid").read_text()) for member in members]
+        return self._own(int((self.folder / "etcd" / str(member) / "pid").read_text()) for member in members)
 
     def etcd_data(self, member):
         return self.folder / "etcd" / str(member) / "data"

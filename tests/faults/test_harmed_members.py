@@ -113,7 +113,6 @@ def test_five_in_a_row_come_back_though_the_second_has_a_full_disk(root, begin, 
     assert rig.count_in_logs("copy the files")[1]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="durable-58: only a voter carries the greatest log")
 def test_five_in_a_row_come_back_though_the_second_is_a_learner(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
     kill(rig.pids([1]))

@@ -67,6 +67,16 @@ def test_a_crash_is_noticed_though_its_pid_serves_again(tmp_path):
     assert stopped_unasked({0: stop}) == [0]
 
 
+def test_a_stranger_that_has_a_dead_nodes_pid_is_not_killed(tmp_path):
+    rig = LocalRig(tmp_path, 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as heir:
+        until(Path(f"/proc/{heir.pid}/cmdline").read_bytes, "it runs")
+        rig.data(0).mkdir(parents=True)
+        rig.data(0).with_name("pid").write_text(str(heir.pid))
+        kill(rig.pids([0]))
+        assert is_running(heir.pid)
+
+
 def test_a_reader_that_raises():
     clients = Clients(command=None, history=None)
     clients.in_background(lambda: 1 / 0)

@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import mmap
 import os
 import re
 import resource
@@ -9,6 +10,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -628,7 +630,6 @@ def test_a_machine_that_was_replaced_does_not_take_its_seat_back(members, leads)
         twin.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="durable-66")
 def test_trusted_disks_bring_etcd_back_though_one_member_was_rejoining(members):
     cluster = members(3).start_all()
     cluster.restart_as_learner(1, through=0, held_by="gate")
@@ -640,6 +641,97 @@ def test_trusted_disks_bring_etcd_back_though_one_member_was_rejoining(members):
         if time.monotonic() > deadline:
             raise TimeoutError("there is no quorum")
         time.sleep(0.2)
+
+
+def put(cluster, member, key):
+    until(lambda: cluster.etcd.call(member, "/v3/kv/put", {"key": encoded(key), "value": encoded(key)}), "it is written")
+
+
+def test_two_voters_that_are_each_told_that_the_other_is_lost_make_one_cluster(members):
+    cluster, trust = members(3).start_all(), ["--trust-etcd-disk"]
+    cluster.restart_as_learner(1, through=0, held_by="gate")
+    put(cluster, 2, b"before")
+    cluster.kill([2, 1, 0])
+    (cluster.etcd_folder(1) / "gate").unlink()
+    cluster.start([0, 1], options=trust)
+    put(cluster, 0, b"after")
+    cluster.kill([0, 1])
+    cluster.start([1, 2], options=trust)
+    time.sleep(14)  # they would go on after 8 s
+    assert "goes on with" not in cluster.log(2) and "starts blank" not in cluster.log_since_start(1)
+    cluster.start([0])
+    cluster.etcd.await_votes()
+    assert all(cluster.etcd.value(member, key) == key for member in cluster.all for key in (b"before", b"after"))
+
+
+def end_before_the_version(data):
+    """As if the member had been killed just after its first election."""
+    (log,) = data.glob("member/wal/*.wal")
+    content, end = log.read_bytes(), 0
+    first, step = content.index(b"/0/version"), 0
+    while end + step <= first:
+        end += step
+        step = 8 + int.from_bytes(content[end : end + 7], "little") + (content[end + 7] & 7)
+    os.truncate(log, end)
+    (data / "member/snap/db").unlink()
+
+
+def test_the_only_log_is_enough_though_it_ends_before_etcd_had_a_version(members):
+    cluster = members(5).start_all()
+    until(lambda: cluster.etcd.call(0, "/version", port="peer")["etcdcluster"][0] == "3", "it has a version")
+    cluster.kill(cluster.all)
+    end_before_the_version(cluster.etcd_folder(0) / "data")
+    for node in range(1, 5):
+        shutil.rmtree(cluster.etcd_folder(node))
+    cluster.start_all()
+
+
+def test_and_so_it_is_for_up(start_cluster):
+    cluster = start_cluster(2)
+    until(lambda: Etcd(cluster.file).call(0, "/version", port="peer")["etcdcluster"][0] == "3", "it has a version")
+    cluster.down()
+    end_before_the_version(cluster.folder / "etcd/0/data")
+    for member in "12":
+        shutil.rmtree(cluster.folder / "etcd" / member)
+    Etcd(cluster.up().file).await_votes()
+
+
+@pytest.mark.parametrize("holder", [0, 4])
+def test_a_blank_member_that_is_frozen_as_it_starts_holds_up_no_others(members, holder):
+    cluster = members(5).start_all()
+    put(cluster, holder, LATE)
+    cluster.kill(cluster.all)
+    # The first to start listens, and is frozen before it has a log.
+    listen = "import os, socket; s = socket.create_server(('127.0.0.1', {})); os.kill(os.getpid(), 19)"
+    for node in set(cluster.all) - {holder}:
+        shutil.rmtree(cluster.etcd_folder(node) / "data")
+        frozen = f'{sys.executable} -c "{listen.format(cluster.etcd.members[node]["peer"].split(":")[1])}" "$@"'
+        (cluster.etcd_folder(node) / "fate").write_text(f"mkdir {cluster.folder}/first && exec {frozen}")
+    cluster.start(cluster.all)
+    cluster.etcd.await_votes([holder])
+    assert cluster.etcd.value(holder, LATE) == LATE
+
+
+def test_a_log_that_rots_while_it_waits_is_read_again(members):
+    cluster = members(3).start_all()
+    leader = cluster.etcd.leader()
+    sound, empty = set(cluster.all) - {leader}
+    put(cluster, sound, b"rotten")
+    cluster.kill([empty, sound])
+    cluster.etcd.call(leader, "/v3/kv/deleterange", {"key": "AA=="})  # so that its log is the greatest
+    cluster.kill([leader])
+    shutil.rmtree(cluster.etcd_folder(empty))
+    (log,) = cluster.etcd_folder(leader).glob("data/member/wal/*.wal")
+    with open(log, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        at = mapped.find(b"rotten")
+        mapped[at] ^= 0  # only the first write to a page changes the file's times
+        cluster.start([leader, sound])
+        until(lambda: "waits for the node" in cluster.log_since_start(sound), "the logs have been read")
+        time.sleep(3)
+        mapped[at] ^= 1
+    cluster.start([empty])
+    cluster.etcd.await_votes()
+    assert cluster.etcd.value(empty, b"rotten") == b"rotten"
 
 
 def test_verify_counts_the_copies_on_one_host_as_one(members, job):

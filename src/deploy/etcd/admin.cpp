@@ -119,6 +119,11 @@ Result<std::vector<Seat>> EtcdAdmin::seats_in(Json list) const {
   return seats;
 }
 
+bool EtcdAdmin::lacks_version(std::size_t member) {
+  auto told = call(members_[member].peer, "/version", nullptr, call_timeout);
+  return told && told->is_object() && (*told)["etcdcluster"] == "not_decided";
+}
+
 Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   auto reply = ask(member, "/v3/maintenance/status", Json::object());
   TW_TRY(reply);

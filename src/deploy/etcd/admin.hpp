@@ -35,6 +35,8 @@ class EtcdAdmin {
   // last time is not waited for once another has. A long wait is given up as soon as it `is_moot`.
   std::optional<Seating> first_seating(const std::vector<std::size_t>& members,
                                        const std::function<bool()>& is_moot);
+  // Whether it says that etcd has not settled its version yet, which the first leader does.
+  bool lacks_version(std::size_t member);
   Result<Status> status(std::size_t member);
   Result<std::vector<std::string>> first_jobs(std::size_t through);  // see Database
   // Whether whoever has that seat takes an entry that is written now. False if the leader does not say.

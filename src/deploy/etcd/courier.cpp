@@ -26,8 +26,7 @@ std::vector<Courier::File> files_in(const fs::path& data) {
   for (const bool of_log : {true, false}) {
     for (fs::directory_iterator at(folder_in(data, of_log), error), end; !error && at != end;
          at.increment(error)) {
-      const fs::path kind = at->path().extension();
-      if (kind != ".wal" && kind != ".snap" && kind != ".db" && at->path().filename() != "db") continue;
+      if (!is_part_of_data(at->path())) continue;
       const std::uint64_t bytes = at->file_size(error);
       if (error) return {};
       const std::int64_t changed = at->last_write_time(error).time_since_epoch().count();
@@ -43,42 +42,44 @@ std::vector<Courier::File> files_in(const fs::path& data) {
 }  // namespace
 
 Courier::Courier(platform::EventLoop& loop, platform::Network& network, const platform::ClusterFile& cluster,
-                 fs::path own_data)
+                 std::size_t own, fs::path own_data)
     : loop_(loop),
       network_(network),
       members_(cluster.etcd),
+      own_(own),
       own_data_(std::move(own_data)),
       number_(std::uint64_t(std::random_device()()) << 32) {  // unlike any of an earlier process
   network_.listen(platform::Channel::store, *this);
 }
 
-Result<std::vector<Courier::File>> Courier::list(std::size_t member) {
-  auto answer = ask(member, {});
+Result<std::vector<Courier::File>> Courier::list(const Way& way) {
+  auto answer = ask(way, {});
   TW_TRY(answer);
   const auto leads_elsewhere = [](const File& file) { return file.name.find('/') != std::string::npos; };
   if (answer->files.empty() || std::ranges::any_of(answer->files, leads_elsewhere))
-    return unavailable("the node at " + members_[member].node + " cannot list etcd's files");
+    return unavailable("the node at " + members_[way.back()].node + " cannot list etcd's files");
   return std::move(answer->files);
 }
 
-Result<> Courier::fetch(std::size_t member, const std::vector<File>& files, const fs::path& data) {
+Result<> Courier::fetch(const Way& way, const std::vector<File>& files, const fs::path& data) {
   for (const bool of_log : {true, false}) TW_TRY(platform::create_folder(folder_in(data, of_log)));
-  for (const File& file : files) TW_TRY(fetch_one(member, file, folder_in(data, file.of_log) / file.name));
+  for (const File& file : files) TW_TRY(fetch_one(way, file, folder_in(data, file.of_log) / file.name));
   for (const bool of_log : {true, false}) TW_TRY(platform::sync_folder(folder_in(data, of_log)));
-  const auto now = list(member);
+  const auto now = list(way);
   TW_TRY(now);
   if (*now != files) return unavailable("etcd's files have changed while they were being copied");
   return {};
 }
 
-Result<> Courier::fetch_one(std::size_t member, const File& file, const fs::path& path) {
+Result<> Courier::fetch_one(const Way& way, const File& file, const fs::path& path) {
   const platform::Descriptor copy(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!copy) return platform::system_failure("write", path);
   for (std::uint64_t offset = 0; offset < file.bytes;) {
-    const auto answer = ask(member, {.files = {file}, .offset = offset});
+    const auto answer = ask(way, {.files = {file}, .offset = offset});
     TW_TRY(answer);
     if (answer->piece.empty())
-      return unavailable("the node at " + members_[member].node + " cannot send etcd's file " + file.name);
+      return unavailable("the node at " + members_[way.back()].node + " cannot send etcd's file " +
+                         file.name);
     if (!platform::write_all(copy.get(), answer->piece)) return platform::system_failure("write", path);
     offset += answer->piece.size();
   }
@@ -86,19 +87,31 @@ Result<> Courier::fetch_one(std::size_t member, const File& file, const fs::path
   return {};
 }
 
-Result<Courier::Message> Courier::ask(std::size_t member, Message question) {
+Result<Courier::Message> Courier::ask(const Way& way, Message question) {
   question.number = ++number_;
   answer_.reset();
-  if (network_.send(network_.peer(members_[member].warden), platform::Channel::store, wire::encode(question)))
-    loop_.run_until([this] { return answer_ || loop_.stopped(); }, patience);
-  if (!answer_) return unavailable("the node at " + members_[member].node + " does not send etcd's files");
+  question.way = way;
+  if (send(way.at(1), question)) loop_.run_until([this] { return answer_ || loop_.stopped(); }, patience);
+  if (!answer_)
+    return unavailable("the node at " + members_[way.back()].node + " does not send etcd's files");
   return std::move(*answer_);
 }
 
-void Courier::on_frame(platform::Peer from, ByteView frame) {
+bool Courier::send(std::size_t to, const Message& message) {
+  return network_.send(network_.peer(members_[to].warden), platform::Channel::store, wire::encode(message));
+}
+
+void Courier::on_frame(platform::Peer, ByteView frame) {
   auto message = wire::decode<Message>(frame);
-  if (!message) return;
+  if (!message || message->way.size() < 2 || std::ranges::max(message->way) >= members_.size()) return;
+  const auto here = std::ranges::find(message->way, own_);
+  if (here == message->way.end()) return;
+  if (own_ != (message->is_answer ? message->way.front() : message->way.back())) {
+    send(here[message->is_answer ? -1 : 1], *message);
+    return;
+  }
   if (message->is_answer) {
+    message->piece.resize(message->piece.size() + std::min(message->zeros, piece_bytes_max), std::byte());
     if (message->number == number_) answer_ = std::move(message);
     return;
   }
@@ -112,7 +125,9 @@ void Courier::on_frame(platform::Peer from, ByteView frame) {
     const ssize_t got = ::pread(file.get(), answer.piece.data(), piece_bytes_max, off_t(message->offset));
     answer.piece.resize(std::max<ssize_t>(got, 0));
   }
-  network_.send(from, platform::Channel::store, wire::encode(answer));
+  for (; !answer.piece.empty() && answer.piece.back() == std::byte(); answer.piece.pop_back()) ++answer.zeros;
+  answer.way = message->way;
+  send(answer.way[answer.way.size() - 2], answer);
 }
 
 }  // namespace tidewright::deploy

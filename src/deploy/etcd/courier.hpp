@@ -10,6 +10,9 @@ namespace tidewright::deploy {
 
 class Courier final : platform::Network::Receiver {
  public:
+  using Way =
+      std::vector<std::uint8_t>;  // our own member, those whose nodes pass the files on, and the source
+
   struct File {
     bool of_log = false;  // or else of the database
     std::string name;
@@ -21,12 +24,12 @@ class Courier final : platform::Network::Receiver {
   };
 
   Courier(platform::EventLoop& loop, platform::Network& network, const platform::ClusterFile& cluster,
-          std::filesystem::path own_data);
+          std::size_t own, std::filesystem::path own_data);
 
   // Both run the loop.
-  Result<std::vector<File>> list(std::size_t member);
+  Result<std::vector<File>> list(const Way& way);
   // Writes them durably into a new folder of etcd's data. It fails if any has changed since it was listed.
-  Result<> fetch(std::size_t member, const std::vector<File>& files, const std::filesystem::path& data);
+  Result<> fetch(const Way& way, const std::vector<File>& files, const std::filesystem::path& data);
 
  private:
   struct Message {
@@ -35,18 +38,22 @@ class Courier final : platform::Network::Receiver {
     std::vector<File> files;  // a question names one, or none to have them listed
     std::uint64_t offset = 0;
     Bytes piece;
+    std::uint64_t zeros = 0;  // that follow it, as most of a log's last file does
+    Way way;
 
-    void serialize(auto& archive) { archive(number, is_answer, files, offset, piece); }
+    void serialize(auto& archive) { archive(number, is_answer, files, offset, piece, zeros, way); }
   };
 
-  Result<Message> ask(std::size_t member, Message question);
-  Result<> fetch_one(std::size_t member, const File& file, const std::filesystem::path& path);
+  Result<Message> ask(const Way& way, Message question);
+  Result<> fetch_one(const Way& way, const File& file, const std::filesystem::path& path);
+  bool send(std::size_t to, const Message& message);
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer) override {}
 
   platform::EventLoop& loop_;
   platform::Network& network_;
   std::vector<platform::ClusterFile::EtcdMember> members_;
+  std::size_t own_;
   std::filesystem::path own_data_;
   std::uint64_t number_;
   std::optional<Message> answer_;

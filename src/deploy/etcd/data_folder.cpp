@@ -89,6 +89,37 @@ Result<> move_data(const fs::path& from, const fs::path& to) {
   return platform::sync_folder(to.parent_path());
 }
 
+bool is_part_of_data(const fs::path& file) {
+  const fs::path kind = file.extension();
+  return kind == ".wal" || kind == ".snap" || kind == ".db" || file.filename() == "db";
+}
+
+Result<> copy_data(const fs::path& from, const fs::path& to) {
+  for (const char* part : {"member/wal", "member/snap"}) {
+    TW_TRY(platform::create_folder(to / part));
+    std::error_code error;
+    for (fs::directory_iterator at(from / part, error), end; !error && at != end; at.increment(error)) {
+      const fs::path copy = to / part / at->path().filename();
+      if (!is_part_of_data(copy)) continue;
+      if (!fs::copy_file(at->path(), copy, error)) break;
+      const platform::Descriptor file(::open(copy.c_str(), O_WRONLY | O_CLOEXEC));
+      if (!file || ::fsync(file.get()) != 0) return platform::system_failure("sync", copy);
+    }
+    if (error) return failure("cannot copy " + (from / part).string() + ": " + error.message());
+    TW_TRY(platform::sync_folder(to / part));
+  }
+  return {};
+}
+
+std::uint64_t bytes_to_copy(const fs::path& data) {
+  std::uint64_t bytes = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator at(data / "member", error), end; !error && at != end;
+       at.increment(error))
+    bytes += is_part_of_data(at->path()) ? size_of(at->path()) : 0;
+  return bytes;
+}
+
 Result<> discard_data(const fs::path& data) {
   const fs::path bin = data.parent_path() / "data.gone";
   std::error_code error;

@@ -34,6 +34,10 @@ struct DataFolder {
 };
 
 Result<> move_data(const std::filesystem::path& from, const std::filesystem::path& to);
+// etcd's own files, durably, from a member that is not writing. They take bytes_to_copy() at most.
+Result<> copy_data(const std::filesystem::path& from, const std::filesystem::path& to);
+std::uint64_t bytes_to_copy(const std::filesystem::path& data);
+bool is_part_of_data(const std::filesystem::path& file);  // and not one that etcd has only begun
 // By way of another name, so that a crash leaves no half of it to be taken for data.
 Result<> discard_data(const std::filesystem::path& data);
 // etcd writes its files in place. So each that has other hard links, as in a copy by `cp -al`, is replaced

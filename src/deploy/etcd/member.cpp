@@ -124,7 +124,10 @@ Sighting EtcdMember::sighting() {
           .unread = unread,
           .greeting = running && !unread && data.owner.seat == 0 && data.log == LogEnd(),
           .set_aside = running ? set_aside_ : std::nullopt,
-          .first_jobs = database.first_jobs};
+          .first_jobs = database.first_jobs,
+          .seats = running ? seats_ : std::vector<Seat>(),
+          .trusted = trusted_,
+          .testimony = running ? testimony_ : std::nullopt};
 }
 
 Database EtcdMember::database_in(const fs::path& data, LogEnd log, bool running) {
@@ -311,7 +314,11 @@ bool EtcdMember::may_have_voted() const {
 
 void EtcdMember::note_quorum(bool in_it) {
   in_quorum_ = in_it;
-  if (in_it) passes_ = 0;
+  if (!in_it) return;
+  passes_ = 0;
+  trusted_ = false;
+  seats_.clear();
+  testimony_.reset();
 }
 
 bool EtcdMember::has_old_data() const {
@@ -409,7 +416,10 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
       .ends_with_caller = ends_with_caller_,
       .works_in_folder = true};
   std::ranges::copy(security_flags(process_.folder()), std::back_inserter(command.arguments));
-  ++failed_starts_;
+  // It may have failed on damage that changed no file's time.
+  if (failed_starts_++ > 0) forget_log_ends();
+  seats_.clear();
+  testimony_.reset();
   set_aside_.reset();
   known_as_ = Known::nothing;
   in_quorum_ = false;

@@ -13,15 +13,6 @@
 
 namespace tidewright::deploy {
 
-// A member's place in etcd's own list of members.
-struct Seat {
-  std::uint64_t id = 0;
-  std::size_t member = 0;  // its index in the cluster file
-  bool learner = false;
-
-  bool operator==(const Seat&) const = default;
-};
-
 std::string peer_url(const platform::ClusterFile::EtcdMember& member);
 
 // Its folder holds `data`, and while it is being replaced also `data.old`. Neither is ever set aside or
@@ -34,6 +25,7 @@ class EtcdMember {
   std::size_t index() const { return index_; }
   Process& process() { return process_; }
   Sighting sighting();
+  std::string peer_url_of(std::size_t member) const { return peer_url(cluster_.etcd[member]); }
   LogOwner owner() const { return read_log_owner(process_.data()).value_or(LogOwner()); }
 
   // Bad input, naming the folder, if that is another user's, another cluster's or another member's.
@@ -69,6 +61,13 @@ class EtcdMember {
   Result<> note_vote();
   bool may_have_voted() const;  // with the data that it has now
 
+  // These two last while the process runs without a quorum.
+  void note_seats(std::vector<Seat> seats) { seats_ = std::move(seats); }
+  void note_testimony(std::optional<Testimony> testimony) { testimony_ = std::move(testimony); }
+  // The operator's word that its data is no old copy. It is of use until the member has voted.
+  void trust() { trusted_ = true; }
+  bool is_trusted() const { return trusted_; }
+
   void make_way() { ++passes_; }
   void note_quorum(bool in_it);
 
@@ -102,7 +101,9 @@ class EtcdMember {
   Known known_as_ = Known::nothing;
   unsigned failed_starts_ = 0;  // counting one that has not voted yet
   std::uint32_t passes_ = 0;
-  bool in_quorum_ = false;
+  bool in_quorum_ = false, trusted_ = false;
+  std::vector<Seat> seats_;
+  std::optional<Testimony> testimony_;
   // As of its last change, and of whether the member ran.
   std::optional<std::pair<std::pair<std::filesystem::file_time_type, bool>, Database>> database_;
   std::optional<LogEnd> set_aside_;

@@ -19,6 +19,16 @@ bool could_lead(const Sighting& member, std::uint64_t founding) {
   return !member.damaged && !member.learner && member.founding == founding;
 }
 
+bool most_are_damaged(std::span<const Sighting> members) {
+  return 2 * std::size_t(std::ranges::count(members, true, &Sighting::damaged)) > members.size();
+}
+
+bool may_copy(std::span<const Sighting> members, std::size_t member) {
+  return !has_greatest_log(members, member) && std::ranges::none_of(members, [&](const Sighting& each) {
+    return each.in_quorum || each.refused || is_unknown(each) || each.set_aside > greatest_log(members);
+  });
+}
+
 std::vector<Start> choose_founders(std::span<const Sighting> members) {
   std::vector starts(members.size(), Start::wait);
   if (std::ranges::any_of(members, &Sighting::damaged)) return starts;
@@ -150,22 +160,56 @@ bool should_copy(std::span<const Sighting> members, const std::vector<bool>& vot
                  bool reaches_every_holder) {
   // Of three voters, it and the holder are a majority.
   const std::size_t all = std::ranges::count(voters, true);
-  if (all <= 3 || !voters[member] || has_greatest_log(members, member)) return false;
+  if (all <= 3 || !voters[member] || !may_copy(members, member)) return false;
   std::size_t running = 0;
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    if (members[i].in_quorum || members[i].refused || is_unknown(members[i])) return false;
-    if (members[i].set_aside > greatest_log(members)) return false;
-    running += voters[i] && members[i].running;
-  }
+  for (std::size_t i = 0; i < members.size(); ++i) running += voters[i] && members[i].running;
   return !reaches_every_holder || 2 * running <= all;
+}
+
+std::vector<bool> voters_of(const std::vector<Seat>& seats, std::size_t members) {
+  std::vector<bool> voters(seats.empty() ? 0 : members);
+  for (const Seat& seat : seats) {
+    if (seat.member < members) voters[seat.member] = !seat.learner;
+  }
+  return voters;
+}
+
+std::optional<std::size_t> holder_with_seats(std::span<const Sighting> members) {
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].running && !members[i].seats.empty() && has_greatest_log(members, i)) return i;
+  }
+  return std::nullopt;
+}
+
+bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Sighting> before,
+                           std::size_t member) {
+  const auto holder = holder_with_seats(members);
+  if (!holder || members[member].running || !members[*holder].log.has_been_led()) return false;
+  const std::vector<bool> voters = voters_of(members[*holder].seats, members.size());
+  if (!voters[member] || !may_copy(members, member) || most_are_damaged(members)) return false;
+  if (is_stranger(members[member], members[*holder].founding)) return false;
+  // One that runs without that log has reached it, and will bring it nearer.
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (voters[i] && members[i].running && !has_greatest_log(members, i)) return false;
+  }
+  std::vector now(members.begin(), members.end());
+  ++now[member].passes;
+  return no_majority_can_start(now, before, voters);
+}
+
+bool has_all_of(const Sighting& survivor, const Sighting& partner) {
+  if (!survivor.testimony || !survivor.trusted || !partner.trusted) return false;
+  if (partner.refused || partner.unread || partner.in_quorum || is_stranger(partner, survivor.founding))
+    return false;
+  return partner.log <= survivor.testimony->log ||
+         std::ranges::count(survivor.testimony->learners, partner.seat) > 0;
 }
 
 std::vector<Start> choose_starts(std::span<const Sighting> members, const std::vector<bool>& voters,
                                  bool stuck) {
   std::vector starts(members.size(), Start::wait);
   const auto founding = prevailing_founding(members);
-  const std::size_t damaged = std::ranges::count(members, true, &Sighting::damaged);
-  if (!founding || 2 * damaged > members.size() || std::ranges::any_of(members, &Sighting::refused) ||
+  if (!founding || most_are_damaged(members) || std::ranges::any_of(members, &Sighting::refused) ||
       std::ranges::any_of(members, &Sighting::in_quorum)) {
     return starts;
   }

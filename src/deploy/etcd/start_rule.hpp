@@ -16,6 +16,25 @@
 
 namespace tidewright::deploy {
 
+// A member's place in etcd's own list of members.
+struct Seat {
+  std::uint64_t id = 0;
+  std::size_t member = 0;  // its index in the cluster file
+  bool learner = false;
+
+  bool operator==(const Seat&) const = default;
+  void serialize(auto& archive) { archive(id, member, learner); }
+};
+
+// Of a member that is one of only two voters, so that nothing is acknowledged without it: see reseat.hpp.
+struct Testimony {
+  std::vector<Seat> seats;
+  LogEnd log;                           // as far as leaders have written it
+  std::vector<std::uint64_t> learners;  // seats that have never had a vote
+
+  void serialize(auto& archive) { archive(seats, log, learners); }
+};
+
 struct Sighting {
   bool running = false;
   bool damaged = false;  // its log or its entries are
@@ -36,10 +55,13 @@ struct Sighting {
   // If it was started blank, and has not caught up yet: the log that it had to offer before.
   std::optional<LogEnd> set_aside;
   std::optional<std::vector<std::string>> first_jobs;  // see Database
+  std::vector<Seat> seats;  // as a holder of the greatest log has told them, for those that reach none
+  bool trusted = false;
+  std::optional<Testimony> testimony;
 
   void serialize(auto& archive) {
     archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, suspect,
-            resting, unread, greeting, set_aside, first_jobs);
+            resting, unread, greeting, set_aside, first_jobs, seats, trusted, testimony);
   }
 };
 
@@ -75,6 +97,19 @@ bool no_majority_can_start(std::span<const Sighting> members, std::span<const Si
 // Whether it should take a copy of that log, so that it can lead those who reach no holder, or only some.
 bool should_copy(std::span<const Sighting> members, const std::vector<bool>& voters, std::size_t member,
                  bool reaches_every_holder);
+
+std::vector<bool> voters_of(const std::vector<Seat>& seats, std::size_t members);  // empty without seats
+
+// A holder of the greatest log that runs, and whose sighting has the seats.
+std::optional<std::size_t> holder_with_seats(std::span<const Sighting> members);
+
+// For a member that reaches no holder. Whether it should copy the log by way of other nodes, since no voter
+// has reached one since `before`, when there was already a holder_with_seats().
+bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Sighting> before,
+                           std::size_t member);
+
+// Whether both are trusted, and the first testifies to a log with all that the second has acknowledged.
+bool has_all_of(const Sighting& survivor, const Sighting& partner);
 
 // For each member, given a sighting of every one. `voters` says which of them vote, according to a
 // running member that has the greatest log; it is empty if that is not known yet. `stuck` says that those

@@ -45,7 +45,7 @@ class Supervisor final : public EtcdSupervisor {
     TW_TRY(network);
     network_ = std::move(*network);
     surveyor_.emplace(loop_, *network_, cluster_, member_);
-    courier_.emplace(loop_, *network_, cluster_, member_.process().data());
+    courier_.emplace(loop_, *network_, cluster_, member_.index(), member_.process().data());
     thread_ = std::jthread([this, trust_disk] { supervise(trust_disk); });
     return {};
   }
@@ -58,12 +58,12 @@ class Supervisor final : public EtcdSupervisor {
  private:
   void supervise(bool trust_disk) {
     keep_signal_stack();
+    if (trust_disk) member_.trust();
     if (trust_disk && member_.sighting().log != LogEnd()) {
       log_.warn("etcd member {} starts on its own disk, as it was told to", member_.index());
       if (const auto started = member_.start_on_own_disk(); !started) report(started);
     }
-    Warden warden(
-        loop_, cluster_, {&member_, 1}, [this] { return surveyor_->survey(); }, log_, &*courier_);
+    Warden warden(loop_, cluster_, {&member_, 1}, log_, &*surveyor_, &*courier_);
     Process& process = member_.process();
     pid_t voter = 0;  // kept from before, since a process that has gone may have none
     auto well_at = std::chrono::steady_clock::now();

@@ -58,6 +58,11 @@ Result<std::vector<Sighting>> Surveyor::survey() {
   return sightings;
 }
 
+std::vector<std::uint8_t> Surveyor::way_to(std::size_t member) const {
+  return ways_.contains(member) ? ways_.at(member)
+                                : std::vector{std::uint8_t(own_.index()), std::uint8_t(member)};
+}
+
 void Surveyor::send(std::size_t member, const Message& message) {
   network_.send(network_.peer(members_[member].warden), platform::Channel::control, wire::encode(message));
 }
@@ -85,7 +90,11 @@ void Surveyor::on_frame(platform::Peer, ByteView frame) {
   if (here == message->way.end()) return;
   if (!message->sighting) return answer(*message);
   if (here != message->way.begin()) return send(*std::prev(here), *message);
-  if (message->survey == survey_) answers_[message->way.back()] = *message->sighting;
+  if (message->survey == survey_) {
+    const bool is_first = answers_.insert_or_assign(message->way.back(), *message->sighting).second;
+    auto& way = ways_[message->way.back()];
+    if (is_first || message->way.size() < way.size()) way = message->way;
+  }
   // The member that a survey lacked is there, and only slow.
   if (missed_ == message->way.back() && message->survey <= missed_in_) {
     patience_ = std::min(2 * patience_, patience_max);

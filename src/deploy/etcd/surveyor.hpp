@@ -17,6 +17,10 @@ class Surveyor final : platform::Network::Receiver {
 
   // A sighting of every member, each made after this call began. It runs the loop.
   Result<std::vector<Sighting>> survey();
+  // Those of the others that answered the last survey.
+  const std::map<std::size_t, Sighting>& answers() const { return answers_; }
+  // The members by which that one was last reached, from our own on.
+  std::vector<std::uint8_t> way_to(std::size_t member) const;
 
  private:
   struct Message;
@@ -31,6 +35,7 @@ class Surveyor final : platform::Network::Receiver {
   EtcdMember& own_;
   std::uint64_t survey_;
   std::map<std::size_t, Sighting> answers_;
+  std::map<std::size_t, std::vector<std::uint8_t>> ways_;
   std::optional<std::size_t> missed_;  // a member that did not answer in time
   std::uint64_t missed_in_ = 0;
   int patience_ = 1;

@@ -26,6 +26,16 @@ void keep_first(Result<>& kept, Result<> next) {
 
 bool is_awake(EtcdMember& ward) { return ward.process().running() && !ward.process().paused(); }
 
+// It has nothing to lose, and takes the place of one that could vote.
+bool is_paused_blank(EtcdMember& ward, const std::vector<Sighting>& members) {
+  const Sighting& own = members[ward.index()];
+  return own.set_aside && !own.unread && own.log == LogEnd() && ward.process().paused();
+}
+
+Courier::Way straight(const EtcdMember& ward, std::size_t to) {
+  return {std::uint8_t(ward.index()), std::uint8_t(to)};
+}
+
 std::vector<std::size_t> running_holders(const std::vector<Sighting>& members) {
   std::vector<std::size_t> holders;
   for (std::size_t i = 0; i < members.size(); ++i) {
@@ -37,20 +47,23 @@ std::vector<std::size_t> running_holders(const std::vector<Sighting>& members) {
 }  // namespace
 
 Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
-               Survey survey, spdlog::logger& log, Courier* courier)
+               spdlog::logger& log, Surveyor* surveyor, Courier* courier)
     : admin_(loop, cluster),
       member_count_(cluster.etcd.size()),
       wards_(wards),
-      survey_(std::move(survey)),
       log_(log),
+      surveyor_(surveyor),
       courier_(courier),
-      rejoiner_(admin_, log) {}
+      rejoiner_(admin_, log),
+      reseater_(admin_, log) {}
 
 Result<> Warden::tend(const std::function<void()>& on_votes) {
-  if (wards_.size() < member_count_ && is_awake(wards_.front())) depose_if_stalled(wards_.front());
+  if (wards_.size() < member_count_ && is_awake(wards_.front()) && !reseater_.is_at_work())
+    depose_if_stalled(wards_.front());
   const auto through = admin_.first_in_quorum(admin_.everyone());
   if (!through) return tend_without_quorum();
   outage_.reset();
+  reseater_.forget();
   Result<> result;
   bool rejoining = false;
   for (EtcdMember& ward : wards_) {
@@ -219,16 +232,27 @@ Result<> Warden::tend_without_quorum() {
   if (all_run && SteadyClock::now() - outage_->began < settling_time)
     return unavailable("etcd has no quorum");
   for (EtcdMember& ward : wards_) TW_TRY(ward.check_folder());
-  auto members = survey_();
+  const auto members = survey();
+  if (!members && member_count_ == 3 && surveyor_->answers().size() == 1) {
+    const auto [partner, its] = *surveyor_->answers().begin();
+    TW_TRY(reseater_.tend(wards_.front(), partner, its));
+  } else {
+    reseater_.forget();
+  }
   if (!members && all_run) return unavailable("etcd has no quorum");
   TW_TRY(members);
-  discount_suspects(*members);
+  if (copies_from_afar(*members)) {
+    const std::size_t source = *holder_with_seats(*members);
+    outage_->out_of_reach = false;
+    wards_.front().make_way();  // so that the others begin at once too
+    return copy_greatest_log(wards_.front(), *members, (*members)[source].seats, surveyor_->way_to(source));
+  }
 
   const auto settled = settled_seats(*members);
   TW_TRY(settled);
   const std::vector<Seat>& seats = *settled;
-  std::vector<bool> voters(seats.empty() ? 0 : member_count_);
-  for (const Seat& seat : seats) voters[seat.member] = !seat.learner;
+  for (EtcdMember& ward : wards_) ward.note_seats(seats);
+  std::vector<bool> voters = voters_of(seats, member_count_);
   const bool stuck = is_stuck(*members);
   // A second try waits in any case.
   const bool in_vain =
@@ -237,12 +261,16 @@ Result<> Warden::tend_without_quorum() {
   if ((stuck || in_vain) && wards_.size() == 1 && is_awake(wards_.front())) {
     EtcdMember& ward = wards_.front();
     const bool reaches_all = reaches_every_greatest_log(*members);
-    const auto seat = std::ranges::find(seats, ward.index(), &Seat::member);
-    if (courier_ && should_copy(*members, voters, ward.index(), reaches_all))
-      return copy_greatest_log(ward, *members, *seat);
+    if (courier_ && should_copy(*members, voters, ward.index(), reaches_all)) {
+      ++outage_->stops;
+      return copy_greatest_log(ward, *members, seats, straight(ward, outage_->source));
+    }
     if (stuck && !reaches_all) voters.clear();
   }
-  const std::vector<Start> starts = choose_starts(*members, voters, stuck);
+  std::vector<Start> starts = choose_starts(*members, voters, stuck);
+  for (EtcdMember& ward : wards_) {
+    if (stuck && is_paused_blank(ward, *members)) starts[ward.index()] = Start::stop;
+  }
   Result<> result;
   for (EtcdMember& ward : wards_) keep_first(result, carry_out(starts[ward.index()], ward, *members, seats));
   TW_TRY(result);
@@ -253,6 +281,23 @@ Result<> Warden::tend_without_quorum() {
     }
   }
   return explain_wait(*members);
+}
+
+Result<std::vector<Sighting>> Warden::survey() {
+  Result<std::vector<Sighting>> members;
+  if (surveyor_)
+    members = surveyor_->survey();
+  else
+    std::ranges::transform(wards_, std::back_inserter(*members), &EtcdMember::sighting);
+  if (members) discount_suspects(*members);
+  return members;
+}
+
+bool Warden::copies_from_afar(const std::vector<Sighting>& members) {
+  std::vector<Sighting>& before = outage_->as_seats_were_told;
+  if (before.empty()) before = members;
+  if (!holder_with_seats(members)) before.clear();
+  return courier_ && outage_->out_of_reach && should_copy_from_afar(members, before, wards_.front().index());
 }
 
 // Only etcd can tell from its files that they are a learner's, or, if 0.4.0 wrote them, another member's.
@@ -288,11 +333,14 @@ Result<> Warden::carry_out(Start start, EtcdMember& ward, const std::vector<Sigh
       log_.info("etcd member {} starts on its own disk, now that all logs have been compared", ward.index());
       return ward.start_on_own_disk();
     case Start::blank:
-      TW_TRY(prepare_to_be_filled(ward, members, database_bytes_in(ward.process().data())));
+      // etcd would refuse it as incompatible.
+      if (admin_.lacks_version(outage_->source))
+        return copy_greatest_log(ward, members, seats, straight(ward, outage_->source));
+      TW_TRY(prepare_to_be_filled(ward, members[outage_->source], database_bytes_in(ward.process().data())));
       log_.info("etcd member {} starts blank, to be filled by a member with a greater log", ward.index());
       return ward.start_blank(seats, log_on_offer(members, ward.index()));
     case Start::stop:
-      if (!is_awake(ward)) break;
+      if (!is_awake(ward) && !is_paused_blank(ward, members)) break;
       log_.info("etcd member {} is stopped, so that others may form a quorum", ward.index());
       ward.make_way();
       ++outage_->stops;
@@ -301,31 +349,33 @@ Result<> Warden::carry_out(Start start, EtcdMember& ward, const std::vector<Sigh
   return {};
 }
 
-Result<> Warden::prepare_to_be_filled(EtcdMember& ward, const std::vector<Sighting>& members,
+Result<> Warden::prepare_to_be_filled(EtcdMember& ward, const Sighting& source,
                                       std::uint64_t database_bytes) {
-  const auto& jobs = members[outage_->source].first_jobs;
+  const auto& jobs = source.first_jobs;
   Result<> ready = jobs ? ward.check_jobs([&] { return *jobs; }) : Result<>();
-  if (ready) ready = ward.prepare_to_copy(prevailing_founding(members).value_or(0), database_bytes);
+  if (ready) ready = ward.prepare_to_copy(source.founding, database_bytes);
   if (ready) return {};
   ward.make_way();
   return unavailable(ready.error().message);
 }
 
 // It is started by the same rule as any other, once all logs have been compared again.
-Result<> Warden::copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members, const Seat& seat) {
-  const std::size_t source = outage_->source;
-  log_.info("etcd member {} is stopped to copy the files of member {}, which too few others reach",
-            ward.index(), source);
-  ++outage_->stops;
+Result<> Warden::copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members,
+                                   const std::vector<Seat>& seats, const Courier::Way& way) {
+  const Sighting& source = members[way.back()];
+  log_.info("etcd member {} is stopped to copy the files of member {}, which cannot fill enough others",
+            ward.index(), way.back());
   TW_TRY(ward.stop());
-  const auto files = courier_->list(source);
+  const std::filesystem::path beside = courier_ ? "" : wards_[way.back()].process().data();
+  const auto files = courier_ ? courier_->list(way) : std::vector<Courier::File>();
   TW_TRY(files);
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = courier_ ? 0 : bytes_to_copy(beside);
   for (const Courier::File& file : *files) bytes += file.bytes;
-  TW_TRY(prepare_to_be_filled(ward, members, as_database_bytes(bytes)));
-  const Result<> copied = ward.take_copy(
-      {seat.id, members[source].founding}, members[source].log,
-      [&](const std::filesystem::path& data) { return courier_->fetch(source, *files, data); });
+  TW_TRY(prepare_to_be_filled(ward, source, as_database_bytes(bytes)));
+  const LogOwner owner{std::ranges::find(seats, ward.index(), &Seat::member)->id, source.founding};
+  const Result<> copied = ward.take_copy(owner, source.log, [&](const std::filesystem::path& data) {
+    return courier_ ? courier_->fetch(way, *files, data) : copy_data(beside, data);
+  });
   if (copied) return unavailable("etcd has no quorum yet");
   ward.make_way();
   return unavailable(copied.error().message);
@@ -360,13 +410,13 @@ Result<std::vector<Seat>> Warden::settled_seats(const std::vector<Sighting>& mem
   bool has_news = false;
   // A new holder may be within reach, and the others take seconds to prove that they are not.
   const auto look_for_news = [&, known = holders] {
-    auto now = survey_();
-    if (now) discount_suspects(*now);
-    return has_news = now && !std::ranges::includes(known, running_holders(*now));
+    const auto now = survey();
+    return has_news = now && (copies_from_afar(*now) || !std::ranges::includes(known, running_holders(*now)));
   };
   while (const auto told = admin_.first_seating(holders, look_for_news)) {
     const auto& [i, seats] = *told;
     std::erase(holders, i);
+    outage_->out_of_reach = false;
     if (!since) since = SteadyClock::now();
     const auto own = std::ranges::find(seats, members[i].seat, &Seat::id);
     if (own != seats.end() && (own->learner || own->member != i)) continue;  // it is about to be stopped
@@ -377,7 +427,7 @@ Result<std::vector<Seat>> Warden::settled_seats(const std::vector<Sighting>& mem
   since.reset();
   outage_->as_source_answered.clear();
   if (has_news) return unavailable("etcd has no quorum yet");
-  const bool out_of_reach = !holders.empty();
+  const bool out_of_reach = outage_->out_of_reach = !holders.empty();
   // A member that cannot be filled from there must not be the one that all wait for.
   if (out_of_reach && wards_.size() == 1 && SteadyClock::now() - outage_->last_change > settling_time)
     wards_.front().make_way();
@@ -400,12 +450,7 @@ bool Warden::is_stuck(const std::vector<Sighting>& members) {
 Result<> start_local_etcd(const platform::ClusterFile& cluster, std::span<EtcdMember> members,
                           spdlog::logger& log) {
   platform::EventLoop loop;
-  const auto survey = [&] {
-    std::vector<Sighting> sightings;
-    for (EtcdMember& member : members) sightings.push_back(member.sighting());
-    return sightings;
-  };
-  Warden warden(loop, cluster, members, survey, log);
+  Warden warden(loop, cluster, members, log);
   const auto deadline = SteadyClock::now() + 60s;
   while (true) {
     auto tended = warden.tend();

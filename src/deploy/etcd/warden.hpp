@@ -10,17 +10,16 @@
 #include "deploy/etcd/audit.hpp"
 #include "deploy/etcd/courier.hpp"
 #include "deploy/etcd/rejoin.hpp"
+#include "deploy/etcd/reseat.hpp"
+#include "deploy/etcd/surveyor.hpp"
 
 namespace tidewright::deploy {
 
 class Warden {
  public:
-  // A fresh sighting of every member of the cluster, or why there is none.
-  using Survey = std::function<Result<std::vector<Sighting>>()>;
-
-  // `wards` are the members that are ours to start. A courier is of use if they are on separate machines.
+  // `wards` are the members that are ours to start. Unless that is all, it needs a surveyor and a courier.
   Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
-         Survey survey, spdlog::logger& log, Courier* courier = nullptr);
+         spdlog::logger& log, Surveyor* surveyor = nullptr, Courier* courier = nullptr);
 
   // Does what can be done now. Succeeds while every ward that is not paused votes in a quorum, and has been
   // checked. `unavailable` says what it is waiting for: call it again. Other errors need a person.
@@ -40,12 +39,15 @@ class Warden {
   Result<> tidy(EtcdMember& ward, const Audit& audit);
 
   Result<> tend_without_quorum();
+  // A fresh sighting of every member of the cluster, or why there is none.
+  Result<std::vector<Sighting>> survey();
   Result<> stop_if_it_cannot_vote(EtcdMember& ward);
   Result<std::vector<Seat>> settled_seats(const std::vector<Sighting>& members);
   bool reaches_every_greatest_log(const std::vector<Sighting>& members);
-  Result<> copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members, const Seat& seat);
-  Result<> prepare_to_be_filled(EtcdMember& ward, const std::vector<Sighting>& members,
-                                std::uint64_t database_bytes);
+  Result<> copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members,
+                             const std::vector<Seat>& seats, const Courier::Way& way);
+  bool copies_from_afar(const std::vector<Sighting>& members);
+  Result<> prepare_to_be_filled(EtcdMember& ward, const Sighting& source, std::uint64_t database_bytes);
   bool is_stuck(const std::vector<Sighting>& members);
   Result<> carry_out(Start start, EtcdMember& ward, const std::vector<Sighting>& members,
                      const std::vector<Seat>& seats);
@@ -54,10 +56,11 @@ class Warden {
   EtcdAdmin admin_;
   std::size_t member_count_;
   std::span<EtcdMember> wards_;
-  Survey survey_;
   spdlog::logger& log_;
+  Surveyor* surveyor_;
   Courier* courier_;
   Rejoiner rejoiner_;
+  Reseater reseater_;
   Time inspection_due_;
   std::set<std::size_t> unreached_;  // by large packets, when they were last tried
 
@@ -79,6 +82,8 @@ class Warden {
     unsigned stops = 0;
     std::size_t source = 0;                    // the holder of the greatest log that last told the seats
     std::vector<Sighting> as_source_answered;  // for the first time; empty if it does not now
+    std::vector<Sighting> as_seats_were_told;  // likewise, by a holder's sighting
+    bool out_of_reach = false;                 // no holder answered when they were last asked
   };
   std::optional<Outage> outage_;
 };

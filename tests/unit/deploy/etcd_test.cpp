@@ -377,8 +377,7 @@ TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
   kill({0});
   fs::remove_all(data(0));
   fs::rename(folder.path / "true", data(0));
-  Warden warden(
-      loop, cluster, members, [] { return unavailable("only with a quorum"); }, log);
+  Warden warden(loop, cluster, members, log);
   Result<> tended = warden.tend();
   for (int tries = 0; !tended && tended.error().kind == Error::Kind::unavailable; tended = warden.tend()) {
     ASSERT_LT(++tries, 2000);
