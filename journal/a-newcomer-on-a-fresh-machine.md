@@ -35,4 +35,6 @@ and one second of peace follows. So load lengthens the fault, and not the peace:
 | The run that failed | 25 | 1.1 to 13.3 s | 95 s |
 
 Cuts that long cost etcd its quorum and shards their homes. The job still advanced, but too slowly. The test was not changed.
-A lead: set all nodes' rules at once, so that a reset stays short.
+
+It was later repeated on three cores, beside two more test clusters and twelve busy loops. Resets took 5 to 12 s, and the test gave up. But a leg took 8 to 10 s there before any fault, and the test allows 120 s for ten.
+So it also failed with the kernel ending each cut after 2 s. In both, the job kept advancing. The limit measures the machine's speed as well as a stall. The test is unchanged.

@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed in part: a member still ends once its log has grown by 61 to 122 MiB since the disk filled
-- Test: `tests/faults/test_harmed_members.py`, `test_members_outlive_a_disk_that_another_program_fills`; for the rest `test_members_outlive_two_files_of_log_on_a_full_disk`, expected to fail
+- Test: `tests/faults/test_harmed_members.py`, `test_members_outlive_a_disk_that_another_program_fills` and `test_jobs_do_not_kill_the_one_member_whose_disk_is_full`; for the rest `test_members_outlive_two_files_of_log_on_a_full_disk`, expected to fail
 - Found by: an independent tester of the fix of core-48
 
 **How it showed.** Another program filled the disk of a cluster from `up`, and two of three members died within seconds. Nothing was lost, but jobs needed room and another `up`.
@@ -18,7 +18,7 @@ the database, which grows a page at a time, and the small file of a snapshot aft
   To free it at once would only feed a program that is still writing. At most 4 MiB go so.
 
 **What is left.** When its log begins a file, etcd claims the next. If that fails it never tries again, and ends when it needs that file. Holding one more file for it would cost `up` 183 MiB, and only put the end off.
-No job is taken on a full disk, so the log then grows only by outcomes, deletions and elections. A member also ends if another program takes the freed room within that moment, if the database outgrows its room,
+No job is taken while most members' disks are full, so the log then grows only by outcomes, deletions and elections. A member also ends if another program takes the freed room within that moment, if the database outgrows its room,
 or where `fallocate` promises nothing, as on ZFS. Its node starts it again; under `up`, the next `up` does.
 
 **Cost.** Up to 16 MiB for each member, and a thread in each node that has members beside it.

@@ -15,4 +15,4 @@ The nodes between pass each piece on and keep nothing. The conditions for settin
 **What failed.** A first attempt let only the learner's neighbour copy. The next member then started blank, and waited for an election that could not come.
 In a second, one member missed the moment at which the others began, and came 23 s late. Now each that begins says so.
 
-**Cost.** Sightings and the messages that carry files have more fields. Such a start takes about 20 s.
+**Cost.** Sightings and the messages that carry files have more fields. Such a start takes about 15 s.

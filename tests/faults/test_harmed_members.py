@@ -268,6 +268,18 @@ def test_members_outlive_two_files_of_log_on_a_full_disk(root, tmp_path):
             write("deleterange", {"key": "A" * 1_400_000}, 1)
 
 
+def test_jobs_do_not_kill_the_one_member_whose_disk_is_full(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
+    database = rig.data(2) / "etcd/data/member/snap/db"
+    deadline = time.monotonic() + 10
+    until(lambda: database.stat().st_blocks > 2048 or time.monotonic() > deadline, "it has had time to claim room")
+    rig.disks[2].fill()
+    for _ in range(15):
+        accepts_a_job(rig)
+    rig.await_etcd()
+    assert not rig.count_in_logs("has stopped|rejoins")[2]
+
+
 def test_members_that_began_with_128_mib_free_take_jobs_and_rejoin(root, begin, tmp_path):
     """As after a move to disks that the results of 0.11.0 have filled."""
 

@@ -248,7 +248,11 @@ Result<> Warden::tend_without_quorum() {
     return copy_greatest_log(wards_.front(), *members, (*members)[source].seats, surveyor_->way_to(source));
   }
 
-  const auto settled = settled_seats(*members);
+  // A holder starts without the seats, and the other holders may take seconds to prove out of reach.
+  const Sighting& first = (*members)[wards_.front().index()];
+  const bool starts_anyway = wards_.size() == 1 && !first.running && !first.resting &&
+                             has_greatest_log(*members, wards_.front().index());
+  const auto settled = starts_anyway ? std::vector<Seat>() : settled_seats(*members);
   TW_TRY(settled);
   const std::vector<Seat>& seats = *settled;
   for (EtcdMember& ward : wards_) ward.note_seats(seats);
