@@ -223,7 +223,7 @@ if [[ -z $id ]]; then
   await_nodes "$count"
   # The id is noted before the job is taken, since the allocation may end at any moment. `submit` takes its own
   # fingerprint for that, as the files may have changed.
-  id=$("$TIDEWRIGHT" submit "$job" --note-id-in "$STATE/submitted")
+  id=$("$TIDEWRIGHT" submit "$job" --keep-ends "$STATE/earlier" --note-id-in "$STATE/submitted")
   if [[ $(cat "$known" 2>/dev/null) != "$id" ]]; then
     echo "A file of $job has just changed, or its server does not say when it does." \
       "A later allocation may not know this job again, and will then trace it anew." >&2

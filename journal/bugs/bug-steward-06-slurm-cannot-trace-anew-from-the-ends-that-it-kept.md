@@ -1,8 +1,8 @@
 # steward-06: the Slurm script cannot trace a job anew from the ends that it kept
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_earlier_ends.py`
 - Found by: an independent test (steward)
 
 **How it showed.** The Slurm script cannot trace a job anew from the ends that it kept, though the manual lets the user delete the earlier job.
@@ -14,3 +14,7 @@ kept ends, so the earlier job must be traced again too. The control keeps the ea
 Promise: P256 (the script traces a new job if the old one failed, was cancelled or deleted, or if its inputs have changed).
 
 **Cause.** the fix of keeper-07 gave --keep-ends only to `fingerprint`. `submit` (src/cli/jobs.cpp) still reads from the cluster.
+
+**Fix.** `submit` and `fingerprint` read a job in one way, and the script gives both its kept ends.
+
+**Cost.** None.

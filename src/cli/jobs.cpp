@@ -35,10 +35,15 @@ std::string fingerprint_of(const job::Submission& submission) {
   return fmt::format("{:016x}", hash);
 }
 
+Result<job::Submission> prepare(const Options& options) {
+  job::JobReader read_job = reader_of(options.cluster_file);
+  if (!options.ends_folder.empty()) read_job = keeping_ends(read_job, options.ends_folder);
+  return physics::read_and_prepare(options.job_file, options.settings, read_job);
+}
+
 Result<> submit(Options options) {
   if (options.priority) options.settings.push_back(fmt::format("priority={}", *options.priority));
-  auto submission =
-      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
+  auto submission = prepare(options);
   TW_TRY(submission);
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);
@@ -54,9 +59,7 @@ Result<> submit(Options options) {
 }
 
 Result<> print_fingerprint(const Options& options) {
-  job::JobReader read_job = reader_of(options.cluster_file);
-  if (!options.ends_folder.empty()) read_job = keeping_ends(read_job, options.ends_folder);
-  auto submission = physics::read_and_prepare(options.job_file, options.settings, read_job);
+  const auto submission = prepare(options);
   TW_TRY(submission);
   fmt::print("{}\n", fingerprint_of(*submission));
   return {};
@@ -110,6 +113,8 @@ void add_submit(CLI::App& app, Action& action) {
   command
       .add_option("--note-id-in", options->ids_folder,
                   "For trace.sbatch: first write the id in this folder, under the job's fingerprint")
+      ->group("");
+  command.add_option("--keep-ends", options->ends_folder, "For trace.sbatch: as for `fingerprint`")
       ->group("");
   when_chosen(command, action, [options] { return submit(*options); });
 }

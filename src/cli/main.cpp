@@ -11,6 +11,7 @@
 #include "base/heap.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "platform/real/files.hpp"
 
 namespace {
 
@@ -56,8 +57,10 @@ tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
   } catch (const std::bad_alloc&) {
     return tidewright::failure("out of memory");
   } catch (const std::filesystem::filesystem_error& error) {
-    return tidewright::bad_input("cannot use the path '" + error.path1().string() +
-                                 "': " + error.code().message());
+    const std::string text =
+        "cannot use the path '" + error.path1().string() + "': " + error.code().message();
+    return tidewright::platform::is_bad_path(error.code().value()) ? tidewright::bad_input(text)
+                                                                   : tidewright::failure(text);
   } catch (const std::system_error& error) {
     return tidewright::unavailable(std::string(error.what()) + "; see the limits on threads and open files");
   }

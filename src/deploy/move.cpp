@@ -188,6 +188,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
       all.push_back(&folders.at(index));
     }
     if (!with_new_ones) TW_TRY(store::check_papers(all, cluster.id()));
+    if (!with_new_ones && is_backup) TW_TRY(store::check_backup(all, cluster.id()));
   }
   for (auto& [index, folder] : folders) TW_TRY(folder.make_papers_own());
 

@@ -56,6 +56,8 @@ Result<> add_to(const Listed& listed, const std::string& name, ByteView bytes) {
   return listed.unreadable.contains(name) ? Result<>() : listed.folder->append(name, bytes);
 }
 
+bool is_done(const Deed& deed) { return deed.stamp.rank == Rank::finished || deed.stamp.rank == Rank::done; }
+
 bool is_whole(const Deed& deed) { return !deed.definition.empty() && !deed.record.empty(); }
 
 Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, ClusterId cluster) {
@@ -76,6 +78,34 @@ std::set<JobId> all_of(const std::vector<std::set<JobId>>& sets) {
   std::set<JobId> jobs;
   for (const std::set<JobId>& each : sets) jobs.insert(each.begin(), each.end());
   return jobs;
+}
+
+// A back-up's folders were copied at different times, so none of them speaks for another.
+Result<std::set<JobId>> deleted_but_done(std::span<Listed> all, const std::set<JobId>& deleted,
+                                         ClusterId cluster) {
+  const auto check_read = [&](const std::string& name) -> Result<> {
+    for (const Listed& listed : all) {
+      if (!listed.unreadable.contains(name)) continue;
+      return failure(
+          fmt::format("cannot read {}/{}, so the back-up could lose a job: mend that file, or remove it",
+                      listed.folder->name(), name));
+    }
+    return {};
+  };
+  TW_TRY(check_read(burials_name));
+  std::set<JobId> stored, done;
+  for (const Listed& listed : all)
+    for (const std::string& name : listed.names)
+      if (const auto job = job_named_by(name)) stored.insert(*job);
+  for (const JobId job : deleted) {
+    if (!stored.contains(job)) continue;
+    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+      if (is_done(deed_file_in(file, job, cluster).deed)) done.insert(job);
+      return true;
+    }));
+    if (!done.contains(job)) TW_TRY(check_read(deed_name(job)));
+  }
+  return done;
 }
 
 // Returns the jobs that were deleted.
@@ -182,26 +212,25 @@ Result<> check_papers(IdleFolders folders, ClusterId cluster) {
   return {};
 }
 
+Result<> check_backup(IdleFolders folders, ClusterId cluster) {
+  std::vector<Listed> all;
+  TW_TRY(list_into(all, folders));
+  const auto deleted = read_burials(all, cluster).map(all_of);
+  TW_TRY(deleted);
+  TW_TRY(deleted_but_done(all, *deleted, cluster));
+  return {};
+}
+
 Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
   auto noted = read_burials(all, cluster);
   TW_TRY(noted);
-  std::set<JobId> stored, kept;
-  for (const Listed& listed : all)
-    for (const std::string& name : listed.names)
-      if (const auto job = job_named_by(name)) stored.insert(*job);
-  for (const JobId job : all_of(*noted)) {
-    if (!stored.contains(job)) continue;
-    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
-      const Stamp stamp = deed_file_in(file, job, cluster).deed.stamp;
-      if (stamp.rank == Rank::finished || stamp.rank == Rank::done) kept.insert(job);
-      return true;
-    }));
-  }
+  Result<std::set<JobId>> kept = deleted_but_done(all, all_of(*noted), cluster);
+  TW_TRY(kept);
   const std::string draft = burials_name + ".draft";
   for (std::size_t index = 0; index < all.size(); ++index) {
-    if (std::erase_if((*noted)[index], [&](JobId job) { return kept.contains(job); }) == 0) continue;
+    if (std::erase_if((*noted)[index], [&](JobId job) { return kept->contains(job); }) == 0) continue;
     IdleFolder& folder = *all[index].folder;
     if (all[index].names.contains(draft)) TW_TRY(folder.remove(draft));
     TW_TRY(folder.append(draft, burial_lines((*noted)[index], cluster)));

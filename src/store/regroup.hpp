@@ -28,6 +28,8 @@ bool is_paper(const std::string& name);
 
 // Bad input if one holds a job of another cluster. Fails too if no copy of some paper can be read.
 Result<> check_papers(IdleFolders folders, ClusterId cluster);
+// Fails as keep_done_jobs() would for a file that cannot be read, but changes nothing.
+Result<> check_backup(IdleFolders folders, ClusterId cluster);
 
 // For a back-up, whose folders were copied one after another: takes back the deletion of each job that some
 // folder has as done, and that has chunks. Returns those.

@@ -9,15 +9,19 @@ def test_a_fingerprint_outlasts_the_earlier_job_and_still_sees_changes(tmp_path)
     try:
         earlier = cluster.trace(write_job(tmp_path))
 
-        def fingerprint(end, *options):
+        def going_on(end):
             particles = {"from": earlier, "count": None, "seed": None}
-            file = write_job(tmp_path, time={"start": 2.0, "end": end}, particles=particles)
-            return cluster("fingerprint", file, *options).stdout
+            return write_job(tmp_path, time={"start": 2.0, "end": end}, particles=particles)
+
+        def fingerprint(end, *options):
+            return cluster("fingerprint", going_on(end), *options).stdout
 
         keeping = ("--keep-ends", tmp_path / "earlier")
         true = {end: fingerprint(end) for end in (3.0, 4.0)}
         assert fingerprint(3.0, *keeping) == true[3.0] != true[4.0]
+        digest = cluster.wait(cluster.submit(going_on(4.0)))["digest"]
         cluster("delete", earlier)
         assert {end: fingerprint(end, *keeping) for end in true} == true
+        assert cluster.wait(cluster.submit(going_on(4.0), *keeping))["digest"] == digest
     finally:
         cluster.down()

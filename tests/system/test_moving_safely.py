@@ -260,6 +260,41 @@ def test_a_move_does_without_a_paper_that_it_cannot_read_unless_it_is_the_only_o
     assert cluster.read(job) == records
 
 
+@pytest.mark.parametrize("name", ["0/{job}.job", "2/deleted.jobs"])
+def test_a_backup_is_not_opened_while_a_paper_that_decides_a_deletion_cannot_be_read(tmp_path, nodes, name):
+    live, backup = nodes(3).init().start(), nodes(3, name="backup")
+    job = live.trace(write_job(tmp_path), "--set", "copies=3")
+    shutil.copytree(live.root / "0", backup.root / "0", ignore=shutil.ignore_patterns("etcd"))
+    live("delete", job)
+    until(lambda: sum(job in file.read_text() for file in live.root.glob("*/deleted.jobs")) == 3, "all note it")
+    live.kill()
+    for folder in "12":
+        shutil.copytree(live.root / folder, backup.root / folder, ignore=shutil.ignore_patterns("etcd", f"{job}*"))
+    shutil.copy(live.file, backup.file)
+    spoiled = backup.root / name.format(job=job)
+    spoiled.rename(tmp_path / "sound")
+    spoiled.symlink_to("/proc/self/mem")
+    before = sorted(backup.root.rglob("*"))
+    assert str(spoiled) in backup.deal("--backup", expect=1).stderr
+    assert sorted(backup.root.rglob("*")) == before
+    (tmp_path / "sound").replace(spoiled)
+    assert job in backup.deal("--backup").stderr
+
+
+def test_an_error_that_may_pass_in_finding_the_data_folder_is_not_bad_input(tmp_path, nodes):
+    cluster = nodes().init()
+    (cluster.root / "0").mkdir()
+    fault = ["strace", "-o", tmp_path / "trace", "-P", cluster.root / "0", "-e", "inject=readlink:error=ESTALE"]
+    ended = subprocess.run(
+        [*fault, BINARY, *cluster.line(0), "--cluster", cluster.file],
+        capture_output=True,
+        text=True,
+        timeout=60,
+        check=False,
+    )
+    assert (ended.returncode, "Stale file handle" in ended.stderr) == (1, True), ended.stderr
+
+
 def test_a_drain_outlives_a_move_and_so_does_its_undoing(tmp_path, nodes):
     cluster = nodes(4).init().start()
     cluster("drain", *cluster.addresses[2:])

@@ -117,9 +117,7 @@ Result<ClusterFile> ClusterFile::load(const std::filesystem::path& path) {
   constexpr auto remedy = "give the file that `tidewright up` or `tidewright init` wrote";
   int reason = 0;
   const auto text = read_text(path, reason);
-  // A node that ends for bad input is not started again, so that must not be said of an error that may pass.
-  constexpr std::array lasting{ENOENT, ENOTDIR, EISDIR, EACCES, EPERM, ELOOP, ENAMETOOLONG, ENXIO};
-  if (!text && std::ranges::count(lasting, reason) == 0) return tl::unexpected(text.error());
+  if (!text && !is_bad_path(reason)) return tl::unexpected(text.error());
   if (!text) return bad_input(fmt::format("{}; {}", text.error().message, remedy));
   auto cluster = parse(*text);
   if (cluster) return stored::check_format(cluster->format, path.string()).map([&] { return *cluster; });

@@ -8,6 +8,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <optional>
@@ -142,6 +143,12 @@ Result<> write_private(const fs::path& path, std::string_view text) {
 
 Result<> unshare(const fs::path& path) {
   return read_text(path).and_then([&](const std::string& text) { return write_private(path, text); });
+}
+
+bool is_bad_path(int error) {
+  constexpr std::array lasting{ENOENT, ENOTDIR,      EISDIR, EACCES, EPERM,
+                               ELOOP,  ENAMETOOLONG, ENXIO,  EINVAL, EEXIST};
+  return std::ranges::count(lasting, error) > 0;
 }
 
 Result<> create_folder(const fs::path& folder) {

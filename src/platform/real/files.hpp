@@ -48,6 +48,8 @@ Result<std::string> read_text(const std::filesystem::path& path, int& reason);  
 Result<> write_private(const std::filesystem::path& path, std::string_view text);
 // Replaces the file with a copy, so that its other hard links no longer see what is written to it.
 Result<> unshare(const std::filesystem::path& path);
+// Of an errno. A node that ends for bad input is not started again, so this is false of one that may pass.
+bool is_bad_path(int error);
 // Creates the folder and any missing parents, durably.
 Result<> create_folder(const std::filesystem::path& folder);
 Result<> sync_folder(const std::filesystem::path& folder);
