@@ -11,4 +11,4 @@
 
 **Fix.** Before a refusal, the particle is seeded again with twice the release's mass. If its record stays the same, the mass is the physics' own. A unit of mass may name its substance.
 
-**Cost.** A physics that records 0 at first, and only later takes up the kilograms as grams, is not noticed.
+**Cost.** A physics that records 0 at first, and only later takes up the kilograms as grams, was not noticed: intake-04.

@@ -46,7 +46,8 @@ Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::S
                   {asked.begin(), asked.end()},
                   runner_.seeds_with_start(),
                   runner_.values_taken(),
-                  Bytes(record->begin(), record->end())};
+                  Bytes(record->begin(), record->end()),
+                  Bytes(one_.state(0), one_.state(1))};
 }
 
 Result<> Probe::take_step() {

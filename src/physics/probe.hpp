@@ -13,10 +13,10 @@ struct Findings {
   std::vector<std::string> parameters_asked;
   bool seeds_with_start = false;
   std::vector<std::uint8_t> values_taken;  // for each starting value, whether seed() has asked `start` for it
-  Bytes record;
+  Bytes record, state;
 
   void serialize(auto& archive) {
-    archive(state_bytes, columns, parameters_asked, seeds_with_start, values_taken, record);
+    archive(state_bytes, columns, parameters_asked, seeds_with_start, values_taken, record, state);
   }
 };
 

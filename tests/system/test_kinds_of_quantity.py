@@ -78,6 +78,36 @@ def test_a_share_of_a_mass_is_no_conversion(units, ratio):
         first_mass(units, 0.5)
 
 
+@pytest.mark.parametrize(("kind", "units"), [("python", "g"), ("python", "mol"), ("float", "g")])
+def test_a_mass_that_is_switched_on_later_must_be_converted_too(tmp_path, kind, units):
+    @tw.physics(age=0.0, mass=(1.0, units))
+    def physics(p, field, dt):
+        p.age += dt
+
+    @physics.seed
+    def _(p, field, factor=1.0):
+        p.mass *= factor
+
+    @physics.record
+    def _(p, field):
+        return {"mass": (p.mass if p.age else 0.0, units)}
+
+    in_cpp = """struct State { float age, mass; };
+        double factor;
+        explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
+        void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
+          p.state.mass = factor * start.number("mass");
+        }
+        void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const { p.state.age += dt; }
+        void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+          out("mass", p.state.age > 0 ? p.state.mass : 0, "g");
+        }"""
+    source = physics if kind == "python" else cpp(tmp_path, in_cpp)
+    assert trace(source, calm(), releases=STACK, parameters={"factor": 1000.0}).mass[0, -1] == 2000
+    with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
+        trace(source, calm(), releases=STACK, parameters={"factor": 1.0})
+
+
 def test_nor_are_they_in_cpp(tmp_path):
     physics = cpp(
         tmp_path,

@@ -35,6 +35,31 @@ bool is_converted(double given, double recorded, std::optional<double> ratio) {
   return ratio ? std::abs(change - std::log(*ratio)) < std::abs(change) : std::abs(change) > 1e-6;
 }
 
+// The numbers in the State that follow the release. If the physics shows a mass of its
+// own, it may keep the release's for another purpose, though not in the keyword `mass`.
+std::vector<double> masses_kept(const job::Physics& physics, const Findings& found, const Findings& heavier,
+                                bool shows_a_mass) {
+  const std::size_t end = std::min(found.state.size(), heavier.state.size());
+  if (const auto keyword = std::ranges::find(physics.keywords, "mass"); keyword != physics.keywords.end()) {
+    const std::size_t at = sizeof(double) * (keyword - physics.keywords.begin());
+    if (physics.converses || at + sizeof(double) > end) return {};  // plain Python keeps its own State
+    const auto mass = load<double>(&found.state[at]);
+    return std::islessgreater(load<double>(&heavier.state[at]), mass) ? std::vector{mass}
+                                                                      : std::vector<double>();
+  }
+  if (shows_a_mass) return {};
+  std::vector<double> masses;
+  const auto gather = [&]<class Real>(Real) {
+    for (std::size_t at = 0; at + sizeof(Real) <= end; at += sizeof(Real)) {
+      const auto mass = load<Real>(&found.state[at]);
+      if (std::isnormal(mass) && load<Real>(&heavier.state[at]) == 2 * mass) masses.push_back(mass);
+    }
+  };
+  gather(0.0);
+  gather(0.0F);
+  return masses;
+}
+
 }  // namespace
 
 Result<> check_released_mass(const job::Job& job,
@@ -61,14 +86,20 @@ Result<> check_released_mass(const job::Job& job,
     std::size_t offset = 0;
     for (auto before = physics.columns.begin(); before != column; ++before) offset += before->bytes();
     const double recorded = column->number_at(&found->record[offset]);
-    if (is_converted(given, recorded, recorded_units.empty() ? ratio : per_kilogram(recorded_units)))
-      return {};
-    // A mass that does not follow the release's is the physics' own.
     trial.job.seeding.releases[0].mass *= 2;
     const Result<Findings> heavier = probe(trial);
-    if (heavier && heavier->record.size() == job.record_bytes() &&
-        column->number_at(&heavier->record[offset]) == recorded)
+    const bool follows = !heavier || heavier->record.size() != job.record_bytes() ||
+                         std::islessgreater(column->number_at(&heavier->record[offset]), recorded);
+    if (follows &&
+        is_converted(given, recorded, recorded_units.empty() ? ratio : per_kilogram(recorded_units)))
       return {};
+    // A record that does not follow the release is of the physics' own mass, or is switched on later.
+    if (!follows) {
+      const std::vector<double> kept = masses_kept(physics, *found, *heavier, recorded > 0);
+      if (kept.empty() ||
+          std::ranges::any_of(kept, [&](double mass) { return is_converted(given, mass, ratio); }))
+        return {};
+    }
   }
   return bad_input(fmt::format(
       R"(release.mass: it is in "kg", but the physics takes it up in "{}"; give the physics' mass )"
