@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace tidewright::job {
 namespace {
@@ -118,6 +119,20 @@ bool Heading::may_name_a_hemisphere() const {
           has_only(
               "side sign ref dir direction orientation cardinal compass quadrant indicator suffix pole north "
               "south east west n s e w or eor nor sn we flag h x y unnamed column col"));
+}
+
+bool Heading::is_vague() const {
+  constexpr std::array hints = {"hemi",       "emisf", "misph", "halb",  "half", "halv",  "lat",
+                                "lon",        "coord", "koord", "gps",   "dir",  "richt", "sign",
+                                "vorzeichen", "nor",   "east",  "breit", "geo",  "deg",   "pos"};
+  const auto is_bare = [](const std::string& word) {
+    return word.size() <= 3 ||
+           is_among(word, "field column unnamed value variable letter char text extra other info data");
+  };
+  const auto has_a_hint = [&](const std::string& word) {
+    return std::ranges::any_of(hints, [&](const char* hint) { return word.starts_with(hint); });
+  };
+  return std::ranges::all_of(words_, is_bare) || std::ranges::any_of(words_, has_a_hint);
 }
 
 bool Heading::names_a_label() const {

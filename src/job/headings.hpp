@@ -26,6 +26,8 @@ class Heading {
   bool names_a_hemisphere() const;
   // As `side` does, or one with no name.
   bool may_name_a_hemisphere() const;
+  // As `c` and `Field3` are, or one that hints at a direction in some language. `bank` has another meaning.
+  bool is_vague() const;
   // Whose values may be any letters, such as names or wind directions.
   bool names_a_label() const;
   // `words` are between blanks.

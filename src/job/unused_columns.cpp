@@ -179,14 +179,15 @@ void UnusedColumns::note_hemisphere(Watched& watched, std::string_view text) con
   }
 }
 
-// A lone W or S may mean anything, unless its heading agrees, its opposite is there too, it follows the
-// degrees, or the other axis has such a column.
+// A lone W or S may mean anything, unless its heading agrees, its opposite is there too under a vague one, it
+// follows the degrees, or the other axis has such a column.
 bool UnusedColumns::gives_hemispheres(const Watched& watched, int axis) const {
   // Only between the two, since Python moves unused columns to the end.
   const bool follows_degrees =
       columns_.place[axis] == watched.column - 1 && columns_.place[1 - axis] > watched.column;
   return watched.has_only_hemispheres[axis] &&
-         (watched.heading.may_name_a_hemisphere() || watched.has_east_or_north[axis] || follows_degrees ||
+         (watched.heading.may_name_a_hemisphere() ||
+          (watched.has_east_or_north[axis] && watched.heading.is_vague()) || follows_degrees ||
           std::ranges::any_of(watched_, [&](const Watched& other) {
             return !other.last.empty() && other.has_only_hemispheres[1 - axis];
           }));

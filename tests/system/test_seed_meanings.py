@@ -61,6 +61,7 @@ REFUSED = {
     "lon,EW,lat,z\n10,E,20,500\n10,W,20,500": "hemisphere",
     "lon,a,lat,b,z\n10,E,20,S,500": "hemisphere",
     "lon,lat,side,z\n10,20,S,500": "hemisphere",
+    "lon,lat,z,emisfero\n10,20,500,S\n11,20,500,N": "hemisphere",
     "lon,lat,z,q\n10,20,500,W\n11,20,500,E": "hemisphere",
     **{
         f"lon,lat,z,{name}\n10,20,500,W": "hemisphere"
@@ -131,6 +132,11 @@ def test_ordinary_columns_change_nothing(either, headings, cells, time):
 def test_heights_are_no_hours_and_places_may_add_up(either, heading, cells):
     rows = "".join(f"{10 * n},{n},500,{cell}\n" for n, cell in enumerate(cells, 1))
     assert either(f"lon,lat,z,{heading}\n{rows}") == [(10 * n, n, 500, START) for n in (1, 2, 3)]
+
+
+def test_banks_and_coasts_are_no_hemispheres(either):
+    for heading, (one, other) in {"bank": "NS", "activo": "SN", "coast": "EW"}.items():
+        assert either(f"lon,lat,z,{heading}\n2,41,500,{one}\n2,41,500,{other}\n") == [(2, 41, 500, START)] * 2
 
 
 def test_an_altitude_is_no_height_above_the_ground():
