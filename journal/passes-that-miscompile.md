@@ -17,6 +17,8 @@ The kernels that read the field use intrinsics, and stay in vectors.
 
 **The guard.** `tests/differential/test_compiler.py` writes files of 20 random kernels, and compares the SSE2, AVX2 and AVX-512 builds with `-O0`. All four of its files fail on 0.11.0.
 It was run once on 2,000 kernels with g++ 12.2, and on 500 each with 11.3, 13.4, 14.4 and 15.3. None differed.
+With the bounds checks of lead-12 and the guards of rest-03, it was run on 12,000 other kernels: 2,000 each with g++ 11.3, 12.2, 13.4, 14.4, 15.3 and 16.2, on a machine with AVX-512. None differed.
+For g++ 11 that is `TIDEWRIGHT_KERNELS=11000:11100`, and so on.
 
 **The cost.** Both versions were built by `make`, and ran three times in turn, with no warm-up, on 32 otherwise idle cores of an AMD EPYC without AVX-512.
 The commands are `bench/member/run PROGRAM slice`, `bench/dispersion/run PROGRAM` and `bench/python/run 2 co2`. The runs overlap for RK4 and for `co2` in C++. AVX-512 and many machines were not measured.

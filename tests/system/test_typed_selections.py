@@ -1,5 +1,8 @@
 """A selection means what was typed, and the same in every command and method."""
 
+import os
+import random
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -136,3 +139,34 @@ def test_an_exports_times_keep_their_fractions_of_a_second(lab, tmp_path):
     }
     times = ["2020-01-01T00:00:00.1Z", "2020-01-01T00:00:50.015625Z"]
     assert lab.submit(spec).wait(progress=False).dataset(time=times).tidewright_times == ",".join(times)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SELECTIONS", 6))))
+def test_a_generated_selection_gives_its_records_both_ways(job, tmp_path, seed):
+    draw = random.Random(seed)
+    first, members = draw.randrange(30), draw.choices(range(12), k=8)
+    run, tenths = range(first, draw.randint(first + 1, 36)), sorted(draw.sample(range(11), 3))
+    ids = [*draw.choices(range(36), k=9), 3 * members[0]]
+    lone, since, until = (tenth / 10 for tenth in tenths)
+    variables = draw.sample(["x", "y", "z"], draw.randint(1, 3))
+
+    def typed(numbers):
+        return ",".join(f"{number:0{draw.randint(1, 3)}}" for number in numbers)
+
+    def held(numbers, count):
+        return draw.choice([list, tuple, np.array, pd.Series, lambda x: np.isin(range(count), x)])(numbers)
+
+    options = [f"--ids={typed(ids)},{run.start}:{run.stop}", f"--members={typed(members)}"]
+    options += [f"--time={since}/{until},{lone}", f"--variables={','.join(variables)}"]
+    tidewright("export", job.id, "--cluster", job.cluster.file, "-o", tmp_path / "typed.nc", *options)
+    real = draw.choice([float, np.float32])
+    given = {"member": held(members, 12), "time": [slice(real(since), real(until)), real(lone)], "variables": variables}
+    job.export(tmp_path / "given.nc", ids=held([*ids, *run], 36), **given)
+    lazy = job.dataset(trajectory=sorted({*ids, *run}), **given | {"member": sorted({*members})})
+
+    rows = sorted(each for each in {*ids, *run} if each // 3 in members)
+    right = job.dataset().isel(trajectory=rows, obs=[tenths[0], *range(tenths[1], tenths[2] + 1)]).load()
+    for found in (tw.open_dataset(tmp_path / "typed.nc"), tw.open_dataset(tmp_path / "given.nc"), lazy):
+        assert found.trajectory.values.tolist() == rows and {*"xyz"} & {*found.variables} == {*variables}
+        for name in ("time", *variables):
+            assert found[name].values[found.time.notnull()].tolist() == right[name].values.ravel().tolist()
