@@ -33,7 +33,8 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
     keys.merge(deeds_on(index, Kept::once_synced));
     return keys;
   };
-  const auto before = held();
+  // A scratch file that is never synced may hold a twin of a durable chunk, and hide its loss.
+  const auto before = held(), durable_before = chunks_on(index);
   const Pages pages_before = pages_on(index, Kept::once_synced);
   harm(cluster_.machine(index).drive);
   const std::set<store::ChunkKey> spared = chunks_on(index);
@@ -42,6 +43,8 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
   Pages& pages = harmed_unnoticed_[index];
   std::ranges::set_difference(pages_before, pages_on(index, Kept::once_synced),
                               std::inserter(pages, pages.end()));
+  std::ranges::set_difference(durable_before, spared,
+                              std::inserter(unnoticed_[index], unnoticed_[index].end()));
   std::ranges::set_difference(before, held(), std::inserter(unnoticed_[index], unnoticed_[index].end()));
 }
 
