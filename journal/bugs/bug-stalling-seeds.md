@@ -25,4 +25,4 @@ None gave a wrong record. An independent test (stall) blamed the simulator for t
 
 **What failed.** Letting the simulator carry seeds across the partition, or put back seeds that were never synced, made those two pass. An independent check found that both weakened the trial, and they were undone.
 
-**What remains.** A job still pauses, and says why, if a lasting partition cuts off every holder of its seeds after `submit` has returned. To the side that leads, that is the loss of every copy.
+**What remains.** A job still pauses, and says why, if a lasting partition cuts off every holder of its seeds after `submit` has returned. That is [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md).

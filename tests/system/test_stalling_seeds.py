@@ -7,11 +7,21 @@ import pytest
 from harness import BINARY
 
 SEEDS = ["955017560 --unequal", "950036285", "950080016", "1000950006927", "1000930007334", "3000930000029"]
-BESIDE_RESTARTING_NODES = ["6000000000711", "6000000000956"]
+LATER_SEEDS = ["6000000000711", "6000000000956", "7000000001735"]
 
 
-@pytest.mark.parametrize("seed", SEEDS + BESIDE_RESTARTING_NODES)
+@pytest.mark.parametrize("seed", SEEDS + LATER_SEEDS)
 def test_the_cluster_recovers(seed):
     line = [Path(BINARY).with_name("tidewright-sim"), "--seed", *seed.split()]
     ran = subprocess.run(line, capture_output=True, text=True, check=False)
     assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="sim-11")
+def test_seeds_cross_a_lasting_partition(monkeypatch):
+    monkeypatch.setenv("TIDEWRIGHT_SHOW_LOGS", "1")
+    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*SeedsThatAreCutOffLater*"]
+    ran = subprocess.run([Path(BINARY).with_name("sim_stories"), *options], capture_output=True, text=True, check=False)
+    if "waited in vain for every job" in ran.stdout and "no living node has part of the job's seed file" in ran.stderr:
+        raise TimeoutError("the job stayed paused")
+    assert ran.returncode == 0, ran.stdout

@@ -193,7 +193,7 @@ void Coordinator::pulse() {
   pulse_alarm_->set(pace.beat());
   const bool cannot_write = tenure_.cannot_write() || book_.cannot_write();
   tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
-                      .reached = nodes_ ? nodes_->with_sound_disks() : 0,
+                      .reached = nodes_ ? nodes_->strength() : 0,
                       .nodes = pace.nodes,
                       .yielding = is_slow() || book_.cannot_load() || cannot_write});
   tenure_.call_roll();
@@ -351,8 +351,10 @@ OrdersByNode Coordinator::reconcile() {
     Supervisor& supervisor = supervisors_.at(id);
     provide_for(supervisor);
     leave.may_trace = traced.contains(id);
-    if (unfiled_.contains(id) && ((deeds_->is_safe(id) && !desk_->is_confirming(id)) ||
-                                  census.now - unfiled_.at(id) > filing_awaited_for))
+    // One that is done could no longer be withdrawn.
+    if (unfiled_.contains(id) && !desk_->may_strand_seeds(supervisor) &&
+        ((deeds_->is_safe(id) && !desk_->is_confirming(id)) ||
+         census.now - unfiled_.at(id) > filing_awaited_for))
       unfiled_.erase(id);
     leave.may_move_homes = may_move_homes && !unfiled_.contains(id);
     leave.ending_is_overdue = supervisor.is_open() && deeds_->overdue_ending(id);

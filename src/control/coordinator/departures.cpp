@@ -112,7 +112,10 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
     if (job.state() != JobState::running && job.catalog().has_single_copies())
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));
-    if (seeds_.relies_on_leavers(id, job.outline(), census))
+    const std::uint32_t seed_copies =
+        job.may_need_seeds() ? seeds_.shortfall(id, job.outline(), census.now).value_or(0) : 0;
+    if (seeds_.relies_on_leavers(id, job.outline(), census) ||
+        (seed_copies > 0U && seed_copies < job.outline().copies))
       other = fmt::format("the seeds of job {} are being copied", job_id_text(id));
     if (job.needs_outcomes() || !deeds_.lasting_safety(id).suffices(job.outline().copies))
       other = fmt::format("the record of job {} is being copied", job_id_text(id));

@@ -198,7 +198,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const bool advancing =
       std::holds_alternative<ask::Submit>(question) &&
       (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed() || deeds_.awaits_its_turn(*id) ||
-       (record->is_open() && may_strand_seeds(supervisors_.at(*id))));
+       (supervisors_.contains(*id) && may_strand_seeds(supervisors_.at(*id))));
   if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
   return answer.has_value();
 }
@@ -255,7 +255,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) {
   const Census census = nodes_.census();
   // Seeds are of no use without the deed.
-  const bool needs_seeds = job.is_open() && job.outline().seeding.listed;
+  const bool needs_seeds = job.may_need_seeds();
   if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
       (!needs_seeds || (deeds_.lasting_safety(job.id()).copies >= job.outline().copies &&
                         seeds_.confirm_copies(job.id(), job.outline(), census)))) {
@@ -273,7 +273,7 @@ std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration wai
 // If most nodes have only just fallen silent, they may be about to take the lead beyond a partition. They
 // would keep it, and have the job but not its seeds.
 bool Desk::may_strand_seeds(const Supervisor& job) const {
-  if (!job.is_open() || !job.outline().seeding.listed) return false;
+  if (!job.may_need_seeds()) return false;
   const Census census = nodes_.census();
   const auto are_most_silent_since = [&](Duration time) {
     std::uint32_t silent = 0;

@@ -26,6 +26,7 @@ class Desk {
   void poll();
   // Whether `submit` waits only for the holders of the job to speak again.
   bool is_confirming(JobId id) const { return roll_calls_.contains(id); }
+  bool may_strand_seeds(const Supervisor& job) const;
 
  private:
   struct Ticket {
@@ -43,7 +44,6 @@ class Desk {
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
-  bool may_strand_seeds(const Supervisor& job) const;
   bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;

@@ -48,6 +48,18 @@ TEST(Minority, TheOnlySideWithRoomGetsATurn) { expect_a_turn_for_the_last_two_of
 
 TEST(Minority, TheOnlySideWithRoomGetsATurnInALargeCluster) { expect_a_turn_for_the_last_two_of(70); }
 
+// The larger side has room on only one of its two hosts, and a second host is always waited for.
+TEST(Minority, AMajorityThatCannotStoreGivesWay) {
+  Scenario scenario = plain_scenario({"a", "a", "a", "a", "b", "c", "d"});
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    stage.world.after(1500ms, [=] {
+      stage.cluster.machine(4).drive.capacity_bytes = 0;
+      for (std::size_t node = 0; node < 5; ++node)
+        for (const std::size_t other : {5, 6}) cut_link(stage, node, other);
+    });
+  }));
+}
+
 // Or they would outvote two nodes beyond a partition that have room.
 TEST(Minority, DisksThatSeemSoundOnlyByMomentsGiveNoStrength) {
   Scenario scenario = plain_scenario(std::vector<std::string>(12, "a"));

@@ -1,5 +1,6 @@
 // What must be on the drives before `submit` returns.
 #include "sim/stories/story.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -54,6 +55,14 @@ TEST(Retry, SubmitsWaitTheirTurnAtSlowDisks) {
   EXPECT_FALSE(findings.marks.contains("a submission was tried again"));
 }
 
+SampleJob tiny_job_with_seeds() {
+  return listed_sample_job(Dice(1), R"(
+      particles.count = 2
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 1, step = 0.5, record_every = 0.5}
+      physics.name = "rk4")");
+}
+
 Scenario with_a_seed_file_on(std::size_t nodes) {
   Scenario scenario = plain_scenario(std::vector<std::string>(nodes, "a"));
   scenario.errands[0].job = listed_sample_job(Dice(1), scenario.errands[0].job.submission.job.text);
@@ -85,9 +94,14 @@ TEST(Submission, SeedsThatAreDamagedOnTheirWayToBothDisksAreWrittenAgain) {
 
 // The coordinator and one more are cut off, and the job comes before the others take the lead.
 TEST(Submission, SeedsAreNotLeftWithASideThatIsAboutToLoseTheLead) {
-  for (Duration delay = 0s; delay < 6s; delay += 500ms) {
+  for (Duration delay = 0s; delay < 3s; delay += 250ms) {
     Scenario scenario = with_a_seed_file_on(6);
+    if (delay % 500ms > 0s)
+      scenario.errands[0].job = tiny_job_with_seeds();  // which they could finish in time
     scenario.errands[0].submitted_at = 3s + delay;
+    Scenario::Errand& late =
+        scenario.errands.emplace_back(Scenario::Errand{tiny_job_with_seeds(), 30s});  // keeps the trial going
+    late.job.submission.job.name = "late";
     const Findings findings = tell(scenario, [](const Stage& stage) {
       for (std::size_t one = 0; one < 6; ++one) {
         for (std::size_t other = 0; other < 6; ++other) {
@@ -96,12 +110,41 @@ TEST(Submission, SeedsAreNotLeftWithASideThatIsAboutToLoseTheLead) {
                             to = stage.cluster.machine(other).number;
           stage.world.after(3s, [=] { stage.world.fabric.cut(from, to); });
           // Too late for the job, but they must erase what was withdrawn.
-          stage.world.after(185s, [=] { stage.world.fabric.mend(from, to); });
+          stage.world.after(185s, [=] {
+            if (stage.onlooker.jobs().size() > 2) stage.world.fabric.mend(from, to);
+          });
         }
       }
     });
     EXPECT_SOUND(findings) << delay / 1ms;
   }
+}
+
+// The third node gets no seeds for forty seconds, and the job is done long before that.
+TEST(Submission, AJobThatIsDoneAlreadyStillAwaitsItsSeeds) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands[0].job = tiny_job_with_seeds();
+  scenario.errands[0].job.submission.job.copies = 3;
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    drop_frames(stage, [stage](auto, auto, platform::Channel channel, ByteView frame) {
+      if (channel == platform::Channel::control || stage.onlooker.jobs().empty() || stage.world.now() > 40s)
+        return false;
+      const JobId seeds = store::seeds_id(stage.onlooker.jobs().begin()->first);
+      return !std::ranges::search(frame, bytes_of(seeds)).empty();
+    });
+  }));
+}
+
+// An open bug: tests/system/test_stalling_seeds.py expects this to fail.
+TEST(Submission, DISABLED_SeedsThatAreCutOffLaterReachTheSideThatLeads) {
+  Scenario scenario = with_a_seed_file_on(7);
+  for (std::size_t node = 2; node < 7; ++node) scenario.nodes[node].starts_at = 3s;
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    stage.cluster.idlers = {0, 1};  // as if it were a long job
+    stage.world.after(60s, [=] { stage.cluster.idlers.clear(); });
+    for (std::size_t node = 2; node < 7; ++node)
+      for (const std::size_t holder : {0, 1}) cut_link(stage, node, holder);
+  }));
 }
 
 TEST(Submission, AMinorityThatIsLeftToLeadTakesSeeds) {

@@ -1,0 +1,12 @@
+# sim-11: a job pauses if its seeds are only on the smaller side of a lasting partition
+
+- Class: other promise
+- State: open
+- Test: `system/test_stalling_seeds.py`, expected to fail, with a story in `tests/sim/stories/submission_test.cpp`
+- Found by: the simulator, seed 7000000003975
+
+**How it showed.** Three nodes of ten confirmed a job beyond a partition. They were a majority, since five of the others were draining. Then the drain was undone, and the others took the lead for good. The job pauses, and says that no living node has its seeds. Nothing is lost.
+
+**Cause.** The larger side keeps the lead, and cannot tell seeds that are cut off from seeds that are gone. The same happens whenever a partition cuts off all their holders after `submit` has returned. The trial then usually puts the seeds back, and so hides it.
+
+**Fix.** None yet. [Holding back `submit`](bug-stalling-seeds.md) mends only the case in which the larger side takes over within 15 s, and here it took 19. Giving the lead to the side with the seeds would idle most of a cluster for one job. A node that reaches etcd could pass its pieces on through it, but that needs a new protocol, and seeds must not fill etcd (P159).
