@@ -1,8 +1,8 @@
 # eighth-02: after a copy by hard links, `up` fills a tight disk and does not start
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/eighth-02-up-fills-a-tight-disk-after-a-linked-copy.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_etcd_members.py`, `test_a_linked_copy_does_not_keep_up_from_starting_on_a_nearly_full_disk`
 - Found by: an independent test (eighth)
 
 **How it showed.** The cluster is down while `cp -al` copies it, as docs/cluster.md allows. The disk has 100 MiB free. `up` on the original
@@ -14,3 +14,8 @@ Promises: P51 (`up` restarts what has stopped), P143 (etcd recovers despite a fu
 
 **Cause.** `unshare_data` (src/deploy/etcd/data_folder.cpp), the fix of steward-01, writes all 64 MB of each member's log, though nearly all
 of it is unwritten. It does not look at the room first, and the reserves are given up only once under 16 MiB are free.
+
+**Fix.** Only the written part of a log's file is copied. The rest claims its room again if the disk has plenty.
+That alone failed: etcd claims 64 MB for its next file, and the linked copy still held the old one's. That file is now emptied, if it has only zeros and no etcd has locked it.
+
+**Cost.** On a nearly full disk, the log then has no room claimed until its next file.

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE_S, command_line, tidewright, until, write_job
+from harness import BINARY, PATIENCE_S, Cluster, command_line, tidewright, until, write_job
 from members import Etcd, Members, encoded, far_away, flip, wrapped_etcd
 from ports import free_ports
 
@@ -509,6 +509,22 @@ def test_up_replaces_a_member_that_has_a_damaged_key(start_cluster, job):
     cluster.up()
     assert all(etcd.value(member, key) for member in range(3))
     cluster.wait(job_id)
+
+
+def test_a_linked_copy_does_not_keep_up_from_starting_on_a_nearly_full_disk(job, tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=755", "tmpfs", disk], check=False).returncode != 0:
+        pytest.skip("cannot mount a tmpfs")
+    cluster = Cluster(disk / "cluster")
+    try:
+        records = cluster.up(2, threads=1).read(job_id := cluster.trace(job))
+        cluster.down()
+        subprocess.run(["cp", "-al", cluster.folder, disk / "copy"], check=True)
+        subprocess.run(["fallocate", "-l", str(shutil.disk_usage(disk).free - 100 * 2**20), disk / "other"], check=True)
+        assert cluster.up().read(job_id) == records
+    finally:
+        cluster.down()
+        subprocess.run(["umount", "--lazy", disk], check=True)
 
 
 def test_a_full_etcd_is_relieved(start_cluster, job, tmp_path):

@@ -56,6 +56,35 @@ std::uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
+// A file of the log is mostly unwritten. That part claims its room again only if three members could.
+Result<> copy_log_file(const fs::path& from, const fs::path& to) {
+  const Result<std::string> text = platform::read_text(from);
+  TW_TRY(text);
+  const std::size_t written = text->find_last_not_of('\0') + 1;
+  const platform::Descriptor file(::open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file || !platform::write_all(file.get(), std::as_bytes(std::span(*text)).first(written)) ||
+      ::ftruncate(file.get(), off_t(text->size())) != 0)
+    return platform::system_failure("write", to);
+  if (free_bytes_at(to) > 3 * bytes_to_rejoin(0)) ::fallocate(file.get(), 0, 0, off_t(text->size()));
+  return {};
+}
+
+// Under its other name it may have become part of a log, or be about to. Then it is written, or locked.
+void empty_if_unused(const fs::path& next_log_file) {
+  const platform::Descriptor file(::open(next_log_file.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  if (!file || ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return;
+  const Result<std::string> text = platform::read_text(next_log_file);
+  if (text && text->find_first_not_of('\0') == std::string::npos) std::ignore = ::ftruncate(file.get(), 0);
+}
+
+Result<> copy_data_file(const fs::path& from, const fs::path& to) {
+  if (from.extension() == ".wal") return copy_log_file(from, to);
+  std::error_code error;
+  return fs::copy_file(from, to, error) ? Result<>() : failure(error.message());
+}
+
 }  // namespace
 
 Result<std::optional<Label>> read_label(const fs::path& data) {
@@ -143,12 +172,13 @@ Result<> unshare_data(const fs::path& data) {
       return unavailable("cannot read " + (data / part).string() + ": " + error.message());
   }
   for (const fs::path& path : shared) {
+    if (path.extension() == ".tmp") empty_if_unused(path);                  // etcd will claim that room again
     if (path.extension() == ".tmp" && fs::remove(path, ignored)) continue;  // it holds nothing
     fs::remove(draft, ignored);
-    if (!fs::copy_file(path, draft, error)) {
+    if (const Result<> copied = copy_data_file(path, draft); !copied) {
       fs::remove(draft, ignored);
       return failure(fmt::format("{} has other hard links, and cannot be given a copy of its own: {}",
-                                 path.string(), error.message()));
+                                 path.string(), copied.error().message));
     }
     const platform::Descriptor file(::open(draft.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file || ::fsync(file.get()) != 0) return platform::system_failure("sync", draft);
