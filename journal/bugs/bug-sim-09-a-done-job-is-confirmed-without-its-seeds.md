@@ -9,6 +9,6 @@
 
 **Cause.** Only an open job's seeds were waited for. A done one needs them too, to trace lost chunks again.
 
-**Fix.** `submit` asks `may_need_seeds`, as health does. A side that may be about to lose the lead does not begin a new job with seeds, since a done job cannot be withdrawn. And `drain` waits while any seeds have fewer than their `copies`, as it does for deeds and chunks, even if the leaving nodes hold none of them. Only seed 7000000001735 tests that.
+**Fix.** `submit` waits for the seeds whatever has become of the job. A first fix left out failed jobs, which seed 6000000003978 showed. A side that may be about to lose the lead does not begin a new job with seeds, since a done job cannot be withdrawn. And `drain` waits while any seeds have fewer than their `copies`, as it does for deeds and chunks, even if the leaving nodes hold none of them. Only seed 7000000001735 tests that.
 
 **Cost.** A job with seeds begins once half of the nodes have answered a pulse, so up to a heartbeat later.

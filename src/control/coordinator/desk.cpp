@@ -255,7 +255,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 std::optional<Answer> Desk::judge_submission(const Supervisor& job, Duration waited) {
   const Census census = nodes_.census();
   // Seeds are of no use without the deed.
-  const bool needs_seeds = job.may_need_seeds();
+  const bool needs_seeds = job.outline().seeding.listed;
   if (!seeds_.awaits_copies(job.id(), job.outline(), census) && deeds_.is_safe(job.id()) &&
       (!needs_seeds || (deeds_.lasting_safety(job.id()).copies >= job.outline().copies &&
                         seeds_.confirm_copies(job.id(), job.outline(), census)))) {
