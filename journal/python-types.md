@@ -13,6 +13,8 @@
 
 **Numbers.** The seven kernels of `bench/python` have as many instructions as before, and four generated programs have up to 7% more. Compiling takes about twice as long. At first `sum` of 4,000 terms `max(0, x)` no longer fitted in a program, since each `+` checked its digits. So a value also has a bound on its integers, and small ones need no check.
 
+**Do the generated programs find the bugs?** All 30 fail on 0.11.0, many at the `assert` for step-14. To see the others singly, each was put back alone, or imitated: step-06 failed 21 programs, step-07 three, step-08 fourteen, step-09 three, and step-10 eight.
+
 **A wrong guess.** Four of the first 30 generated programs of mixed types differed from plain Python, which seemed to blame the marks in loops. All four had `v, v = v, x`, where Python 3.11.2 itself keeps the first value. The generator no longer writes that.
 
 **What is left.** Once an integer held as a float has been rounded, products and quotients of it may differ from Python's in the last bits. Dividing such a variable by zero gives what floats give.

@@ -23,4 +23,5 @@ Guards between the States would be cheaper. But `batch.state` is a plain pointer
 
 What is left leaves no sign. A stray write within the particle's own State, or into a local or the heap, is the same instruction as a sound one, since a pointer carries no bounds. The first harms no other particle.
 
-**Cost.** A batch physics with an array in its State takes every step twice. Other physics is not slowed, but for the comparison of 24 bytes.
+**Cost.** A batch physics with an array in its State takes every step twice. 50 million steps of RK4 that add to one of four bins took 2.11 and 2.15 s of processor time, and 0.68 s twice before, on a busy machine, with the same digest.
+As a one-particle step they took 1.10 and 1.15 s, and 0.90 and 0.92 before. With no array they took 0.62 and 0.71 s, and 0.58 and 0.62 before.
