@@ -105,7 +105,7 @@ def trace(
     if out and Path(out).suffix == ".parquet":
         raise BadInput("out: the result is opened as a Dataset; end the name with .nc or .zarr")
     if out:
-        refuse_to_overwrite(Path(out), arrays)
+        refuse_to_overwrite(Path(out), arrays, columns)
 
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()

@@ -119,6 +119,13 @@ def test_but_python_replaces_an_empty_file_and_its_earlier_result(job, seeds):
             assert result.sizes["obs"] == minutes // 10 + 1
 
 
+@pytest.mark.parametrize("ending", [".nc", ".zarr"])
+def test_and_its_result_from_other_seeds(tmp_path, ending):
+    for seeds in (places(9), places(9), places(20), places(9, seed=1), places(9).round(3), places(9).round(3)):
+        with tw.trace(tw.rk4, GYRE, seeds, out=tmp_path / f"a{ending}", **LEG) as result:
+            assert (result.x[:, 0] == seeds[:, 0]).all()
+
+
 def test_a_later_export_spares_the_seeds_and_its_own_arguments(job, seeds, cluster):
     done = tw.Cluster(cluster.file).submit(job, seeds=xr.load_dataset(seeds)).wait(progress=False)
     export = ["export", done.id, "--cluster", cluster.file]
@@ -150,6 +157,9 @@ def places(count, seed=0):
         lambda records: records[::-7, 1].astype(np.float32),
         lambda records: records[:, -1].round(3),
         lambda records: np.vstack([places(500, seed=1), records[:1, -1]]),
+        lambda records: np.vstack([places(500, seed=1), records[:1, -1], places(500, seed=2)]),
+        lambda records: records[:, -1] * [1, 0.5],
+        lambda records: records[1:, -1].round(4),
     ],
 )
 def test_nor_the_result_that_gave_bare_numbers(tmp_path, taken):
