@@ -2,6 +2,8 @@
 
 Seeds that `make test` does not run, and every failure among them.
 
+A sweep of all ranges ran 200,040 seeds, of which 15 failed: 84,870 seeds on 8d8b8b5c, 85,380 on b5e14e20, and 29,790 on 0203da6f or later. Another 7,000 from 7000000000400 and 3,000 from 6000000001000 were run apart, and 11 of those failed. A seed runs differently on another build.
+
 | Seed | Build | How it failed | Cause |
 |---|---|---|---|
 | 5000310090047 | 8d8b8b5c | Healthy, with seeds on one drive | [sim-08](bugs/bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md), fixed |
@@ -16,3 +18,4 @@ Seeds that `make test` does not run, and every failure among them.
 | 7000310490133 | the same | Healthy, with a chunk on one drive | The judge's fault. A bit flipped under a running node, which is excused, but a twin in a scratch file hid that from the judge. |
 | 7000000005701 | about 0203da6f | A job stayed paused | sim-11, **open**. Its `submit` was killed, so nothing withdrew it. |
 | 6000000003978 | 0203da6f | Acknowledged with seeds on too few drives | sim-09, of a job that had failed already. Fixed. |
+| 310860062 | 0203da6f | `verify` never passed | sim-11, **open**. Two nodes of 125 finished the job in their turn, and alone have its seeds. |

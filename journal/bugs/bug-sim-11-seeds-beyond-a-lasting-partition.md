@@ -3,9 +3,11 @@
 - Class: other promise
 - State: open
 - Test: `system/test_stalling_seeds.py`, expected to fail, with a story in `tests/sim/stories/submission_test.cpp`
-- Found by: the simulator, seed 7000000003975
+- Found by: the simulator, seeds 7000000003975, 7000000005701 and 310860062
 
 **How it showed.** Three nodes of ten confirmed a job beyond a partition. They were a majority, since five of the others were draining. Then the drain was undone, and the others took the lead for good. The job pauses, and says that no living node has its seeds. Nothing is lost.
+
+In the second seed `submit` was killed, so nothing withdrew its job. In the third, two nodes of 125 finished the job in a turn of theirs. It is `repairing` while the others lead.
 
 **Cause.** The larger side keeps the lead, and cannot tell seeds that are cut off from seeds that are gone. The same happens whenever a partition cuts off all their holders after `submit` has returned. The trial then usually puts the seeds back, and so hides it.
 
