@@ -11,7 +11,9 @@
 #include "client/roll_call.hpp"
 #include "client/room.hpp"
 #include "control/keys.hpp"
+#include "job/urls.hpp"
 #include "physics/seed_sample.hpp"
+#include "platform/real/objects/sealed_urls.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -140,7 +142,11 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
     return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
   TW_TRY(job::complete_plan(submission.job, *shape));
-  if (control::encode_definition(submission.job).size() > control::definition_bytes_max) {
+  const auto sealed = [&](job::Job job) {
+    job::hide_parameters(job, [&](auto& url) { return platform::sealed_url(url, connection_->cluster().credentials); });
+    return job;
+  };
+  if (control::encode_definition(sealed(submission.job)).size() > control::definition_bytes_max) {
     return tl::unexpected(control::definition_too_large());
   }
 
@@ -151,6 +157,11 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable)
     return withdraw(*enquirer_, connection_->clock(), id, accepted.error().message);
+  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, sealed(std::move(submission.job))}));
+  if (!accepted && accepted.error().kind == Error::Kind::unavailable) {
+    return unavailable(accepted.error().message + " (if the job was taken after all, its id is " +
+                       control::job_id_text(id) + ")");
+  }
   TW_TRY(accepted);
   return id;
 }

@@ -9,6 +9,7 @@
 #include "node/threads.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
+#include "platform/real/objects/sealed_urls.hpp"
 #include "platform/real/services.hpp"
 
 namespace tidewright::node {
@@ -16,8 +17,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& data, const Settings& settings) {
-  auto source = platform::make_objects({.while_short = 30s, .for_its_time = 3s}, 2s);
+std::unique_ptr<platform::Objects> make_objects(const platform::ClusterFile& cluster, const std::filesystem::path& data, const Settings& settings) {
+  auto source = platform::unsealing(platform::make_objects({.while_short = 30s, .for_its_time = 3s}, 2s), cluster.credentials);
   if (settings.cache_disk_bytes == 0) {
     platform::DiskCache::remove(data / "cache");  // nothing would make it give way to results
     return source;
@@ -52,7 +53,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   TW_TRY(network);
   const auto clock = platform::make_clock(loop);
   const auto registry = platform::make_registry(loop, cluster);
-  if (!objects) objects = make_objects(data, settings);
+  if (!objects) objects = make_objects(cluster, data, settings);
   const auto background = platform::make_readers(loop, objects);
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};

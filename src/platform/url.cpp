@@ -95,6 +95,12 @@ bool has_secret_parameter(const Url& url) {
   return false;
 }
 
+// Without a "=", a "?" is a wildcard.
+std::size_t sign_before_parameters(std::string_view url) {
+  const std::size_t sign = url.find_first_of("?#;");
+  return url.find('=', sign) == url.npos ? url.npos : sign;
+}
+
 }  // namespace
 
 Url::Url(std::string_view text) {
@@ -145,13 +151,17 @@ std::string without_secrets(std::string text) {
     if (!boost::iends_with(before, "http") && !boost::iends_with(before, "https")) continue;
     const std::size_t start = at + 3, end = std::min(text.find_first_of(" \t\r\n\"'", start), text.size());
     std::string url = text.substr(start, end - start);
-    // Without a "=", a "?" is a wildcard.
-    if (const std::size_t query = url.find_first_of("?#;"); url.find('=', query) != url.npos)
+    if (const std::size_t query = sign_before_parameters(url); query != url.npos)
       url.replace(query + 1, url.find_last_not_of(":;,") - query, "...");
     if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos) url.erase(0, login + 1);
     text.replace(start, end - start, url);
   }
   return text;
+}
+
+std::size_t start_of_parameters(std::string_view url) {
+  const std::size_t sign = is_url(url) && !is_in_bucket(url) ? sign_before_parameters(url) : url.npos;
+  return sign == url.npos ? sign : sign + 1;
 }
 
 std::string percent_encoded(std::string_view text, std::string_view kept) {

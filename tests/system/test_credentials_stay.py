@@ -11,6 +11,7 @@ import stores
 import xarray as xr
 from archives import KEYS, complaint, s3_error, trace
 from harness import tidewright, until
+from test_moving import Pair
 
 bucket, job, server = archives.bucket, archives.job, archives.server
 WORD = "MadeUp42"
@@ -262,3 +263,17 @@ def test_a_secret_that_is_not_recognised_reaches_no_reader_or_log(job, server, s
     assert WORD not in tidewright("status", job_id, *reader, expect=None).stdout
     logs = list(cluster.folder.rglob("*log"))
     assert logs and not any(WORD in log.read_text() for log in logs)
+
+
+def test_a_urls_parameters_are_stored_only_sealed_and_outlive_a_move(job, server, tmp_path):
+    path = job(f"{server.url}/wind/w.nc?k={WORD}")
+    server.intercept = lambda request: archives.listing(request) if WORD in request.path else request.reply(403)
+    with Pair(tmp_path / "pair").init() as pair:
+        job_id = pair.trace(path)
+    assert not [file for file in pair.folder.rglob("*") if file.is_file() and WORD.encode() in file.read_bytes()]
+    pair.move()
+    for chunks in (lost := list(pair.folder.rglob("*.chunks"))):
+        chunks.unlink()
+    with pair:
+        pair.wait(job_id)
+        assert lost and pair.read(job_id) == trace(path)

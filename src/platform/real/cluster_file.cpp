@@ -56,6 +56,7 @@ Result<ClusterFile> from_table(const toml::table& table) {
     const std::string id = move["cluster"].value_or("");
     cluster.first_id = std::strtoull(id.c_str(), nullptr, 16);
     cluster.generation = move["generation"].value_or(0);
+    cluster.credentials.url_key = move["url_key"].value_or("");
     cluster.nodes = move["nodes"].value_or(0U);
     if (const toml::array* deleted = move["deleted"].as_array())
       for (const toml::node& job : *deleted)
@@ -91,6 +92,7 @@ std::string to_text(const ClusterFile& cluster) {
   if (cluster.generation > 0) {
     text += fmt::format("\n[move]\ncluster = \"{:016x}\"\ngeneration = {}\nnodes = {}\n", cluster.first_id,
                         cluster.generation, cluster.nodes);
+    if (!secrets.url_key.empty()) text += fmt::format("url_key = \"{}\"\n", secrets.url_key);
     if (!cluster.deleted.empty())
       text += fmt::format("deleted = [\"{:016x}\"]\n", fmt::join(cluster.deleted, "\", \""));
   }
@@ -138,6 +140,7 @@ Result<ClusterFile> ClusterFile::moved(std::vector<EtcdMember> members, std::uin
   for (const EtcdMember& member : next->etcd) next->contacts.push_back(member.node);
   next->generation = generation + 1;
   next->first_id = id();
+  next->credentials.url_key = fmt::format("{:02x}", fmt::join(credentials.key_for_urls(), ""));
   next->nodes = node_count;
   return next;
 }

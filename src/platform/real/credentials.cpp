@@ -74,14 +74,23 @@ std::string certificate_of(EVP_PKEY* key, const std::vector<std::string>& hosts,
 
 int no_password(char*, int, int, void*) { return -1; }
 
-Credentials::Key derive(const Credentials::Key& key, std::string_view purpose) {
+std::optional<Credentials::Key> key_in(const std::string& hex) {
+  Credentials::Key bytes;
+  std::size_t size = 0;
+  const bool parsed = OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), &size, hex.c_str(), '\0') == 1;
+  ERR_clear_error();
+  if (!parsed || size != bytes.size()) return std::nullopt;
+  return bytes;
+}
+
+}  // namespace
+
+Credentials::Key Credentials::derive(const Key& key, std::string_view purpose) {
   Credentials::Key derived;
   TW_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const unsigned char*>(purpose.data()),
                 purpose.size(), derived.data(), nullptr) != nullptr);
   return derived;
 }
-
-}  // namespace
 
 Credentials Credentials::draw(const std::vector<std::string>& etcd_hosts) {
   Key shared;
@@ -115,14 +124,11 @@ std::uint64_t Credentials::cluster_id() const {
   return id;
 }
 
-std::optional<Credentials::Key> Credentials::key_bytes() const {
-  Key bytes;
-  std::size_t size = 0;
-  const bool parsed = OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), &size, key.c_str(), '\0') == 1;
-  ERR_clear_error();
-  if (!parsed || size != bytes.size()) return std::nullopt;
-  return bytes;
+Credentials::Key Credentials::key_for_urls() const {
+  return key_in(url_key).value_or(derive(key_bytes().value(), "tidewright urls"));
 }
+
+std::optional<Credentials::Key> Credentials::key_bytes() const { return key_in(key); }
 
 bool Credentials::certificate_fits_private_key() const {
   const Certificate shown(PEM_read_bio_X509(stream_of(certificate).get(), nullptr, no_password, nullptr));
