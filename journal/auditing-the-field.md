@@ -8,6 +8,14 @@ It paid at once. The first check for `ncpdq`'s lost fill values refused seven en
 
 **A guard.** `test_changed_signs.py` drops each attribute of twenty sources in turn, contradicts their directions, turns their grids round, and drops a row and a column. 0.11.0 misreads 14 of those changes that leave a sign, and this version none.
 
+**The three guards on 0.11.0,** run with `TIDEWRIGHT_BIN`. 21 of their 28 cases fail there, each by a wrong answer.
+
+| Guard | Fails on 0.11.0 | The kind of |
+|---|---|---|
+| `test_each_request_fails_in_turn` | 6 of 7: a late vertical wind, GRIB split by height, true longitudes, an excuse for attributes | cloud-01, 02, 03, 08 |
+| `test_each_octet_of_the_header_in_turn` | Among others, octet 12 of section 1 and octet 6 of section 3 | spec-01 |
+| `test_no_changed_sign_changes_the_paths` | 14 of 20: twelve with a hole, two turned round | wind-11 |
+
 **Where checks live.**
 
 | Place | Sees | Runs |

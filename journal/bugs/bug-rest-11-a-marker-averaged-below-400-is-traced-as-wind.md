@@ -1,8 +1,8 @@
 # rest-11: a lone undeclared marker that averaging has brought under 400 m/s is traced as wind
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/rest-11-a-marker-averaged-below-400-is-traced-as-wind.py`, expected to fail
+- State: fixed in part: a marker that averaging leaves under 90 m/s, or spreads over several points under 400 m/s, is unseen
+- Test: `tests/system/test_faint_signs.py::test_an_islets_mark_that_was_averaged` (`test_an_islets_mark_that_was_smoothed` is expected to fail)
 - Found by: an independent test (rest)
 
 **How it showed.** An islet of one point holds an undeclared marker of -999 m/s, and the file is refused. After `coarsen` over three points by three it is
@@ -12,4 +12,7 @@ Promise: P93.
 
 **Cause.** src/dataset/audit/values.cpp takes a lone peak for a marker only above 400 m/s (third-04).
 
-**Fix.** None yet. The plan is to leave it, unless a sign is found that no sound wind has.
+**Fix.** A value over 90 m/s is refused if it lies 90 m/s beyond all its neighbours, four times their spread, and ten times the slab's usual difference. No resolved flow does that.
+Under 90 m/s the value is one that weather has, and so no rule by size can be complete.
+
+**Cost.** One more pass over each slab of wind. A made-up wind on the Earth with such a spike is refused.

@@ -12,3 +12,5 @@
 **Fix.** The descriptions of z and of the wind now veto too. A salinity beside them is still not heard: inference from neighbouring variables has no end.
 
 **Cost.** Such files need `z_positive`.
+
+**What is left.** The only general rule is to refuse every bare `z` under a bare `w`. Without the salinity the file is a sound box of air, which docs/levels.md promises to read and `test_on_trust_a_bare_w_runs_along_a_bare_z` holds. So it stays open.

@@ -143,7 +143,8 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
   TW_TRY(job::complete_plan(submission.job, *shape));
   const auto sealed = [&](job::Job job) {
-    job::hide_parameters(job, [&](auto& url) { return platform::sealed_url(url, connection_->cluster().credentials); });
+    job::hide_parameters(
+        job, [&](auto& url) { return platform::sealed_url(url, connection_->cluster().credentials); });
     return job;
   };
   if (control::encode_definition(sealed(submission.job)).size() > control::definition_bytes_max) {
@@ -154,14 +155,9 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
 
   const JobId id = drawn ? *drawn : connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));
-  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
+  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, sealed(std::move(submission.job))}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable)
     return withdraw(*enquirer_, connection_->clock(), id, accepted.error().message);
-  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, sealed(std::move(submission.job))}));
-  if (!accepted && accepted.error().kind == Error::Kind::unavailable) {
-    return unavailable(accepted.error().message + " (if the job was taken after all, its id is " +
-                       control::job_id_text(id) + ")");
-  }
   TW_TRY(accepted);
   return id;
 }

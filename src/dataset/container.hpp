@@ -32,6 +32,7 @@ struct Needed {
   std::uint64_t first = 0, last = 0;
   std::size_t pin_bytes_max = 0;
   bool wants_samples = false;  // it is read long after it is pinned
+  std::uint64_t whole_samples_bytes_max = 0;
 };
 
 class Container {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/wire.hpp"
+#include "dataset/audit/audit.hpp"
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
@@ -16,8 +17,7 @@
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t pin_bytes_max = 2 * MiB;     // of the job's 6
-constexpr std::size_t sampled_files_max = 32'768;  // more would crowd the job
+constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
 
 // From the last snapshot before the run to the first after it.
 Needed records_needed(const cf::Survey& survey, const Request& request) {
@@ -56,9 +56,10 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
   return all;
 }
 
-Result<> add_samples(platform::Objects& objects, field::File& file) {
+Result<> add_samples(platform::Objects& objects, field::File& file, std::size_t files) {
+  const bool is_whole = file.object.bytes <= platform::whole_samples_bytes_max / files;
   for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
-    if (object.needs_sample()) TW_TRY(platform::add_sample(objects, object));
+    if (object.needs_sample()) TW_TRY(platform::add_sample(objects, object, is_whole));
   return {};
 }
 
@@ -71,8 +72,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
-  if (request.format != field::Format::zarr && files * paths.size() <= sampled_files_max)
-    TW_TRY(add_samples(objects, *file));
+  if (request.format != field::Format::zarr) TW_TRY(add_samples(objects, *file, files));
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
   TW_TRY(container);
 
@@ -102,6 +102,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
     needed.wants_samples = true;
+    needed.whole_samples_bytes_max = platform::whole_samples_bytes_max / files / names.size();
     if (request.format == field::Format::zarr)
       TW_TRY(zarr::check_range({objects, pages}, **container, *array, needed, path));
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);
@@ -119,8 +120,10 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   for (const auto& [name, units] : request.units)
     if ((*container)->find(name) != nullptr) contents.given_units.push_back(name);
   contents.surface_pressures = cf::find_surface_pressures(**container);
-  for (const Array& array : (*container)->arrays())
+  for (const Array& array : (*container)->arrays()) {
+    if (std::string name = name_as_ground(array); !name.empty()) contents.grounds.push_back(std::move(name));
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
+  }
   return contents;
 }
 

@@ -79,6 +79,12 @@ std::shared_ptr<field::Slab> make_slab(const field::Description& field, const fi
   return slab;
 }
 
+cf::Rows rows_of(Shape shape) {
+  std::erase(shape, 1);
+  shape.insert(shape.begin(), 2, 1);
+  return {shape.back(), shape[shape.size() - 2]};
+}
+
 // Of one variable of one file. Each is read to where it belongs, and unpacked there, except that values
 // of 8 bytes need more room than their floats.
 Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& field, Means means,
@@ -104,6 +110,7 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
   std::vector<Selection> selections;
   std::vector<Scratch> wide;
   std::vector<const std::byte*> raws;
+  std::vector<cf::Rows> rows;
   for (const SlabKey key : keys) {
     const field::Slabs geometry(field, key);
     std::vector<Selection> boxes = selections_of(geometry, key, *array);
@@ -116,6 +123,7 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
                         ? wide.emplace_back(means.pages, raw_bytes).bytes().data()
                         : reinterpret_cast<std::byte*>(slab.values.get()) + (slab.bytes - raw_bytes);
     raws.push_back(to);
+    rows.push_back(rows_of(boxes.front().count));
     for (Selection& box : boxes) {
       box.to = std::exchange(to, to + box_bytes);
       selections.push_back(std::move(box));
@@ -124,7 +132,8 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
   TW_TRY(container.read(means, *array, selections));
   for (std::size_t s = 0; s < slabs.size(); ++s) {
     const std::span values(slabs[s]->values.get(), slabs[s]->bytes / sizeof(float));
-    const Result<> is_sound = cf::unpack_and_judge(*packing, raws[s], values, field, keys[s].variable);
+    const Result<> is_sound =
+        cf::unpack_and_judge(*packing, raws[s], values, rows[s], field, keys[s].variable);
     if (!is_sound)
       return failure(
           fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, is_sound.error().message));

@@ -46,7 +46,10 @@ void merge_editions(std::vector<field::File>& files) {
   if (files.size() <= 32'768) return;
   std::uint32_t all = 0;
   for (const field::File& file : files) all = 31 * all + file.object.edition;
-  for (field::File& file : files) file.object.set_edition(all);
+  for (field::File& file : files) {
+    file.object.set_edition(all);
+    if (file.object.is_sample_whole == false) file.object.is_sample_whole.reset();
+  }
 }
 
 class Describer {
@@ -82,7 +85,7 @@ class Describer {
     TW_TRY(check_units_named());
     TW_TRY(check_time_named());
     TW_TRY(describe_variables());
-    TW_TRY(audit(objects_, request_, firsts_, field_));
+    TW_TRY(audit(objects_, request_, firsts_, field_, grounds_));
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
     // Each array was pinned by its own times, but the ground is read at the wind's.
@@ -145,6 +148,8 @@ class Describer {
       TW_TRY(contents);
       given_units_.insert(contents->given_units.begin(), contents->given_units.end());
       if (field_.files.files.size() == first_file) others = contents->others;
+      for (const std::string& name : contents->grounds)
+        grounds_.try_emplace(name, contents->file.object.path);
       TW_TRY(check_methods(*contents));
       TW_TRY(add_file(std::move(*contents), records));
     }
@@ -527,6 +532,7 @@ class Describer {
   bool is_time_named_ = false;      // some file has what [field] time_coordinate names
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;
+  Grounds grounds_;
   field::Description field_;
 };
 

@@ -31,6 +31,7 @@ struct File {
     visit(5, joined);
     visit(100, object.edition);
     visit(101, object.sample);
+    visit(102, object.is_sample_whole);
   }
 };
 

@@ -98,6 +98,8 @@ struct Mesh {
   std::string origin;  // how it was found, in words
   MeshSource source;
   std::uint64_t hash = 0;  // of the points that `submit` found, so that no node traces on others
+  // The square of the second eccentricity, if winds lie along a map of an ellipsoid.
+  std::optional<double> oblateness;
   // Null until the points are read. All copies of the mesh share it.
   std::shared_ptr<std::shared_ptr<const Locator>> locator =
       std::make_shared<std::shared_ptr<const Locator>>();
@@ -108,6 +110,7 @@ struct Mesh {
     visit.retired(3);
     visit(4, source);
     visit(5, hash);
+    visit(6, oblateness);
   }
 };
 

@@ -17,8 +17,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::unique_ptr<platform::Objects> make_objects(const platform::ClusterFile& cluster, const std::filesystem::path& data, const Settings& settings) {
-  auto source = platform::unsealing(platform::make_objects({.while_short = 30s, .for_its_time = 3s}, 2s), cluster.credentials);
+std::unique_ptr<platform::Objects> make_objects(const platform::ClusterFile& cluster,
+                                                const std::filesystem::path& data, const Settings& settings) {
+  auto source = platform::unsealing(platform::make_objects({.while_short = 30s, .for_its_time = 3s}, 2s),
+                                    cluster.credentials);
   if (settings.cache_disk_bytes == 0) {
     platform::DiskCache::remove(data / "cache");  // nothing would make it give way to results
     return source;

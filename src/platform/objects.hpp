@@ -32,6 +32,8 @@ struct Object {
   static constexpr std::uint32_t by_count = 4;  // a redirect led to it, and its ETag could be any file's
   std::optional<std::uint32_t>
       sample;  // of a file's bytes, which any other edition must match: see sample.hpp
+  std::optional<bool>
+      is_sample_whole;  // unknown in old jobs, and not kept if false where files share an edition
 
   void set_edition(std::uint32_t hash);  // but for those bits
   bool needs_sample() const;             // another may well have its size and stamp
@@ -43,6 +45,7 @@ struct Object {
     visit(3, stamp);
     visit(100, edition);
     visit(101, sample);
+    visit(102, is_sample_whole);
   }
 };
 

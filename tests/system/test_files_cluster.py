@@ -131,12 +131,13 @@ TIDEWRIGHT_PHYSICS(Dawdler)
 
 
 @pytest.fixture
-def held_job(cluster, tmp_path):
+def held_job(cluster, tmp_path, request):
     """A paused job. Its last file was moved away after `submit`, while the job dawdled far from it."""
     winds = flat_winds(hours=range(201))
     winds = winds.with_values(**{name: values / 50 for name, values in winds.values.items()})
     write(tmp_path / "first.nc", winds, records=slice(200))
     last = write(tmp_path / "last.nc", winds, records=[200])
+    os.truncate(last, last.stat().st_size + getattr(request, "param", 0))
     job = write_job(tmp_path, winds, 0, 200, DAWDLING_PHYSICS % (tmp_path / "dawdle"))
     reference = Reference(job)
     (tmp_path / "dawdle").touch()
@@ -194,13 +195,25 @@ def test_another_file_of_the_same_size_and_time_fails_the_job(held_job):
     assert "last.nc has changed" in cluster("wait", job_id, expect=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lead-10: only a sample of a file is compared")
 def test_so_does_an_edit_of_one_value(held_job):
     cluster, job_id, _, away, last = held_job
     with edit(other := shutil.copy(away, away.with_name("other"))) as file:
         file["u"][0, 1, 1, 1] += 1
     shutil.copystat(away, other)
     other.rename(last)
+    cluster("wait", job_id, expect=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lead-10: of a large wind, only a sample is compared")
+@pytest.mark.parametrize("held_job", [129 << 20], indirect=True)
+def test_so_does_an_edit_of_one_byte_of_a_large_file(held_job):
+    cluster, job_id, _, away, last = held_job
+    before = away.stat()
+    with away.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)
+        file.write(b"!")
+    os.utime(away, ns=(before.st_atime_ns, before.st_mtime_ns))
+    away.rename(last)
     cluster("wait", job_id, expect=1)
 
 

@@ -35,7 +35,7 @@ class Grid:
 
     def __init__(self, kind, edition=2, ways=(1, 1), by_columns=False, earth=None, shift=0):
         text, keys, measured_at = kind
-        is_map = measured_at is not None
+        is_map, self.is_oblate = measured_at is not None, earth is not None
         self.proj = pyproj.Proj(f"{text} {earth or SPHERES[edition] if is_map else f'+R={180 / np.pi}'}")
         self.step = 12_500 if is_map else 0.125
         corner = -np.multiply(ways, [COLUMNS / 2 - 0.1 - shift, ROWS / 2 - 0.2]) * self.step
@@ -62,7 +62,11 @@ class Grid:
 
     def winds(self, along_grid):
         winds = rings.rotation(self.lon, self.lat)
-        if along_grid:  # on our sphere, the axes of an ellipsoid's map are not quite at right angles
+        if along_grid and self.is_oblate:
+            turn = np.radians(self.proj.get_factors(self.lon, self.lat).meridian_convergence)
+            turned = (winds["u"] + 1j * winds["v"]) * np.exp(1j * turn)
+            winds["u"], winds["v"] = turned.real.copy(), turned.imag.copy()
+        elif along_grid:
             ways = []
             for dx, dy in 1e-3 * self.step * np.eye(2):
                 ahead, behind = (unit(*self.proj(self.x + s * dx, self.y + s * dy, inverse=True)) for s in (1, -1))

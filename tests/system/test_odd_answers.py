@@ -85,16 +85,7 @@ def test_the_cache_tells_apart_runs_whose_etags_are_equal(cluster, server, tmp_p
         assert last_place(cluster.read(job)) == at_speed(u)
 
 
-BEYOND_THE_SAMPLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="cloud-20: only a sample is compared")
-
-
-@pytest.mark.parametrize(
-    ("name", "later"),
-    [
-        *itertools.product(["w.nc", "w.zarr"], ["mirror", "next"]),
-        pytest.param("w.nc", "edited", marks=BEYOND_THE_SAMPLE),
-    ],
-)
+@pytest.mark.parametrize(("name", "later"), [*itertools.product(["w.nc", "w.zarr"], ["mirror", "next", "edited"])])
 def test_a_redirect_may_move_on_to_a_mirror_but_not_to_the_next_run(cluster, server, tmp_path, name, later):
     for folder, u in ("first", 10), ("mirror", 10), ("next", 30), ("edited", 10):
         (data := flat(u, points=64)).u[1, 7, 8] += folder == "edited"

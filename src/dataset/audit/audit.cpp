@@ -8,6 +8,7 @@
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/grib/grib.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -19,10 +20,9 @@ struct Finished {
   const Request& request;
   Surveys surveys;
   const field::Description& field;
+  const Grounds& grounds;
 
   const Survey& wind() const { return *surveys[0]; }
-  // GRIB has nothing but fields, and opening it again would read every header.
-  bool may_have_witnesses() const { return request.format != field::Format::grib; }
 };
 
 // describe_mesh() has done the same for a mesh.
@@ -119,8 +119,8 @@ Result<> check_labels_against(const Finished& it, const SheetFiles& files, const
 // Levels that follow the ground or the sea floor are often labelled with their heights over a flat one.
 Result<> check_labels_of_levels(const Finished& it) {
   const cf::Coordinate& axis = it.wind().axes[2];
-  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
-      axis.points.size() < 2 || !cf::conversion(axis.units, "m"))
+  if (it.request.levels_as_labelled || it.field.vertical.heights || axis.points.size() < 2 ||
+      !cf::conversion(axis.units, "m"))
     return {};
   SheetFiles files(it.objects, it.request, it.wind());
   TW_TRY(files.open());
@@ -140,29 +140,39 @@ Result<> check_labels_of_levels(const Finished& it) {
   return {};
 }
 
-// Some call the heights of all their levels HGT.
-bool is_the_ground(const Array& array) {
-  return array.text("standard_name") == "surface_altitude" ||
-         cf::is_any_of(array.name, {"orog", "orography", "hsurf", "terrain", "topography", "topography_c"}) ||
-         (array.name == "HGT" && array.dimensions.size() <= 3);
+// In metres, from its lowest point to its highest.
+Result<double> relief_of(const Finished& it, const cf::Variable& ground) {
+  constexpr std::uint64_t values_max = 1 << 25;
+  constexpr double gravity = 9.80665;
+  const Array& array = ground.array();
+  const Shape shape = array.shape();
+  if (shape.empty() || values_in(shape) == 0) return 0;
+  const auto [x, y] = it.field.rings || shape.size() == 1 ? std::array{shape.size() - 1, shape.size() - 1}
+                                                          : horizontal_dimensions(array, it.wind());
+  Shape count(shape.size(), 1);
+  count[x] = std::min(shape[x], values_max);
+  if (y != x) count[y] = std::min(shape[y], values_max / count[x]);
+  Result<std::vector<float>> values = ground.box_of(array, Shape(shape.size()), count);
+  TW_TRY(values);
+  std::erase_if(*values, looks_like_a_mark);
+  if (values->empty()) return 0;
+  const auto [low, high] = std::ranges::minmax(*values);
+  const std::string units = ground.units_of(array);
+  return (high - low) * cf::conversion(units, "m").value_or(units.empty() ? 1 : 1 / gravity);
 }
 
 Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
   constexpr double level_metres = 10;
-  const cf::Coordinate& axis = it.wind().axes[2];
   for (const std::string& name : files.names()) {
     const auto ground = files.variable(name);
-    if (!ground || !is_the_ground(ground->array())) continue;
-    Result<Plane> plane = files.read_plane(*ground);
-    TW_TRY(plane);
-    std::erase_if(plane->values, looks_like_a_mark);
-    if (plane->values.empty()) continue;
-    const auto [low, high] = std::ranges::minmax(plane->values);
-    if ((high - low) * cf::conversion(ground->units_of(ground->array()), "m").value_or(1) > level_metres)
+    if (!ground || name_as_ground(ground->array()) != name) continue;
+    const Result<double> relief = relief_of(it, *ground);
+    TW_TRY(relief);
+    if (*relief > level_metres)
       return it.surveys[2]->refuse(fmt::format(
           R"("{0}" is measured from the ground, which slopes by "{1}", so an upward speed is not its rate; add "{0}" )"
           R"(and "{1}", and name the sum in [field] level_heights, or if it is that rate, set [field] levels = "as labelled")",
-          axis.name, name));
+          it.wind().axes[2].name, name));
   }
   return {};
 }
@@ -170,21 +180,26 @@ Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
 // Over a slope, an upward speed is not the rate at which the height above the ground changes.
 Result<> check_slopes(const Finished& it) {
   const cf::Coordinate& axis = it.wind().axes[2];
-  if (!it.may_have_witnesses() || it.request.levels_as_labelled || it.field.vertical.heights ||
-      it.field.rings || it.field.wind_components < 3 || !cf::conversion(axis.units, "m"))
+  if (it.request.levels_as_labelled || it.field.vertical.heights || it.field.wind_components < 3 ||
+      !cf::conversion(axis.units, "m"))
     return {};
   SheetFiles files(it.objects, it.request, it.wind());
   TW_TRY(files.open());
   const auto level = files.variable(axis.name);
-  if (!level || axis.datum == field::Datum::sea || !is_from_the_ground(level->array()) ||
-      !cf::description_with(level->array(), {" sea level", " msl ", " amsl ", " asl "}).empty())
+  if (!level || axis.datum == field::Datum::sea) return {};
+  const Array& said = level->array();
+  if ((!axis.datum && !is_from_the_ground(said)) ||
+      (!cf::description_with(said, {" sea level", " msl ", " amsl ", " asl "}).empty() &&
+       cf::description_with(said, {" top ", " site ", " station "}).empty()))
     return {};
   TW_TRY(check_ground_is_level(it, files));
-  std::set<std::string> seen = {it.wind().path};
-  for (const std::optional<Survey>& other : it.surveys) {
-    if (!other || !seen.insert(other->path).second) continue;
-    SheetFiles its(it.objects, it.request, *other);
+  for (const auto& [name, path] : it.grounds) {
+    const Survey ground{.path = path, .name = name};
+    SheetFiles its(it.objects, it.request, ground);
     TW_TRY(its.open(false));
+    if (it.request.format == field::Format::grib && !its.variable(name))
+      return ground.refuse(
+          R"(it cannot be read, so the ground may slope under the upward wind; keep one message of it, or if that wind is the rate of the height above the ground, set [field] levels = "as labelled")");
     TW_TRY(check_ground_is_level(it, its));
   }
   return {};
@@ -214,8 +229,8 @@ Result<std::vector<float>> lowest_of(const Finished& it, std::uint32_t v, const 
 Result<> check_ground_on_rings(const Finished& it) {
   constexpr float slack_metres = 30;
   const std::optional<field::Heights>& heights = it.field.vertical.heights;
-  if (!it.may_have_witnesses() || !it.field.rings || !heights || !heights->terrain ||
-      heights->cross_the_ground || heights->terms.size() > 1)
+  if (!it.field.rings || !heights || !heights->terrain || heights->cross_the_ground ||
+      heights->terms.size() > 1)
     return {};
   const Survey &levels = *it.surveys[heights->terms[0]], &terrain = *it.surveys[*heights->terrain];
   SheetFiles of_levels(it.objects, it.request, levels), of_terrain(it.objects, it.request, terrain);
@@ -241,7 +256,7 @@ Result<> check_ground_on_rings(const Finished& it) {
 // WRF's eta is 1 on the ground.
 Result<> check_lowest_half_level(const Finished& it) {
   const std::optional<field::Heights>& heights = it.field.vertical.heights;
-  if (!it.may_have_witnesses() || !heights || !heights->are_of_faces || heights->terrain) return {};
+  if (!heights || !heights->are_of_faces || heights->terrain) return {};
   const Survey& levels = *it.surveys[heights->terms[0]];
   SheetFiles files(it.objects, it.request, levels);
   TW_TRY(files.open(false));
@@ -259,9 +274,7 @@ Result<> check_lowest_half_level(const Finished& it) {
 // ICON's full levels lie midway between its half levels, which often come from a file of constants.
 Result<> check_full_levels(const Finished& it) {
   const std::optional<field::Heights>& heights = it.field.vertical.heights;
-  if (!it.may_have_witnesses() || !heights || !heights->are_of_faces || heights->terms.size() > 1 ||
-      it.field.rings)
-    return {};
+  if (!heights || !heights->are_of_faces || heights->terms.size() > 1 || it.field.rings) return {};
   const Survey& levels = *it.surveys[heights->terms[0]];
   if (levels.path == it.wind().path) return {};
   SheetFiles ours(it.objects, it.request, it.wind()), theirs(it.objects, it.request, levels);
@@ -292,7 +305,7 @@ Result<> check_full_levels(const Finished& it) {
 // Packed ROMS files have no fill value on land, and what is there unpacks to a current.
 Result<> check_land(const Finished& it) {
   constexpr double still_max = 1e-3;  // m/s: 0, as it is packed
-  if (!it.may_have_witnesses() || (it.field.mesh && it.field.mesh->source.mask)) return {};
+  if ((it.field.mesh && it.field.mesh->source.mask)) return {};
   for (const std::optional<Survey>& wind : it.surveys.first(2)) {
     const auto& [x, y] = wind->dimension_names;
     if (!x.starts_with("xi_")) continue;
@@ -320,12 +333,26 @@ Result<> check_land(const Finished& it) {
 
 }  // namespace
 
+// Some call the heights of all their levels HGT.
+std::string name_as_ground(const Array& array) {
+  if (array.has(std::string(grib::levels_on) + "surface")) {
+    const std::string parameter = array.name.substr(0, array.name.find('@'));
+    return cf::is_any_of(parameter, {"orog", "hsurf", "h", "gh", "z"}) ? parameter + "@surface" : "";
+  }
+  const bool is_it = cf::is_any_of(array.text("standard_name"),
+                                   {"surface_altitude", "surface_geopotential", "ground_level_altitude"}) ||
+                     cf::is_any_of(array.name, {"orog", "orography", "hsurf", "terrain", "topography",
+                                                "topography_c", "phis", "hgt_surface"}) ||
+                     (array.name == "HGT" && array.dimensions.size() <= 3);
+  return is_it ? array.name : "";
+}
+
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
-               const field::Description& field) {
+               const field::Description& field, const Grounds& grounds) {
   for (const auto check :
        {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels, check_lowest_half_level,
         check_full_levels, check_slopes, check_ground_on_rings, check_land})
-    TW_TRY(check({objects, request, surveys, field}));
+    TW_TRY(check({objects, request, surveys, field, grounds}));
   return {};
 }
 

@@ -6,8 +6,13 @@
 
 namespace tidewright::dataset {
 
+// Under which it gives the ground's height or geopotential. Empty if it does not.
+std::string name_as_ground(const Array& array);
+using Grounds =
+    std::map<std::string, std::string>;  // by such a name, the first of the job's files that has it
+
 // The field has its grid, its levels and its variables.
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
-               const field::Description& field);
+               const field::Description& field, const Grounds& grounds);
 
 }  // namespace tidewright::dataset

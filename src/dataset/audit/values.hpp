@@ -8,8 +8,13 @@
 
 namespace tidewright::dataset::cf {
 
+// Of each of the planes that a slab is made of.
+struct Rows {
+  std::size_t length = 1, count = 1;
+};
+
 // As Packing::unpack(). It refuses values that belie their attributes, and a wind that no air or sea has.
-Result<> unpack_and_judge(const Packing& packing, const std::byte* raw, std::span<float> values,
+Result<> unpack_and_judge(const Packing& packing, const std::byte* raw, std::span<float> values, Rows rows,
                           const field::Description& field, std::uint32_t variable);
 
 }  // namespace tidewright::dataset::cf

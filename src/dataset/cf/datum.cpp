@@ -34,11 +34,11 @@ std::optional<Datum> datum_of(const Array& array) {
   if (const auto datum = datum_in(array.text("long_name") + " " + array.text("description"))) return datum;
   if (meaning.starts_with("geopotential_height")) return Datum::sea;
   if (meaning != "height") return std::nullopt;
-  // A comment may only tell how to get from one to the other.
+  // A comment may only tell how to get from one to the other, or where something else is.
   const std::string comment = array.text("comment");
   return datum_in(comment) == Datum::sea &&
                  !has_any_of(words_of(comment), {" add", " plus ", "+", " not ", " orog", " topog", " ground",
-                                                 " terrain ", " surface "})
+                                                 " terrain ", " surface ", " top ", " site ", " station "})
              ? Datum::sea
              : Datum::ground;
 }

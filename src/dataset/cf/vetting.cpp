@@ -18,6 +18,23 @@ bool is_round(double number, double slack) {
   return std::abs(std::remainder(number, unit)) <= slack * std::abs(number);
 }
 
+// Whether the mark is found far from the four codes beside it, which are alike, in a field that is smooth.
+template <class Raw>
+bool sticks_out(std::int64_t mark, const std::byte* raw, std::size_t count) {
+  const auto code = [&](std::size_t i) {
+    return static_cast<std::int64_t>(load<Raw>(raw + i * sizeof(Raw)));
+  };
+  std::int64_t leap = 0, differences = 0;
+  for (std::size_t i = 2; i + 2 < count; ++i) {
+    differences += std::abs(code(i) - code(i - 1));
+    if (code(i) != mark) continue;
+    const auto [low, high] = std::minmax({code(i - 2), code(i - 1), code(i + 1), code(i + 2)});
+    if (const std::int64_t its = std::max(mark - high, low - mark); its > 8 * (high - low + 4))
+      leap = std::max(leap, its);
+  }
+  return leap > 20 * differences / static_cast<std::int64_t>(count);
+}
+
 }  // namespace
 
 // NCO keeps the float, and stores the low bits of the nearest integer, or 0 if there is none.
@@ -71,7 +88,9 @@ Result<> Packing::vet_marks(const std::byte* raw, std::size_t count) const {
     was_mark = code == mark;
     marks += was_mark ? 1 : 0;
   });
-  if (marks < 4) return {};
+  const bool is_astray =
+      marks > 0 && with_type(type_, [&]<class Raw>(Raw) { return sticks_out<Raw>(mark, raw, count); });
+  if (marks < 4 && !is_astray) return {};
   std::vector<std::uint32_t> counts(2 * reach + 1);
   for_each_code([&](std::int64_t code) {
     if (std::abs(code - mark) <= reach) ++counts[code - mark + reach];
@@ -83,14 +102,14 @@ Result<> Packing::vet_marks(const std::byte* raw, std::size_t count) const {
       usual = std::max<std::size_t>(usual, its);
       seen += its > 0 ? 1 : 0;
     }
-  if (marks <= 3 * usual + (pairs >= 2 ? 0 : 12)) return {};
+  if (!is_astray && marks <= 3 * usual + (pairs >= 2 ? 0 : 12)) return {};
   return bad_input(
-      fmt::format("its _FillValue cannot be stored in its packed type, and it is {:.6g} so often that this "
+      fmt::format("its _FillValue cannot be stored in its packed type, and it is {:.6g} {} that this "
                   "may be what was "
                   "missing, as after `ncpdq`; use the file from before it was packed, or pack that again "
                   "after `ncatted -a "
                   "_FillValue,,m,f,-32767`. If no value is missing, remove its _FillValue",
-                  mark * scale_ + offset_));
+                  mark * scale_ + offset_, is_astray ? "so far from its neighbours" : "so often"));
 }
 
 Result<> Packing::vet_range(const std::byte* raw, std::size_t count) const {

@@ -10,6 +10,7 @@
 #include "dataset/cf/units.hpp"
 #include "dataset/mesh/agreement.hpp"
 #include "dataset/mesh/cut_fold.hpp"
+#include "dataset/mesh/figure.hpp"
 #include "dataset/mesh/points.hpp"
 #include "dataset/mesh/seams.hpp"
 #include "field/grids/locator.hpp"
@@ -372,6 +373,7 @@ class MeshFinder {
                                     "MITgcm's layout, corners ", "SGRID's layout, corners "};
     field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin, sheet.source,
                    hash_of(sheet, field_)};
+    if (winds == Winds::along_the_grid) field_.mesh->oblateness = oblateness_of(sheet);
     *field_.mesh->locator = std::make_shared<field::Locator>(field_, sheet.points);
     return {};
   }

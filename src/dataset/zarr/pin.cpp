@@ -109,20 +109,50 @@ Result<> ask_about_absent(platform::Objects& objects, const std::vector<std::str
   return {};
 }
 
-// Of those that size and stamp may not tell from another forecast's. Where neighbours differ in size, it
-// depends on the values.
-Result<> add_samples(platform::Objects& objects, const ObjectGrid& grid, std::vector<Found>& all) {
+bool needs_sample(const Found& found) { return found && found->needs_sample(); }
+
+// Those that size and stamp may not tell from another forecast's. Where neighbours differ in size, it depends
+// on the values.
+std::vector<platform::Object*> alike_in(std::span<Found> all, bool takes_all = false) {
   std::vector<platform::Object*> alike;
   for (std::size_t i = 0; i < all.size(); ++i) {
     Found& found = all[i];
-    if (!found || !found->needs_sample()) continue;
+    if (!found) continue;
     const auto differs = [&](const Found& other) { return other && other->bytes != found->bytes; };
-    if (!differs(all[(i + 1) % all.size()]) || !differs(all[(i + all.size() - 1) % all.size()]))
+    if (takes_all || !differs(all[(i + 1) % all.size()]) || !differs(all[(i + all.size() - 1) % all.size()]))
       alike.push_back(&*found);
   }
+  return alike;
+}
+
+Result<> add_samples(platform::Objects& objects, const std::vector<platform::Object*>& all, bool are_whole) {
+  if (all.empty()) return {};
   return try_in_parallel(
-      alike.size(), threads_max, [&](std::size_t i) { return platform::add_sample(objects, *alike[i]); },
-      platform::is_url(grid.folder) ? 1 : 16);
+      all.size(), threads_max,
+      [&](std::size_t i) { return platform::add_sample(objects, *all[i], are_whole); },
+      platform::is_url(all[0]->path) ? 1 : 16);
+}
+
+// A node must choose the same ones of a group, though its server may answer otherwise.
+std::vector<platform::Object*> to_sample(std::span<Found> all, std::size_t group_size, bool are_whole) {
+  std::vector<platform::Object*> chosen;
+  if (group_size == 0) {
+    std::ranges::copy_if(alike_in(all, are_whole), std::back_inserter(chosen),
+                         &platform::Object::needs_sample);
+    return chosen;
+  }
+  for (std::size_t i = 0; i < all.size(); i += group_size)
+    if (const std::span group = all.subspan(i, std::min(group_size, all.size() - i));
+        std::ranges::any_of(group, needs_sample))
+      std::ranges::copy(alike_in(group), std::back_inserter(chosen));
+  return chosen;
+}
+
+std::uint32_t sample_of(std::span<const Found> group) {
+  std::uint64_t hash = 0;
+  for (const Found& found : group)
+    if (found && found->sample) hash = hash_of(*found->sample, 0, hash);
+  return static_cast<std::uint32_t>(hash);
 }
 
 Result<> check_presence(platform::Objects& objects, const std::string& array) {
@@ -186,17 +216,24 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
   const bool is_web = platform::is_url(grid.folder) && !platform::is_in_bucket(grid.folder);
   Found largest;
-  if (count * (exact_bytes + (is_web ? edition_bytes : 0)) > needed.pin_bytes_max)
+  const std::uint64_t for_sample =
+      needed.wants_samples && !platform::is_in_bucket(grid.folder) ? sample_bytes : 0;
+  if (count * (exact_bytes + (is_web || for_sample > 0 ? edition_bytes : 0) + for_sample) >
+      needed.pin_bytes_max)
     pin.group_size_ = std::min(
-        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / group_bytes, 1)), group_size_max);
-  const bool has_room = count * (exact_bytes + edition_bytes + sample_bytes) <= needed.pin_bytes_max;
+        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / (group_bytes + for_sample), 1)),
+        group_size_max);
 
   const std::uint64_t each = std::max<std::uint64_t>(pin.group_size_, 1),
                       batch = objects_at_once / each * each;
   for (std::uint64_t first = 0; first < count; first += batch) {
     Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
     TW_TRY(found);
-    if (needed.wants_samples && has_room) TW_TRY(add_samples(objects, grid, *found));
+    std::uint64_t bytes = 0;
+    for (const Found& object : *found) bytes += object ? object->bytes : 0;
+    const bool are_whole = pin.group_size_ == 0 && count <= batch && bytes <= needed.whole_samples_bytes_max;
+    if (needed.wants_samples)
+      TW_TRY(add_samples(objects, to_sample(*found, pin.group_size_, are_whole), are_whole));
     for (std::size_t i = 0; i < found->size(); ++i) {
       const Found& object = (*found)[i];
       if (pin.group_size_ == 0)
@@ -208,7 +245,11 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
         pin.editions_.resize(first + i);
         pin.editions_.push_back(object->edition);
       }
-      if (object && object->sample) {
+      if (pin.group_size_ > 0 && i % each == 0 && for_sample > 0)
+        pin.samples_of_groups_.push_back(
+            sample_of(std::span(*found).subspan(i, std::min(each, found->size() - i))));
+      if (pin.group_size_ == 0 && object && object->sample) {
+        pin.are_samples_whole_ = are_whole;
         pin.samples_.resize(first + i);
         pin.samples_.push_back(object->sample.value_or(0));
       }
@@ -249,7 +290,11 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
   Result<Group> group = look_up(objects, grid, first, size, groups_[index]);
   TW_TRY(group);
   const std::uint64_t summary = summary_of(*group, is_url), pinned = groups_[index];
-  if (agree(summary, pinned)) return std::make_shared<const Group>(std::move(*group));
+  if (agree(summary, pinned)) {
+    const std::uint32_t sample = index < samples_of_groups_.size() ? samples_of_groups_[index] : 0;
+    if (sample != 0) TW_TRY(add_samples(objects, alike_in(*group), false));
+    if (sample_of(*group) == sample) return std::make_shared<const Group>(std::move(*group));
+  }
 
   const auto one_from = [&](std::uint64_t number) {
     return number + 1 == first + size ? path_of(grid, number)
@@ -289,8 +334,12 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   if (range != absent_.end() && range->first <= number) return std::nullopt;
   if (number < exact_.size())
     return platform::Object{
-        path, exact_[number].first, exact_[number].second, number < editions_.size() ? editions_[number] : 0,
-        number < samples_.size() && samples_[number] != 0 ? std::optional(samples_[number]) : std::nullopt};
+        path,
+        exact_[number].first,
+        exact_[number].second,
+        number < editions_.size() ? editions_[number] : 0,
+        number < samples_.size() && samples_[number] != 0 ? std::optional(samples_[number]) : std::nullopt,
+        are_samples_whole_};
   if (group_size_ == 0 || group_size_ > group_size_max || number / group_size_ >= groups_.size())
     return failure(path + " was pinned by an earlier version; submit the job again");
 

@@ -47,6 +47,8 @@ class Pin {
     visit(10, groups_);
     visit(100, editions_);
     visit(101, samples_);
+    visit(102, are_samples_whole_);
+    visit(103, samples_of_groups_);
   }
 
  private:
@@ -68,7 +70,9 @@ class Pin {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> absent_;  // ranges of numbers, without their ends
   std::vector<std::pair<std::uint64_t, std::int64_t>> exact_;    // sizes and stamps
   std::vector<std::uint32_t> editions_;  // beside them, on a web server or with samples
-  std::vector<std::uint32_t> samples_;   // beside them, if there is room. 0 for none
+  std::vector<std::uint32_t> samples_;   // beside them. 0 for none
+  std::optional<bool> are_samples_whole_;
+  std::vector<std::uint32_t> samples_of_groups_;  // 0 for none
   std::uint64_t group_size_ = 0;
   std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
   std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer

@@ -8,7 +8,9 @@ namespace tidewright::field {
 namespace {
 
 // From along the grid to east and north. `x` and `y` are the cell's sides.
-[[gnu::always_inline]] inline Pair turned(const Pair& wind, Pair x, Pair y, const Pair& metres) {
+[[gnu::always_inline]] inline Pair turned(const Pair& wind, Pair x, Pair y, Pair metres, double oblateness) {
+  const double cosine = metres[0] / metres[1];
+  metres[0] *= 1 + oblateness * cosine * cosine;  // the ratio of the two radii of curvature
   x = {x[0] * metres[0], x[1] * metres[1]};
   y = {y[0] * metres[0], y[1] * metres[1]};
   const double along_x = wind[0] / std::sqrt(x[0] * x[0] + x[1] * x[1]),
@@ -40,11 +42,12 @@ struct alignas(64) InCells {
                                                                    const Lanes<double>& __restrict latitudes,
                                                                    Vecs& __restrict winds) {
   LaneMask undone = 0;
+  const double oblateness = cells.field->mesh->oblateness.value_or(0);
   for (int n = 0; n < in_whole_vectors(count); ++n) {
     const Quad quad = cells.quad(n);
     const auto [east, north] =
         turned({winds[0][n], winds[1][n]}, quad.along_x(counted.parts[1][n]),
-               quad.along_y(counted.parts[0][n]), metres_at(latitudes[n], cells.radius));
+               quad.along_y(counted.parts[0][n]), metres_at(latitudes[n], cells.radius), oblateness);
     winds[0][n] = east;
     winds[1][n] = north;
     undone |= bit_if(!are_finite(east, north, 0), n);
@@ -157,7 +160,8 @@ class AGrid final : public Curvilinear {
     const auto [u, v, w] = own_wind(place.parts[0], place.parts[1]);
     if (!is_along_grid()) return {u, v, w};
     const auto [east, north] = turned({u, v}, place.along_x, place.along_y,
-                                      metres_at(place.is_tangent ? 0 : position[1], field_.radius));
+                                      metres_at(place.is_tangent ? 0 : position[1], field_.radius),
+                                      place.is_tangent ? 0 : field_.mesh->oblateness.value_or(0));
     return {east, north, w};
   }
 

@@ -16,7 +16,7 @@ struct Credentials {
   std::string certificate;  // PEM, self-signed: etcd shows it, and demands it
   std::string private_key;  // PEM
   bool read_only = false;   // then `key` is the readers' key, and there is nothing for etcd
-  std::string url_key;  // since a `move`: the first key_for_urls(), in hex
+  std::string url_key;      // since a `move`: the first key_for_urls(), in hex
 
   static Key derive(const Key& key, std::string_view purpose);
   static Credentials draw(const std::vector<std::string>& etcd_hosts);

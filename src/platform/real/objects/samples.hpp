@@ -17,7 +17,7 @@ class Samples {
     const std::uint64_t key = XXH3_64bits_withSeed(pinned.path.data(), pinned.path.size(),
                                                    std::uint64_t{edition} << 32 | *pinned.sample);
     if (const std::lock_guard lock(mutex_); matched_.contains(key)) return {};
-    const Result<std::uint32_t> sample = sample_of(pinned.bytes, read);
+    const Result<std::uint32_t> sample = sample_of(pinned.bytes, pinned.is_sample_whole == true, read);
     TW_TRY(sample);
     if (*sample != *pinned.sample)
       return failure(pinned.path +

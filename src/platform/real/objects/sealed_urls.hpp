@@ -9,7 +9,8 @@
 
 namespace tidewright::platform {
 
-// Equal URLs stay equal, so that jobs share what they read. A Zarr store's keys may be appended to the result.
+// Equal URLs stay equal, so that jobs share what they read. A Zarr store's keys may be appended to the
+// result.
 std::string sealed_url(const std::string& url, const Credentials& credentials);
 
 // Reads from `store`, and takes sealed URLs too.

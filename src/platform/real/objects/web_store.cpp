@@ -177,6 +177,13 @@ bool may_be_count(const std::string& etag) {
   return std::ranges::count_if(etag, [](unsigned char c) { return std::isxdigit(c) != 0 && c != '0'; }) < 6;
 }
 
+// Then only its bytes tell a mirror's copy from another file.
+bool is_count_behind_redirect(const HttpResponse& response, const std::string& path) {
+  const auto place_of = [](const std::string& url) { return percent_decoded(url.substr(0, url.find('?'))); };
+  const std::string etag = response.header("etag");
+  return stamp_of(etag) != 0 && may_be_count(etag) && place_of(response.final_url) != place_of(path);
+}
+
 // An ETag tells apart only the states of one URL, and some servers just count those. So the time, and where a
 // redirect led, make the edition. They are no part of the pin, since mirrors differ in them.
 Object object_in(const HttpResponse& response, const std::string& path, bool is_astray) {
@@ -186,8 +193,7 @@ Object object_in(const HttpResponse& response, const std::string& path, bool is_
   object.edition = (claim.etag != 0 ? Object::by_etag : 0) | (is_astray ? Object::under_another_name : 0);
   std::string place = response.final_url.substr(0, response.final_url.find('?'));
   const std::string etag = response.header("etag");
-  const bool is_redirected = percent_decoded(place) != percent_decoded(path.substr(0, path.find('?')));
-  if (etag.starts_with("W/") || (claim.etag != 0 && may_be_count(etag) && is_redirected))
+  if (etag.starts_with("W/") || is_count_behind_redirect(response, path))
     object.edition |= Object::by_count;
   else if (!may_be_count(etag) && claim.time != 0)
     place.clear();  // mirrors that agree on both have one edition
@@ -364,6 +370,12 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
       TW_TRY(samples_.check(object, found.edition, [&](std::uint64_t at, std::span<std::byte> piece) {
         return read(unsampled, at, piece);
       }));
+      if (found.edition != object.edition && object.is_sample_whole == false &&
+          is_count_behind_redirect(*response, object.path))
+        return unavailable(
+            object.path +
+            " cannot be read: it now leads to a copy that `submit` did not see, whose ETag is a mere count, "
+            "and which is too large to compare; name the file behind the redirect, and submit again");
     }
     if (is_overlong) {
       std::tie(offset, to) = asked;

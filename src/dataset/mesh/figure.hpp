@@ -1,0 +1,11 @@
+// Whether a grid was drawn on a sphere or on the Earth's ellipsoid. Many files give only their points, and
+// those tell: a conformal map's rows and columns cross at right angles only on its own figure.
+#pragma once
+
+#include "dataset/mesh/sheet.hpp"
+
+namespace tidewright::dataset {
+
+std::optional<double> oblateness_of(const Sheet& sheet);  // as in field::Mesh
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,137 @@
+"""Signs that lie in a wind's values, its points or its other files are heeded."""
+
+import os
+
+import closed_forms
+import eccodes
+import numpy as np
+import pyproj
+import pytest
+import xarray as xr
+import zarr
+from closed_forms import EAST, HOURS, NORTH, SPEED, blown_east, box
+from harness import until
+from plain_winds import end_of, flat, grib_message, job_for, refusal, write_grib
+from test_doubtful_winds import over_hills
+from test_grib_codes import with_octets
+
+bench = closed_forms.bench
+
+
+@pytest.mark.parametrize("by_points", [False, True])
+def test_winds_along_a_map_of_the_ellipsoid(bench, by_points):
+    lambert = pyproj.Proj("+proj=lcc +lat_1=30 +lat_2=60 +lon_0=0 +ellps=WGS84")
+    x, y = (middle + np.arange(-1e6, 1e6, 2e4) for middle in lambert(40, 30))
+    lon, lat = lambert(*np.meshgrid(x, y), inverse=True)
+    turn = np.radians(lambert.get_factors(lon, lat).meridian_convergence)
+
+    def end(ways, angle):
+        data, said = xr.Dataset(coords={"time": ("time", [0.0, 24], HOURS)}), dict(SPEED)
+        if by_points:
+            data = data.assign_coords(lon=(("y", "x"), np.float32(lon), EAST), lat=(("y", "x"), np.float32(lat), NORTH))
+        else:
+            data["crs"], said["grid_mapping"] = ((), 0, lambert.crs.to_cf()), "crs"
+            for name, points in ("x", x), ("y", y):
+                data.coords[name] = name, points, {"units": "m", "standard_name": f"projection_{name}_coordinate"}
+        for name, way, sign in zip("uv", ways, (1, -1), strict=True):
+            wind = 7 * (np.cos(angle) + sign * np.sin(angle))
+            data[name] = ("time", "y", "x"), [wind] * 2, said | {"standard_name": way + "_wind"}
+        return bench.end(data, (40, 30))
+
+    assert end("xy", 0 * turn) == pytest.approx(end(("eastward", "northward"), turn), abs=5e-4)
+
+
+@pytest.mark.parametrize("ground", ["orog", "HGT_surface"])
+@pytest.mark.parametrize("said", [{}, {"standard_name": "height_above_ground"}, {"comment": "The top is 20 km a.s.l."}])
+def test_a_slope_in_a_file_that_is_only_listed(bench, ground, said):
+    data = over_hills(ground, **said)
+    bench.refusal(f'slopes by "{ground}"', [data.drop_vars(ground), data[[ground]]], (10, 0, 500))
+
+
+def test_a_slope_on_rings(bench):
+    data = over_hills().isel(lat=0, lon=0, drop=True).expand_dims(cell=768, axis=-1).copy(deep=True)
+    assert bench.end(data, (10, 0, 500), healpix_order="ring") == blown_east(10, (10, 0, 1364))
+    data.orog.values += np.arange(768)
+    bench.refusal("slopes by", data, (10, 0, 500), healpix_order="ring")
+
+
+@pytest.mark.parametrize("ground", [4, 5], ids=["geopotential", "height"])
+@pytest.mark.parametrize("file", ["w.grib", "x.grib"])
+def test_a_slope_in_grib(tmp_path, ground, file):
+    def job(heights):
+        speeds = {"u": 10, "v": 0, "wz": 0.01}.items()
+        winds = [grib_message(name, 103, z, hour, its) for hour in (0, 2) for z in (300, 900) for name, its in speeds]
+        (tmp_path / file).write_bytes(b"")
+        write_grib(tmp_path / "w.grib", winds)
+        with (tmp_path / file).open("ab") as out:
+            out.write(grib_message("u", 1, 0, 0, heights, parameterCategory=3, parameterNumber=ground))
+        return job_for(tmp_path, "*.grib", seed=(2, 5, 500), wind=["u", "v", "wz"])
+
+    assert end_of(job(100))[2] == pytest.approx(572, abs=0.1)
+    assert "slopes by" in refusal(job(100 * np.arange(11)))
+
+
+def test_an_islets_mark_that_was_averaged(bench):
+    data = box(u=lambda d: xr.where((d.lon == 10) & (d.lat == 19), -999, 10 + d.lat / 10), v=0)
+    bench.refusal("at one point alone", data.coarsen(lon=3, lat=3, boundary="trim").mean())
+    storm = box(u=lambda d: 10 + 110 * np.exp(-((d.lon - 40) ** 2) - (d.lat - 30) ** 2), v=0)
+    assert bench.end(storm) == blown_east(10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rest-11: it looks like a small storm")
+def test_an_islets_mark_that_was_smoothed(bench):
+    data = box(u=lambda d: xr.where((d.lon == 10) & (d.lat == 19), -999, 10), v=0)
+    bench.run(data.rolling(lon=3, lat=3, min_periods=1).mean(keep_attrs=True), (10, 20), 2)
+
+
+def test_a_spits_mark_that_was_interpolated(bench):
+    data = box(u=lambda d: xr.where((d.lon == 30) & (abs(d.lat - 20) < 5), -999, 0.5), v=0)
+    bench.refusal("no wind blows", data.interp(lon=np.arange(0.25, 60, 0.5), lat=np.arange(0.25, 40, 0.5)))
+    streak = box(u=lambda d: 10 + 450 * np.exp(-(((d.lon - 40) / 1.4) ** 2) - ((d.lat - 20) / 8) ** 2), v=0)
+    assert bench.end(streak) == blown_east(10)
+
+
+def test_one_missing_value_that_ncpdq_stored_as_a_wind(bench):
+    data = box(u=lambda d: d.lat / 2 + d.lon / 1000, v=lambda d: d.lon / 1e6)
+    data.u.encoding["_FillValue"] = 1e20
+    assert bench.end(bench.tool("ncpdq", data)) == blown_east(10.014)
+    data.u[:, 5, 12] = np.nan
+    bench.refusal("far from its neighbours", bench.tool("ncpdq", data))
+
+
+def test_on_trust_eccodes_constant_has_the_bytes_of_the_wmos_tenth():
+    handle = eccodes.codes_new_from_message(fifty := grib_message("u", 100, 50_000, 0, 50))
+    eccodes.codes_set(handle, "decimalPrecision", 1)
+    assert eccodes.codes_get_values(handle)[0] == 50
+    assert eccodes.codes_get_message(handle) == with_octets(fifty, 5, 18, b"\0\1")  # 50 / 10
+    eccodes.codes_release(handle)
+
+
+def test_a_store_with_no_room_for_each_chunks_sample(start_cluster, tmp_path):
+    winds, store = flat(points=320), tmp_path / "w.zarr"
+    winds.drop_vars(["u", "v"]).to_zarr(store, zarr_format=2, consolidated=False)
+    said = {"units": "m/s", "_ARRAY_DIMENSIONS": ["time", "y", "x"]}
+    form = {"dtype": "f4", "chunks": (1, 2, 2), "compressors": None, "fill_value": np.nan, "zarr_format": 2}
+    for name in "uv":
+        zarr.create_array(store / name, shape=winds.u.shape, attributes=said, **form)
+
+    def write(speed):
+        for chunk in (store / f"{name}/{hour}.0.0" for name in "uv" for hour in range(3)):
+            chunk.write_bytes(np.full(4, speed, "f4").tobytes())
+            os.utime(chunk, (1e9, 1e9))
+
+    def repair_with(speed):
+        cluster.down()
+        write(speed)
+        for path in cluster.folder.glob("nodes/*/data/*.chunks"):
+            path.unlink()
+        cluster.up()
+
+    write(0.01)
+    cluster = start_cluster(2)
+    records = cluster.read(job := cluster.trace(job_for(tmp_path, "w.zarr", seed=(100, 100, 0))))
+    repair_with(0.02)
+    until(lambda: "has changed since" in cluster.status(job)["reason"], "the other store is noticed")
+    repair_with(0.01)
+    cluster.wait(job)
+    assert cluster.read(job) == records
