@@ -381,6 +381,36 @@ class Describer {
                     name_of(found.times.calendar), name_of(calendar()), first_->path));
   }
 
+  // Where only one of a scalar and the wind is a mean, their times are half a period apart. The levels are
+  // worked out at the wind's times, so what gives them can have no lag.
+  std::optional<double> lag_of(std::size_t v, const std::vector<Record>& records) const {
+    const field::Vertical& vertical = field_.vertical;
+    if (v < request_.wind.size() || v == vertical.temperature || v == vertical.surface_pressure ||
+        (vertical.heights && std::ranges::count(vertical.heights->variables(), v) > 0) ||
+        request_.format != field::Format::netcdf || records.size() != field_.times.size() ||
+        records.size() < 2 || firsts_[v]->times.centred.empty() == firsts_[dated_]->times.centred.empty())
+      return std::nullopt;
+    const double lag = records.back().time - field_.times.back();
+    for (std::size_t t = 1; t < records.size(); ++t)
+      if (records[t].time != field_.times[t] + lag) return std::nullopt;
+    return lag != 0 ? std::optional(lag) : std::nullopt;
+  }
+
+  Result<> add_lags(double early, double late) {
+    for (const auto& [v, lag] : lags_) {
+      if (lag == 0) continue;
+      field_.variables[v].lag = lag;
+      const double first = field_.times[first_lagging_] + lag, last = field_.times.back() + lag;
+      if (early < first || late > last)
+        return firsts_[v]->refuse(fmt::format(
+            R"(only one of it and "{}" is a mean, so it runs from {} to {}; keep [time] start and the run's end )"
+            R"(within that, or to date the means by their ends, set [field] time_coordinate = "{}")",
+            names_[dated_], date_of(first), date_of(last),
+            firsts_[v]->times.centred + firsts_[dated_]->times.centred));
+    }
+    return {};
+  }
+
   Result<> check_times(std::size_t v, const std::vector<Record>& records, const std::string& pattern) {
     if (const auto twin = std::ranges::adjacent_find(records, {}, &Record::time); twin != records.end())
       return bad_input(
@@ -391,9 +421,15 @@ class Describer {
       for (const Record& record : records) field_.times.push_back(record.time);
 
     const auto [ours, theirs] = std::ranges::mismatch(records, field_.times, {}, &Record::time);
-    if (ours == records.end() && theirs == field_.times.end()) return {};
+    const bool are_same = ours == records.end() && theirs == field_.times.end();
+    if (const std::optional<double> lag = are_same ? 0 : lag_of(v, records);
+        lag && lags_.try_emplace(v, *lag).first->second == *lag) {
+      // CAM's first record is an empty mean, and so has no lag.
+      if (records[0].time != field_.times[0] + *lag) first_lagging_ = 1;
+      return {};
+    }
     if (const std::string& its = firsts_[v]->times.centred, &winds = firsts_[dated_]->times.centred;
-        its.empty() != winds.empty())
+        are_same || its.empty() != winds.empty())
       return firsts_[v]->refuse(fmt::format(
           R"(only one of it and "{}" is a mean, which stands for the middle of its period, so their times differ; )"
           R"(write both in one way, or to date the means by their ends, set [field] time_coordinate = "{}")",
@@ -501,6 +537,7 @@ class Describer {
             times.size() == 1 ? ", or set [field] steady = true" : ""));
       snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
     }
+    TW_TRY(add_lags(std::min(*start, *end), std::max(*start, *end)));
     if (!first_ || times.size() == 1) return snapshot;
     const auto whole = series_.check(times, std::min(*start, *end), std::max(*start, *end), calendar(),
                                      request_.longest_interval);
@@ -533,6 +570,8 @@ class Describer {
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;
   Grounds grounds_;
+  std::map<std::size_t, double> lags_;  // by variable. All members must agree
+  std::size_t first_lagging_ = 0;       // the snapshot from which they hold
   field::Description field_;
 };
 

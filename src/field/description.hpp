@@ -72,6 +72,7 @@ struct Variable {
   // before centre p, and that axis has a point more than there are centres.
   std::optional<std::uint8_t> on_faces_across;
   std::optional<Datum> datum;  // if it is a height, and its file says
+  std::optional<double> lag;   // of a scalar: how many seconds after the field's times its snapshots hold
 
   void fields(auto& visit) {
     visit(1, name);
@@ -83,6 +84,7 @@ struct Variable {
     visit(7, fill);
     visit(8, offsets);
     visit(9, on_faces_across);
+    visit(10, lag);
     visit(105, datum);
   }
 };

@@ -7,6 +7,7 @@ import eccodes
 import numpy as np
 import pyproj
 import pytest
+import tidewright as tw
 import xarray as xr
 import zarr
 from closed_forms import EAST, HOURS, NORTH, SPEED, blown_east, box
@@ -14,6 +15,7 @@ from harness import until
 from plain_winds import end_of, flat, grib_message, job_for, refusal, write_grib
 from test_doubtful_winds import over_hills
 from test_grib_codes import with_octets
+from test_harmless_signs import means_with_an_instantaneous_scalar
 
 bench = closed_forms.bench
 
@@ -135,3 +137,28 @@ def test_a_store_with_no_room_for_each_chunks_sample(start_cluster, tmp_path):
     repair_with(0.01)
     cluster.wait(job)
     assert cluster.read(job) == records
+
+
+@tw.physics(seen=0.0)
+def reads_q(p, field, dt):
+    p.seen = field.scalar("Q", p.x, p.y, p.z, p.time + dt)
+    tw.rk4(p, field, dt)
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+@pytest.mark.parametrize("count", [1, 100])
+def test_an_instantaneous_scalar_keeps_its_times_beside_a_mean_wind(bench, start_cluster, on_cluster, count):
+    data = means_with_an_instantaneous_scalar()
+    data.Q.values += data.time.values[:, None, None]
+    data.U.values[:] = (data.time.values[:, None, None] - 12) / 12
+    keys = {"start": "2020-01-03", "runtime": "1d", "step": "1h", "progress": False}
+    keys |= {"cluster": start_cluster(2).file} if on_cluster else {}
+    path = tw.trace(reads_q, bench.save(data), {"x": np.full(count, 10.0), "y": 20.0}, **keys)
+    assert path.seen.values[:, -1] == pytest.approx(72)
+    assert [path.lon.values[-1, -1], 20] == blown_east(5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="third-02: a store's scalar can have no lag")
+def test_so_it_does_in_zarr(bench):
+    means_with_an_instantaneous_scalar().to_zarr(store := bench.folder / "w.zarr", zarr_format=2)
+    assert bench.end(store, start="2020-01-03", scalars=["Q"]) == blown_east(10)

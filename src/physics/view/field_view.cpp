@@ -31,6 +31,10 @@ bool has_at_most(int count, LaneMask lanes) {
   return lanes == 0;
 }
 
+double lag_of(const field::Description& field, std::size_t variable) {
+  return variable < field.variables.size() ? field.variables[variable].lag.value_or(0) : 0;
+}
+
 }  // namespace
 
 void FieldView::for_batch_steps(const detail::Bunch& bunch) {
@@ -204,23 +208,25 @@ void FieldView::scalar(LaneMask lanes, std::string_view name, const Vecs& positi
   const std::size_t variable = variable_named(name);
   lanes = in_batch(lanes);
   Lanes<double>& results = results_[0];  // `values` may be among the arguments
-  const bool few = has_at_most(4, lanes);
+  const double lag = lag_of(field_, variable);
+  const bool few = lag != 0 || has_at_most(4, lanes);
   if (!few) sampler_.try_scalar(variable, std::bit_width(lanes), positions, times, results);
   LaneMask undone = 0;
   for (; lanes != 0; lanes &= lanes - 1) {
     const int lane = std::countr_zero(lanes);
-    if (few) results[lane] = sampler_.try_scalar(variable, lane_of(positions, lane), times[lane]);
+    if (few) results[lane] = sampler_.try_scalar(variable, lane_of(positions, lane), times[lane] - lag);
     undone |= LaneMask{!std::isfinite(results[lane])} << lane;
   }
   read_undone(
       undone, positions, times,
-      [&](const Vec& position, double time) { return Vec{sampler_.scalar(variable, position, time)}; },
+      [&](const Vec& position, double time) { return Vec{sampler_.scalar(variable, position, time - lag)}; },
       [&](int lane, const Vec& value) { results[lane] = value[0]; });
   values = results;
 }
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
-  if (turns_ && turns_->ask({Kind::scalar, static_cast<std::uint32_t>(variable_named(name))}, position, time))
+  if (turns_ && lag_of(field_, variable_named(name)) == 0 &&
+      turns_->ask({Kind::scalar, static_cast<std::uint32_t>(variable_named(name))}, position, time))
     return turns_->answer();
   const double* guessed = scalars_.find(name, position, time);
   if (guessed && std::isfinite(*guessed)) return *guessed;
@@ -232,6 +238,8 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   if (!FloatMode::is_usual())
     return in_usual_mode([&] { return work_out_scalar(name, position, time, was_guessed); });
   const std::size_t variable = variable_named(name);
+  if (const double lag = lag_of(field_, variable); lag != 0)
+    return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time - lag)}; })[0];
   ++lone_reads_;
   if (!was_guessed) scalars_.consider(variable, position, time, lookahead_.last_given());
   if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
