@@ -11,4 +11,4 @@
 
 **Fix.** A node reports whether it has files that it could not read. Its drain then waits while any job lacks chunks or seeds altogether. Files that were read and found damaged hold up nothing.
 
-**Cost.** Such a drain waits even if the unreadable file is another job's. Its message names the ways out.
+**Cost.** Such a drain waits, though since tail-01 only if the unreadable file is that job's. Its message names the ways out.

@@ -11,4 +11,4 @@
 
 **Fix.** Only etcd, or a coordinator that it has just accepted, can say that a job is not done. Nodes join through etcd, so no node can tell an etcd that is down from one behind a partition with newcomers. The story that asserted the old rule now asserts its opposite.
 
-**Cost.** While etcd is out of reach, `read` of an unfinished job prints its prefixes and exits 1, and `export --partial` and `scan` refuse it. Done jobs are read as before.
+**Cost.** While etcd is out of reach, `read` of an unfinished job prints its prefixes and exits 1. Done jobs are read as before. `export --partial` and `scan --partial` refused it too, until [custody-06](bug-custody-06-prefixes-are-refused-without-etcd.md).

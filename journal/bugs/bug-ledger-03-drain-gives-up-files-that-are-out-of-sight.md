@@ -9,6 +9,6 @@
 
 **Cause.** A file that could not be read held up a drain, but one that had vanished was forgotten.
 
-**Fix.** A node remembers a vanished file until it is back or its job is deleted, and treats it as unread. A restart forgets it (tail-01).
+**Fix.** A node remembers a vanished file until it is back or its job is deleted, and treats it as unread. Since tail-01, it does so across a restart.
 
-**Cost.** Such a node cannot be drained while any ended job lacks chunks. The message gives the remedies.
+**Cost.** Such a node cannot be drained while that job lacks chunks. The message gives the remedies.

@@ -18,6 +18,6 @@ Copies::mend waits `repair_grace` from `since`. While it is dead the chunk is mi
 Supervisor::reconcile_done waits from `holed_at_`, which each return resets. Detector::admit forgets a node's absences at
 each start, so there is no probation either.
 
-**Fix.** While any node is [restless](../restless-nodes.md), repairs have no grace, so there is no timer to reset. The first try at a copy uses steady nodes, if there are any. Seeds no longer wait for the disk check of a node that keeps failing; that was found by reading, and has no test.
+**Fix.** While any node is [restless](../restless-nodes.md), repairs have no grace, so there is no timer to reset. The first try at a copy uses steady nodes, if there are any. Seeds no longer wait for the disk check of a node that keeps failing; that was found by reading. Its test is `Safety.TheSeedsOfANodeThatKeepsRestartingAreCopiedWithoutWaitingForItsCheck`, which fails without it only under a later coordinator than the job's first, and with lives of over two minutes.
 
 **Cost.** For two minutes after such a node last stirred, a brief pause of any other node is repaired too.

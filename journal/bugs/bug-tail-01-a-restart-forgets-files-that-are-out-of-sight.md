@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/unit/control/vanished_files_test.cpp`, `VanishedFiles.OfADoneJobHoldUpADrainAfterARestartUntilTheyAreBack`
+- Test: `tests/unit/control/vanished_files_test.cpp`, all of it
 - Found by: an independent test (tail)
 
 **How it showed.** Nodes that restart while their files are out of sight are called safe to stop, though those are a done job's only copies.
@@ -16,7 +16,13 @@ Promises: P173, P226 (`drain` exits 0 only once the others hold enough copies), 
 **Cause.** Shelf::vanished_ (src/store/shelf_doubts.cpp) is only in memory, so Shelf::has_unread_files is false after a restart,
 and Departures::hindrance (src/control/coordinator/departures.cpp) then overlooks job.legs_missing().
 
-**Fix.** No node is safe to stop while a done job has a chunk with no copy. `drain` already waited for chunks with one. A note on the disk of each vanished file would have missed those that go while the node is stopped.
+**What failed.** At first no node was safe to stop while a done job had a chunk with no copy. That missed seeds and cancelled or failed jobs: with every `.seeds` file renamed during a stop, `drain` exited 0. And a job that was beyond repair held up every drain ([custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md)).
+A note of each file that vanishes would miss those that go while the node is stopped.
 
-**Cost.** A done job that is beyond repair holds up every drain until it is deleted. The copying goes on, and the message, which gives the remedies, comes only once that has ended.
-A restart still forgets the vanished files of a cancelled or failed job, and vanished seeds.
+**Fix.** A folder lists the files that it has had, with their sizes (`src/store/manifest.hpp`). The list is the content of the disk's identity, so it cannot go without the folder becoming another disk. The coordinator keeps each address's last disk in etcd, and so knows of that too, as when a mount is missing.
+A node is not safe to stop while a job lacks chunks or seeds, and one of its own files of that job is gone, shorter or unreadable, or it has had another disk since the job was taken.
+
+**Cost.** About 60 bytes for each line, two or three lines for each file, never removed; and one sync every 5 s while there are new lines. A list of 32 MiB is closed, and then any file counts as missed. One more key in etcd, `roster/disks`, written when a disk is new.
+A replaced disk cannot be told from an unmounted one, so its node waits too, until the job is whole or deleted, or the node is forgotten.
+
+**What leaves no sign.** A file that was already gone when a folder of 0.12.0 or before was first opened. A whole folder that is missing when etcd is founded anew. A file that goes during a power cut within 5 s of its making.

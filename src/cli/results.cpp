@@ -49,24 +49,34 @@ Result<> read(const Options& options, const client::Results& results) {
                   options.id));
 }
 
-Result<> lack_beside_chunks(const client::Verification& found) {
-  if (found.seed_copies == 0U) {
-    return failure(
-        "some of the job's seeds are intact on no node that answers, so lost results could not be traced "
-        "again: "
-        "start the nodes that are away, or export the results, which are whole");
+std::string lack_in(const client::Verification& found) {
+  if (found.chunks_on_one_disk + found.chunks_missing > 0) {
+    return fmt::format("{} chunks are intact on only one disk or host, or in one zone, and {} on none",
+                       found.chunks_on_one_disk, found.chunks_missing);
   }
-  if (found.seed_copies) {
-    return unavailable(
-        fmt::format("some of the job's seeds have too few intact copies ({}); the cluster makes more by "
-                    "itself, so verify later",
-                    *found.seed_copies));
-  }
-  return unavailable(
-      fmt::format("the job's record has too few intact copies ({}), and a move would lose a job that has "
-                  "none; the cluster writes it "
-                  "again from etcd, so verify later, or export the results if etcd is lost",
-                  found.deed_copies.value_or(0)));
+  if (found.chunks_without_third > 0)
+    return fmt::format("{} chunks lack the third copy that the job asks for", found.chunks_without_third);
+  if (found.seed_copies)
+    return fmt::format("some of the job's seeds have too few intact copies ({})", *found.seed_copies);
+  return fmt::format(
+      "the job's record has too few intact copies ({}), and a move would lose a job that has none",
+      found.deed_copies.value_or(0));
+}
+
+// The cluster may only just have heard of the damage, and cannot know yet whether a repair will work.
+std::string outlook_for(const client::Results& results, const client::Verification& found) {
+  constexpr const char* remedy = "start the nodes that are away, or save the rest with `export --partial`";
+  const bool must_trace = found.chunks_missing > 0;
+  if (must_trace && results.job().engine != TIDEWRIGHT_VERSION)
+    return fmt::format("only Tidewright {} could trace those again: {}", results.job().engine, remedy);
+  if (must_trace && found.seed_copies == 0U)
+    return fmt::format("seeds that are needed to trace them again are lost too: {}", remedy);
+  const control::JobStatus status = results.latest_status();
+  return fmt::format("a repair needs {}etcd and enough nodes with room; {}",
+                     must_trace ? "the job's wind as it was, " : "",
+                     status.reason.empty()
+                         ? "see `status`, and verify later"
+                         : fmt::format("the job is {}: {}", control::name_of(status.state), status.reason));
 }
 
 Result<> verify(const Options& options, const client::Results& results) {
@@ -83,23 +93,21 @@ Result<> verify(const Options& options, const client::Results& results) {
     return failure(fmt::format("the copies of {} chunks differ: the physics is not deterministic",
                                found->chunks_that_differ));
   }
+  if (results.may_be_done()) {
+    return unavailable(fmt::format(
+        "cannot tell whether job {} is done: only etcd can, and it cannot be reached", options.id));
+  }
   if (!results.complete()) {
     return unavailable(
         fmt::format("job {} is {}, not done", options.id, control::name_of(results.status().state)));
   }
   if (found->sound()) return {};
-  if (found->has_sound_chunks()) return lack_beside_chunks(*found);
-  if (found->chunks_on_one_disk + found->chunks_missing == 0) {
-    return unavailable(
-        fmt::format("{} chunks lack the third copy that the job asks for; the cluster makes it by itself, so "
-                    "verify later",
-                    found->chunks_without_third));
+  if (found->has_sound_chunks() && found->seed_copies == 0U) {
+    return failure(
+        "some of the job's seeds are intact on no node that answers, so lost results could not be traced "
+        "again: start the nodes that are away, or export the results, which are whole");
   }
-  return unavailable(
-      fmt::format("{} chunks are intact on only one disk or host, or in one zone, and {} on none; the "
-                  "cluster makes them again by "
-                  "itself, so verify later",
-                  found->chunks_on_one_disk, found->chunks_missing));
+  return unavailable(lack_in(*found) + "; " + outlook_for(results, *found));
 }
 
 Result<> with_results(const Options& options, ResultsAction act) {

@@ -173,6 +173,13 @@ Result<job::Selection> selection_in(const SelectionOptions& options, const job::
 
 Result<> check_done(const client::Results& results, bool partial, std::string_view verb) {
   const std::string id = control::job_id_text(results.status().id);
+  if (partial && results.seems_unfinished()) {
+    fmt::print(stderr,
+               "tidewright: warning: these are prefixes: the nodes have not finished job {}, though only "
+               "etcd can tell whether it is done, and it cannot be reached\n",
+               id);
+    return {};
+  }
   if (results.may_be_done()) {
     return unavailable(fmt::format(
         "only prefixes are within reach, but job {} may be done: neither etcd nor enough nodes can "

@@ -319,6 +319,7 @@ void Client::canvass(Snapshot& snapshot) {
     snapshot.may_be_done = false;
     return;
   }
+  snapshot.seems_unfinished = RollCall(*enquirer_, *addresses).finds_unfinished(id, snapshot.job);
 }
 
 Result<control::LoadHistory> Client::load_history() {

@@ -39,7 +39,8 @@ class Client {
   struct Snapshot {
     control::JobStatus status;
     job::Job job;
-    bool may_be_done = false;  // though the status denies it: those who could know are out of reach
+    bool may_be_done = false;       // though the status denies it: those who could know are out of reach
+    bool seems_unfinished = false;  // and then only by nodes of which those within reach have never heard
   };
   Result<Snapshot> snapshot(JobId id);
 

@@ -18,12 +18,15 @@ class Results {
 
   const job::Job& job() const { return *job_; }
   const control::JobStatus& status() const { return status_; }  // when it was opened
+  control::JobStatus latest_status() const { return client_->status(status_.id).value_or(status_); }
   // The job had been done by then, so the source gives whole trajectories or an error, and waits for a
   // minute at any chunk that is being made again. Otherwise it gives a true prefix of each.
   bool complete() const { return status_.digest.has_value(); }
   // It is not known to be complete, but nobody within reach could rule that out. Prefixes must then not
   // pass for all that there is.
   bool may_be_done() const { return may_be_done_; }
+  // It may be, but all the known nodes but one have answered, and they have not finished it.
+  bool seems_unfinished() const { return seems_unfinished_; }
 
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
@@ -57,7 +60,8 @@ class Results {
       : client_(&client),
         status_(std::move(snapshot.status)),
         job_(std::make_shared<const job::Job>(std::move(snapshot.job))),
-        may_be_done_(snapshot.may_be_done) {}
+        may_be_done_(snapshot.may_be_done),
+        seems_unfinished_(snapshot.seems_unfinished) {}
 
   // What was confirmed, fetched when it is first needed. Copies of this object share it.
   struct Proofs {
@@ -84,7 +88,7 @@ class Results {
   Client* client_;
   control::JobStatus status_;
   job::SharedJob job_;
-  bool may_be_done_;
+  bool may_be_done_, seems_unfinished_;
   std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
   std::shared_ptr<LaterSheets> later_ = std::make_shared<LaterSheets>();
   std::shared_ptr<bool> has_met_prefixes_ = std::make_shared<bool>();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "store/holders.hpp"
 
@@ -52,6 +53,7 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
       all.nodes.merge(own->nodes);
       all.deeds.merge(own->deeds);
       all.checking.merge(own->checking);
+      all.may_be_done |= own->may_be_done;
       end = std::min(end, own->more_from.value_or(end));
     }
     std::erase_if(all.copies,
@@ -89,6 +91,20 @@ std::optional<job::Job> RollCall::definition(JobId id, const control::Locations&
 std::optional<control::Confirmed> RollCall::outcomes(const control::ask::Outcomes& question) {
   return ask_holders_first<control::Confirmed>(question,
                                                locate(question.job, 0, control::ask::Locate::shards_max));
+}
+
+// A done job is on two nodes, so one of all the nodes but one has each shard's last leg. It may have lost
+// that, but two deeds have the job's end as well.
+bool RollCall::finds_unfinished(JobId id, const job::Job& job) {
+  const std::size_t nodes = addresses_.size();
+  std::set<std::uint32_t> finished_shards;
+  for (std::uint32_t first = 0; first < job.shards(); first += control::ask::Locate::shards_max) {
+    const control::Locations held = locate(id, first, first + control::ask::Locate::shards_max);
+    if (held.may_be_done || held.nodes.size() + 1 < nodes) return false;
+    for (const Copy& copy : held.copies)
+      if (copy.end_leg == job.legs()) finished_shards.insert(copy.shard);
+  }
+  return finished_shards.size() < job.shards();
 }
 
 std::optional<bool> RollCall::has_its_copies(JobId id) {

@@ -16,6 +16,8 @@ class RollCall {
   // Whether those that answer hold every leg as often as "done" needs. Nothing if none of those that
   // are asked knows how the job is cut.
   std::optional<bool> has_its_copies(JobId id);
+  // Whether these nodes cannot have got the job done. Others, of which they have never heard, may have.
+  bool finds_unfinished(JobId id, const job::Job& job);
   // Those that `held` names as holders are asked first.
   std::optional<job::Job> definition(JobId id, const control::Locations& held);
   std::optional<control::Confirmed> outcomes(const control::ask::Outcomes& question);

@@ -12,6 +12,8 @@ constexpr std::size_t calls_max = 32;
 constexpr auto tick_interval = 500ms;
 constexpr std::uint32_t silent_ticks_max = 10;
 constexpr std::uint32_t busy_ticks_max = 600;
+// A disk that hangs is awaited for as long as the cluster counts it, but only if its copies are needed.
+constexpr auto needed_stall_max = 60s, needless_stall_max = 10s;
 
 }  // namespace
 
@@ -51,8 +53,10 @@ std::uint32_t Verifier::copies(std::uint32_t shard, std::uint32_t leg) const {
 }
 
 void Verifier::on_message(platform::Peer, store::Message message) {
-  if (const auto* busy = std::get_if<store::Busy>(&message); busy != nullptr && calls_.contains(busy->id))
+  if (const auto* busy = std::get_if<store::Busy>(&message); busy != nullptr && calls_.contains(busy->id)) {
     calls_[busy->id].silent_ticks = 0;
+    calls_[busy->id].stalled_s = busy->stalled_s;
+  }
   const auto* report = std::get_if<store::Verified>(&message);
   if (report == nullptr) return;
   const auto call = calls_.extract(report->id);
@@ -112,10 +116,19 @@ void Verifier::ask_more() {
   }
 }
 
+bool Verifier::hangs(const Call& call, platform::Duration limit) const {
+  const bool is_one_read = subject_.deed.has_value();
+  return call.ticks > silent_ticks_max &&
+         (call.stalled_s >= limit / 1s || (is_one_read && call.ticks * tick_interval >= limit));
+}
+
 void Verifier::tick() {
+  const auto lags = [this](const auto& call) { return hangs(call.second, needless_stall_max); };
+  const auto stall_max =
+      std::ranges::any_of(calls_, lags) && result().sound() ? needless_stall_max : needed_stall_max;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     Call& call = entry->second;
-    if (++call.silent_ticks > silent_ticks_max || ++call.ticks > busy_ticks_max) {
+    if (++call.silent_ticks > silent_ticks_max || ++call.ticks > busy_ticks_max || hangs(call, stall_max)) {
       counts_.silent.push_back(call.address);
       entry = calls_.erase(entry);
     } else {

@@ -61,6 +61,7 @@ class Verifier : private StoreChannel {
     store::ChunkKey from;
     std::set<std::uint32_t> last_words;  // the tick of its last answer before each break of the connection
     std::uint32_t ticks = 0, silent_ticks = 0;
+    std::int64_t stalled_s = 0;
   };
 
   void on_message(platform::Peer from, store::Message message) override;
@@ -69,6 +70,7 @@ class Verifier : private StoreChannel {
   void begin(Call call);
   void ask(std::uint64_t id, const Call& call);
   void ask_more();
+  bool hangs(const Call& call, platform::Duration limit) const;
   void tick();
 
   const Subject subject_;

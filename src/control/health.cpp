@@ -78,6 +78,8 @@ Health Health::of(const ClusterStatus& cluster) {
   warn([&](const JobStatus& job) { return seed_copies(job) > 0U; }, "some seeds have too few copies");
   warn([](const JobStatus& job) { return job.shortage && job.shortage->deed_copies; },
        "a job's record has too few copies");
+  warn([](const JobStatus& job) { return job.shortage && job.shortage->lacks_third_place; },
+       "a third zone or host lacks its copies, since its disks are full or failing");
   warn(is_uncounted, "copies are not counted until the nodes have checked their disks");
   if (std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
 

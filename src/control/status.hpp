@@ -39,6 +39,7 @@ struct Shortage {
   // The fewest copies of any of its seeds, if they may be needed and are not safe.
   std::optional<std::uint32_t> seed_copies;
   std::optional<std::uint32_t> deed_copies;  // if it is not safe
+  bool lacks_third_place = false;  // it asks for three copies, and has done without a living zone or host
 
   bool operator==(const Shortage&) const = default;
   void fields(auto& visit) {
@@ -47,6 +48,7 @@ struct Shortage {
     visit(3, is_beyond_repair);
     visit(100, seed_copies);
     visit(101, deed_copies);
+    visit(102, lacks_third_place);
   }
 };
 
@@ -163,11 +165,12 @@ struct Locations {
   // The nodes that have the job's deed, and those that have yet to tell all that they hold. A coordinator
   // names them only with the seeds.
   std::map<NodeId, membership::Member> deeds, checking;
-  bool is_hearsay = false;  // a client has gathered it from the nodes that answered
+  bool may_be_done = false;  // in a node's own answer: its deed has the job's end
+  bool is_hearsay = false;   // a client has gathered it from the nodes that answered
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, deeds, checking); }
+  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, deeds, checking, may_be_done); }
 };
 
 }  // namespace tidewright::control

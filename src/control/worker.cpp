@@ -235,6 +235,7 @@ Answer Worker::locate(const ask::Locate& question, NodeId self) const {
   locations.cut_to_page();
   const auto filed = store_.deeds().find(question.job);
   if (filed != store_.deeds().end() && counts_as(filed->second, {})) locations.deeds = locations.nodes;
+  locations.may_be_done = filed != store_.deeds().end() && filed->second.stamp.rank >= store::Rank::finished;
   if (!store_.is_checked()) locations.checking = locations.nodes;
   return locations;
 }

@@ -46,6 +46,12 @@ Drains merge(Drains& drains, const Drains& more) {
   return news;
 }
 
+std::uint64_t sum_of_serials(const membership::View& view) {
+  std::uint64_t sum = 0;
+  for (const membership::Member& member : view.members) sum += member.service_serial;
+  return sum;
+}
+
 void DrainNotes::set_view(std::shared_ptr<const membership::View> view) {
   view_ = std::move(view);
   if (loaded_) compare();
@@ -75,7 +81,7 @@ void DrainNotes::compare() {
   for (const membership::Member& member : view_->members) {
     const Drain seen{member.service_serial, member.service == membership::Service::draining};
     const auto known = drains_.find(member.address);
-    if (known == drains_.end() && !seen.is_on) continue;
+    if (known == drains_.end() && seen.serial == 0) continue;
     if (known != drains_.end() && known->second.serial > seen.serial) unheeded_.insert(*known);
     merge(unwritten_, merge(drains_, {{member.address, seen}}));
   }
@@ -83,6 +89,7 @@ void DrainNotes::compare() {
 }
 
 void DrainNotes::write() {
+  if (unwritten_.empty()) noted_ = sum_of_serials(*view_);
   if (unwritten_.empty() || std::exchange(busy_, true)) return;
   const auto end = [this, written = unwritten_](const Result<>& synced) {
     busy_ = false;

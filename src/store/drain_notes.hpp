@@ -25,6 +25,8 @@ Bytes drain_lines(const Drains& drains, ClusterId cluster);
 Drains drains_in(ByteView bytes, ClusterId cluster);
 // Returns those that were news.
 Drains merge(Drains& drains, const Drains& more);
+// It changes with every change of service.
+std::uint64_t sum_of_serials(const membership::View& view);
 
 class DrainNotes {
  public:
@@ -33,6 +35,8 @@ class DrainNotes {
 
   bool loaded() const { return loaded_; }
   bool is_writing() const { return busy_ && !unwritten_.empty(); }
+  // The sum_of_serials() of the last view of which all is on the disk.
+  std::uint64_t noted() const { return noted_; }
   // Those about members that the view does not know of.
   const Drains& unheeded() const { return unheeded_; }
 
@@ -50,6 +54,7 @@ class DrainNotes {
   std::function<void()> changed_;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   Drains drains_, unwritten_, unheeded_;
+  std::uint64_t noted_ = 0;
   bool loaded_ = false, busy_ = false;
 };
 

@@ -95,9 +95,12 @@ Ring::Ring(const View& view) {
     return std::max(count_distinct(view, useful, part_of),
                     std::min(count_distinct(view, nodes_, part_of), 2U));
   };
-  if (!nodes_.empty()) spread_.hosts = count(host_of);
+  if (nodes_.empty()) return;
+  spread_.hosts = count(host_of);
+  living_spread_.hosts = count_distinct(view, nodes_, host_of);
   if (!any_zone) return;
   spread_.zones = count(zone_of);
+  living_spread_.zones = count_distinct(view, nodes_, zone_of);
   std::ranges::sort(nodes_, {}, by_zone(view));
 }
 

@@ -47,6 +47,7 @@ class Ring {
 
   std::size_t size() const { return nodes_.size(); }
   Spread spread() const { return spread_; }
+  Spread living_spread() const { return living_spread_; }  // as if no disk were useless
   // Numbers go round it evenly, however many ids belong to nodes that have gone. Both give no_node if it is
   // empty.
   NodeId node_at(std::uint64_t number) const {
@@ -68,7 +69,7 @@ class Ring {
 
  private:
   std::vector<NodeId> nodes_;
-  Spread spread_;
+  Spread spread_, living_spread_;
 };
 
 }  // namespace tidewright::store

@@ -84,10 +84,12 @@ void Log::adopt(const std::vector<platform::Disk::File>& found) {
   platform_.log.info("store: a new data folder, now disk {:016x}", *disk_);
 }
 
+std::string Log::identity() const { return identity_name(disk_.value()); }
+
 // No chunk is written until this has worked, so none outlives the identity of its disk.
 void Log::probe() {
   if (after_step_) return retry_->set(retry_interval);
-  const std::string name = identity_name(*disk_);
+  const std::string name = identity();
   start_step([this] {
     if (!step_errors_.empty()) {
       fail(step_errors_.begin()->second);
@@ -195,7 +197,7 @@ void Log::finish_group() {
     if (current == current_.end() || current->second != write.place.file) continue;
     File& file = files_.at(write.place.file);
     file.size = write.place.offset + write.chunk.size();
-    file.barren = false;
+    if (std::exchange(file.barren, false)) begun_(write.job);
     synced.insert(write.place.file);
   }
 

@@ -43,7 +43,10 @@ class Log {
   // Lists the folder, for as long as that takes, and then calls `opened`.
   void open(std::function<void(const Listing&)> opened);
   std::optional<DiskId> disk() const { return disk_; }
+  std::string identity() const;  // the name of the file that tells that
   const std::map<std::string, File>& files() const { return files_; }
+  // `begun` is called when a file's first chunks have been synced, and before they are answered.
+  void on_new_file(std::function<void(JobId)> begun) { begun_ = std::move(begun); }
 
   // Why a chunk of this size cannot be written now; empty if it can.
   std::string fault(std::size_t bytes) const;
@@ -87,6 +90,7 @@ class Log {
   platform::Platform platform_;
   std::function<void()> changed_;
   std::function<void(const Listing&)> opened_;
+  std::function<void(JobId)> begun_ = [](JobId) {};
   std::unique_ptr<platform::Alarm> retry_;
   std::optional<DiskId> disk_;
   std::uint64_t reserve_bytes_ = 0;

@@ -192,8 +192,9 @@ struct Found {
 // In answer to ReadSlices, Query or Verify: try again shortly.
 struct Busy {
   std::uint64_t id = 0;
+  std::int64_t stalled_s = 0;  // to Verify: how long it has waited for one answer of its disk
 
-  void serialize(auto& archive) { archive(id); }
+  void serialize(auto& archive) { archive(id, stalled_s); }
 };
 
 using Message =

@@ -74,18 +74,22 @@ void Server::answer(Reading& reading) {
   send(network_, reading.from, std::move(reading.reply));
 }
 
-void Server::serve(platform::Peer from, const Verify& request) {
-  if (verifying_ || !shelf_.checked()) return void(send(network_, from, Busy{request.id}));
+void Server::serve(platform::Peer from, const Verify& request, platform::Duration stalled_for) {
+  // The reads of one file may hang while the disk answers others.
+  if (verifying_) stalled_for = std::max(stalled_for, clock_.now() - verified_at_);
+  const Busy busy{request.id, stalled_for / std::chrono::seconds(1)};
+  if (verifying_ || !shelf_.checked()) return void(send(network_, from, busy));
   verifying_ = true;
+  verified_at_ = clock_.now();
   const JobId job = request.from.job;
   // What is found from now on is this verification's, even if the shelf is the first to read it.
   if (std::exchange(put_off_, {}) != std::pair(from, job) && request.from == ChunkKey{job})
     shelf_.take_losses(job);
-  shelf_.audit([this, from, request, job] {
+  shelf_.audit([this, from, request, job, busy] {
     if (shelf_.has_unseen_file(job)) {
       verifying_ = false;
       put_off_ = {from, job};
-      return void(send(network_, from, Busy{request.id}));
+      return void(send(network_, from, busy));
     }
     Verified report{.id = request.id, .disk = *shelf_.log().disk()};
     // All leave the cache before the first is read: small chunks share pages, which are then read once.
@@ -104,6 +108,7 @@ void Server::serve(platform::Peer from, const Verify& request) {
 }
 
 void Server::verify_next(platform::Peer to, JobId job, std::deque<ChunkKey> keys, Verified report) {
+  verified_at_ = clock_.now();
   // One that has gone meanwhile was deleted, or found damaged by another reader.
   while (!keys.empty() && !shelf_.is_synced(keys.front())) keys.pop_front();
   if (keys.empty()) {

@@ -12,7 +12,7 @@ class Server {
 
   void serve(platform::Peer from, const Fetch& request);
   void serve(platform::Peer from, const ReadSlices& request);
-  void serve(platform::Peer from, const Verify& request);
+  void serve(platform::Peer from, const Verify& request, platform::Duration stalled_for);  // its disk
 
  private:
   struct Reading {
@@ -32,6 +32,7 @@ class Server {
   platform::Network& network_;
   Shelf& shelf_;
   std::size_t reading_bytes_ = 0;
+  platform::Instant verified_at_;  // when a verification last got on
   bool verifying_ = false;
   std::pair<platform::Peer, JobId> put_off_;  // the verification that waits for a scan
 };

@@ -277,7 +277,6 @@ void Shelf::erase(JobId job) {
   std::erase_if(doubted_, [job](ChunkKey key) { return key.job == job; });
   std::erase_if(twins_, [job](const auto& twin) { return twin.first.job == job; });
   losses_.erase(job);
-  std::erase_if(vanished_, [job](const std::string& name) { return job_named_by(name) == job; });
   indexes_.erase(job);
   log_.erase(job);
   changed_();

@@ -33,8 +33,8 @@ class Shelf {
   bool is_synced(ChunkKey key) const { return inventory_.find(key) != nullptr || doubted_.contains(key); }
   // Whether a file of the job has come or been changed, and is yet to be scanned.
   bool has_unseen_file(JobId job) const;
-  // Whether some file may hold chunks that could not be read or found, and are sound.
-  bool has_unread_files() const;
+  // The ids of the files that may hold chunks which could not be read, and are sound.
+  std::set<JobId> unread() const;
   // How many of the job's chunks have been dropped since the last call.
   std::uint32_t take_losses(JobId job);
   bool checked() const { return checked_; }
@@ -46,6 +46,7 @@ class Shelf {
 
   // `listed` is given each listing of the folder.
   void on_listing(std::function<void(const Log::Listing&)> listed) { listed_ = std::move(listed); }
+  void on_new_file(std::function<void(JobId)> begun) { log_.on_new_file(std::move(begun)); }
   void note_failed_write(const Error& error) { log_.fail(error); }
 
   // What a `put` of this chunk would meet with.
@@ -123,7 +124,6 @@ class Shelf {
 
   bool checked_ = false, recovering_ = true;
   std::vector<std::string> unscanned_;
-  std::set<std::string> vanished_;  // files, which may come back
   std::map<std::string, Doubt> doubts_;
   std::map<std::string, std::uint64_t> editions_;  // of those files, as last listed
   std::set<ChunkKey> doubted_;                     // of unsynced_: those that counted

@@ -38,14 +38,12 @@ void Shelf::compare(const std::map<std::string, Log::File>& expected, const Log:
     if (there == found.end()) {
       shrunk[name] = 0;
       log_.note_missing(name);
-      if (!was_just_erased(file.job)) vanished_.insert(name);
     } else if (there->second < file.size) {
       shrunk[name] = there->second;
     }
   }
   for (const auto& [name, size] : found) {
     const std::optional<JobId> job = job_named_by(name);
-    vanished_.erase(name);
     if (!job || was_just_erased(*job)) continue;
     const auto known = log_.files().find(name);
     const bool is_new = known == log_.files().end() && !expected.contains(name);
@@ -109,9 +107,11 @@ void Shelf::note_editions(const Log::Listing& listing) {
   }
 }
 
-bool Shelf::has_unread_files() const {
-  return !vanished_.empty() ||
-         std::ranges::any_of(doubts_, [](const auto& doubt) { return !doubt.second.was_read; });
+std::set<JobId> Shelf::unread() const {
+  std::set<JobId> ids;
+  for (const auto& [name, doubt] : doubts_)
+    if (!doubt.was_read) ids.insert(job_named_by(name).value());
+  return ids;
 }
 
 bool Shelf::has_unseen_file(JobId job) const {

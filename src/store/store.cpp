@@ -2,6 +2,7 @@
 
 #include "store/checker.hpp"
 #include "store/checkpoint_finder.hpp"
+#include "store/manifest.hpp"
 #include "store/paper_files.hpp"
 #include "store/papers.hpp"
 #include "store/query/answerer.hpp"
@@ -39,13 +40,16 @@ struct Store::Parts final : platform::Network::Receiver {
         server(platform.clock, platform.network, shelf),
         answerer(platform, shelf),
         papers(platform, shelf, cluster, [this] { changed(); }),
+        manifest(disk, shelf.log(), papers.buried()),
         drains(disk, cluster, [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
       papers.on_listing(listing);
+      manifest.on_listing(listing);
       drains.on_listing(listing);
       remakes.on_listing(listing);
     });
+    shelf.on_new_file([this](JobId job) { manifest.note(job); });
     given.network.listen(platform::Channel::store, *this);
   }
 
@@ -83,8 +87,8 @@ struct Store::Parts final : platform::Network::Receiver {
   }
   void handle(platform::Peer from, const Verify& request) {
     if (request.from == ChunkKey{request.from.job}) papers.check(request.from.job);
-    if (!request.deed) return server.serve(from, request);
-    send(platform.network, from, Busy{request.id});
+    if (!request.deed) return server.serve(from, request, disk.stalled_for());
+    send(platform.network, from, Busy{request.id, disk.stalled_for() / std::chrono::seconds(1)});
     if (!papers.loaded()) return;
     platform.disk.uncache(deed_name(request.from.job), 0, 64 * MiB);
     papers.read(request.from.job, [this, from, request](const Deed& deed) {
@@ -147,6 +151,13 @@ struct Store::Parts final : platform::Network::Receiver {
     return synced;
   }
 
+  Unseen unseen() const {
+    std::set<JobId> ids = shelf.unread();
+    ids.insert(manifest.missed().begin(), manifest.missed().end());
+    if (!manifest.is_whole() || ids.size() > Unseen::ids_max) return {.is_any = true};
+    return {.ids = {ids.begin(), ids.end()}};
+  }
+
   void changed() {
     ++changes;
     if (!announcement->is_set()) announcement->set({});
@@ -176,6 +187,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Server server;
   query::Answerer answerer;
   Papers papers;
+  Manifest manifest;
   DrainNotes drains;
   Remakes remakes;
 };
@@ -234,6 +246,7 @@ void Store::stop(JobId job) {
 void Store::erase(JobId job) {
   stop(job);
   parts_->differences.erase(job);
+  parts_->manifest.erase(job);
   parts_->shelf.erase(job);
 }
 
@@ -250,7 +263,11 @@ void Store::drop_seeds(JobId job) {
     erase(seeds_id(job));
 }
 
-void Store::file(JobId job, Deed deed) { parts_->papers.file(job, std::move(deed)); }
+void Store::file(JobId job, Deed deed) {
+  // A deed is filed as its job is taken, and as it ends: when its seeds, and its results, are whole.
+  for (const JobId id : {seeds_id(job), job}) parts_->manifest.note(id);
+  parts_->papers.file(job, std::move(deed));
+}
 
 void Store::read_deed(JobId job, std::function<void(Deed)> done) {
   parts_->papers.read(job, std::move(done));
@@ -300,7 +317,8 @@ DiskHealth Store::health() const {
           .volume = parts_->platform.disk.volume(),
           .unheeded = parts_->drains.unheeded(),
           .noting = parts_->drains.is_writing() && parts_->disk.stalled_for() == platform::Duration(),
-          .has_unread_files = shelf.has_unread_files()};
+          .services_noted = parts_->drains.noted(),
+          .unseen = parts_->unseen()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

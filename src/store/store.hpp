@@ -2,6 +2,7 @@
 // Channel::store, where it also serves readers. docs/storage.md describes the formats.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,6 +17,18 @@
 
 namespace tidewright::store {
 
+// Of which jobs' results or seeds a disk may hold more than its inventory says: in files that are gone, cut
+// short or unreadable.
+struct Unseen {
+  static constexpr std::size_t ids_max = 64;
+  std::vector<JobId> ids;
+  bool is_any = false;  // they are too many, or it cannot tell
+
+  bool includes(JobId id) const { return is_any || std::ranges::count(ids, id) > 0; }
+  bool operator==(const Unseen&) const = default;
+  void serialize(auto& archive) { archive(ids, is_any); }
+};
+
 struct DiskHealth {
   std::uint64_t free_bytes = 0;
   std::uint64_t held_bytes = 0;
@@ -24,14 +37,15 @@ struct DiskHealth {
   std::string fault;                // why it takes no chunks just now; empty if it does. It clears by itself.
   std::uint64_t reserve_bytes = 0;  // of those that are free; chunks never take them
   platform::Disk::Volume volume;
-  Drains unheeded;                // its notes that are later than the view
-  bool noting = false;            // a drain that the view has is on its way to the disk
-  bool has_unread_files = false;  // so it may hold more than its inventory says
+  Drains unheeded;                   // its notes that are later than the view
+  bool noting = false;               // a drain that the view has is on its way to the disk
+  std::uint64_t services_noted = 0;  // the sum_of_serials() of the last view whose drains are all synced
+  Unseen unseen;
 
   bool operator==(const DiskHealth&) const = default;
   void serialize(auto& archive) {
     archive(free_bytes, held_bytes, checked, fault, reserve_bytes, volume.id, volume.cache_bytes, unheeded,
-            noting, has_unread_files);
+            noting, services_noted, unseen);
   }
 };
 

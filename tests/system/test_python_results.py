@@ -3,6 +3,7 @@
 import datetime as dt
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -41,6 +42,27 @@ def test_prefixes_are_not_exported_if_the_job_may_be_done(start_cluster, tmp_pat
     until(lambda: not any(map(command_line, lost)), "they have ended")
     assert "may be done" in cluster("export", job_id, "--partial", "-o", tmp_path / "out.nc", expect=1).stderr
     assert not (tmp_path / "out.nc").exists()
+
+
+def test_an_unfinished_job_gives_its_prefixes_without_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    job_id = GatedJob(tmp_path).start(cluster)
+    until(lambda: all(job_id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "all nodes have the job")
+    scan = ("scan", job_id, "p.x == p.x", "--partial")
+    firsts = cluster(*scan).stdout
+    lost = cluster.etcd_pids()
+    for pid in lost:
+        os.kill(pid, signal.SIGKILL)
+    until(lambda: not any(map(command_line, lost)), "they have ended")
+    with ThreadPoolExecutor() as pool:
+        scanned = pool.submit(cluster, *scan)
+        exported = pool.submit(cluster, "export", job_id, "--partial", "-o", tmp_path / "out.nc")
+        verified = pool.submit(cluster, "verify", job_id, expect=1)
+    assert scanned.result().stdout == firsts
+    assert "only etcd can tell" in exported.result().stderr
+    assert "cannot tell" in verified.result().stderr
+    with xr.open_dataset(tmp_path / "out.nc") as prefixes:
+        assert prefixes.tidewright_complete == 0 and prefixes.x.count() > 0
 
 
 def test_every_form_of_a_moment_selects_its_record(job):

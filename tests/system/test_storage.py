@@ -119,3 +119,12 @@ def test_a_limit_on_the_size_of_files_kills_no_node(start_cluster, tmp_path):
     until(lambda: not all(map(command_line, pids)) or cluster.status(job_id)["state"] == "done", "the job has ended")
     assert all(map(command_line, pids))
     assert cluster.read(job_id) == Reference(job).csv
+
+
+def test_verify_promises_no_repair_that_cannot_be_made(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_id = cluster.trace(write_job(tmp_path))
+    os.kill(cluster.pid(1), signal.SIGKILL)
+    until(lambda: "too few nodes" in cluster.status(job_id)["reason"], "the job lacks a node")
+    told = cluster("verify", job_id, expect=1).stderr
+    assert "too few nodes" in told and "by itself" not in told

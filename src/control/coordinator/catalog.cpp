@@ -146,6 +146,16 @@ bool Catalog::counts(const Copy& copy, const membership::View& view) const {
   return !done_ || !copy.is_contradicted;
 }
 
+bool Catalog::has_disputed_copy(NodeId node) const {
+  const auto is_disputed = [node](const Copy& copy) {
+    return copy.node == node && !copy.is_true && copy.is_contradicted;
+  };
+  return done_ && conflict_ && has_holdings(node) &&
+         std::ranges::any_of(shards_of_.at(node), [&](std::uint32_t shard) {
+           return std::ranges::any_of(shards_[shard].copies, is_disputed);
+         });
+}
+
 std::vector<NodeId> Catalog::holders() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, shards] : shards_of_) nodes.push_back(node);
@@ -260,6 +270,13 @@ std::size_t Catalog::count_relying_on(const std::set<NodeId>& nodes, const membe
     count += std::ranges::any_of(stretches(shard, view, spread), relies) ? 1 : 0;
   }
   return count;
+}
+
+bool Catalog::is_spread(const membership::View& view, store::Spread spread) const {
+  const auto is_short = [this](const Stretch& stretch) { return stretch.copies < wanted_; };
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard)
+    if (std::ranges::any_of(stretches(shard, view, spread), is_short)) return false;
+  return true;
 }
 
 std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& view) {

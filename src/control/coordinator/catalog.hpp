@@ -70,12 +70,16 @@ class Catalog {
   // The shards of which these draining nodes hold a leg that has too few copies elsewhere.
   std::size_t count_relying_on(const std::set<NodeId>& nodes, const membership::View& view,
                                store::Spread spread) const;
+  // Whether every leg would have its copies, if they had to lie so far apart. It walks all the shards.
+  bool is_spread(const membership::View& view, store::Spread spread) const;
   const Totals& totals() const { return totals_; }
   // Together they make up the whole run.
   std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view,
                                  store::Spread spread) const;
   std::uint32_t reach_of(NodeId node, std::uint32_t shard) const;
   bool has_holdings(NodeId node) const { return shards_of_.contains(node); }
+  // Whether it has a copy that does not count, and yet may be the true one.
+  bool has_disputed_copy(NodeId node) const;
   std::vector<NodeId> holders() const;  // living or not
   std::uint64_t holder_changes() const { return holder_changes_; }
   bool is_empty() const { return shards_of_.empty(); }

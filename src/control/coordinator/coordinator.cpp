@@ -48,7 +48,7 @@ void Coordinator::on_join(Roster::Joined joined) {
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
     deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_, sites_);
-    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, seeds_, supervisors_,
+    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, seeds_, sites_, supervisors_,
                   outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
@@ -236,7 +236,16 @@ void Coordinator::pulse() {
 void Coordinator::follow_roster() {
   nodes_->follow(roster_);
   const std::vector<membership::Member>& members = nodes_->view().members;
+  const std::function end_of_places = [this] {
+    std::uint64_t end = 0;
+    for (const auto& [id, job] : supervisors_) end = std::max(end, job.place() + 1);
+    return end;
+  };
   for (NodeId node = 0; node < members.size(); ++node) {
+    if (members[node].service == membership::Service::forgotten)
+      roster_.note_disk(node, 0, end_of_places);
+    else if (nodes_->view().alive(node) && members[node].disk != 0)
+      roster_.note_disk(node, members[node].disk, end_of_places);
     if (members[node].service_serial == roster_.service_serial(node)) continue;
     membership::Member member = members[node];
     member.service_serial = roster_.service_serial(node);

@@ -127,11 +127,18 @@ Safety Deeds::safety(JobId id, Stamp stamp, Counted counted) const {
   return safety;
 }
 
-bool Deeds::may_confirm(JobId id, Safety safety) const {
-  if (safety.copies < book_.find(id)->outline.copies) return false;
-  const std::optional<Duration>& since = jobs_.at(id).short_since;
+Duration Deeds::short_for(JobId id, Stamp stamp) const {
+  if (!jobs_.contains(id)) return {};
+  const Kept& kept = jobs_.at(id);
+  if (!kept.short_since || stamp.rank > kept.short_of.rank) return {};
   const Census census = nodes_.census();
-  return safety.is_distant || (since && census.now - *since > distant_copy_awaited_for + census.pace.slack);
+  return census.now - *kept.short_since - census.pace.slack;
+}
+
+bool Deeds::may_confirm(JobId id, Stamp stamp, Counted counted) const {
+  const Safety found = safety(id, stamp, counted);
+  return found.copies >= book_.find(id)->outline.copies &&
+         (found.is_distant || short_for(id, stamp) > distant_copy_awaited_for);
 }
 
 bool Deeds::awaits_its_turn(JobId id) const {
@@ -314,7 +321,7 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
   record.status = ending;
   const Stamp stamp{Rank::finished, stamp_of(ending).results};
   send(job, record, stamp);
-  return may_confirm(job.id(), safety(job.id(), stamp, &membership::View::stays));
+  return may_confirm(job.id(), stamp, &membership::View::stays);
 }
 
 void Deeds::restore(bool gathering, bool arriving) {

@@ -37,7 +37,9 @@ class Deeds {
   // The same without the nodes that are draining.
   Safety lasting_safety(JobId id) const { return safety(id, needed(id), &membership::View::stays); }
   // Whether a client may be told that the job is taken, or has ended.
-  bool is_safe(JobId id) const { return may_confirm(id, safety(id)); }
+  bool is_safe(JobId id) const { return may_confirm(id, needed(id), &membership::View::alive); }
+  // For how long it has lacked safety, beyond what the pace excuses.
+  Duration short_for(JobId id) const { return short_for(id, needed(id)); }
   // A node has yet to file it, and is busy filing others.
   bool awaits_its_turn(JobId id) const;
   // Of the ending of a job that is about to be done, if that has been awaited for some seconds.
@@ -78,7 +80,8 @@ class Deeds {
   bool is_withheld(JobId id) const;
   store::Stamp best(JobId id) const;
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
-  bool may_confirm(JobId id, Safety safety) const;
+  Duration short_for(JobId id, store::Stamp stamp) const;
+  bool may_confirm(JobId id, store::Stamp stamp, Counted counted) const;
   std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
   std::vector<NodeId> witnesses(const Kept& kept, JobId id, std::span<const NodeId> keepers) const;
   bool may_yet_fetch_outcomes(JobId id) const;

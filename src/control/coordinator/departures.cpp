@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "store/seeds.hpp"
+
 namespace tidewright::control {
 
 using membership::Service;
@@ -55,6 +57,7 @@ Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change)
   if (!ids->empty() && serial >= change.before)
     return is_repeated ? std::nullopt : std::optional(Outdated{serial + 1});
   for (const NodeId node : *ids) roster_.set_service(node, change.service, serial);
+  changed_at_ = nodes_.census().now;
   return std::nullopt;
 }
 
@@ -62,9 +65,41 @@ bool Departures::is_made(const ask::SetService& change) const {
   if (change.is_of_awaited()) return roster_.has_forgotten_awaited();
   const auto ids = ids_of(change.addresses);
   return ids && std::ranges::all_of(*ids, [&](NodeId node) {
-           return nodes_.view().members[node].service == change.service && roster_.is_written(node) &&
+           const membership::Member& member = nodes_.view().members[node];
+           return member.service == change.service && roster_.is_written(node) &&
+                  member.service_serial == roster_.service_serial(node) &&
                   roster_.service(node) == change.service;
          });
+}
+
+Safety Departures::notes(Counted counted) const {
+  const Census census = nodes_.census();
+  const std::uint64_t all = store::sum_of_serials(census.view);
+  std::vector<NodeId> noters;
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if ((census.view.*counted)(node) && census.nodes[node].status.disk.services_noted == all)
+      noters.push_back(node);
+  return sites_.safety_of(noters, census);
+}
+
+std::string Departures::why_it_may_hide(NodeId node, const Supervisor& job) const {
+  const Census census = nodes_.census();
+  const bool lacks_chunks = job.legs_missing() > 0;
+  const bool lacks_seeds =
+      job.may_need_seeds() && seeds_.shortfall(job.id(), job.outline(), census.now) == 0U;
+  const auto because = [&](bool of_chunks, std::string_view sign, std::string_view remedy) {
+    return fmt::format("{}, and job {} lacks {}: {}, or delete the job, or stop the node and `forget` it",
+                       sign, job_id_text(job.id()), of_chunks ? "chunks" : "seeds", remedy);
+  };
+  const store::Unseen& unseen = census.nodes[node].status.disk.unseen;
+  const bool hides_chunks = lacks_chunks && unseen.includes(job.id());
+  if (hides_chunks || (lacks_seeds && unseen.includes(store::seeds_id(job.id()))))
+    return because(hides_chunks, "cannot read some files", "put them back, or mend its disk");
+  if ((lacks_chunks || lacks_seeds) && roster_.had_another_disk(node, job.place()))
+    return because(lacks_chunks, "had another data folder", "start it on that one");
+  if (lacks_chunks && job.catalog().has_disputed_copy(node))
+    return because(true, "has results that differ from another node's", "start the nodes that are away");
+  return "";
 }
 
 Result<std::string> Departures::hindrance(const ask::Drained& question) const {
@@ -87,28 +122,15 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
   for (NodeId node = 0; node < census.nodes.size(); ++node)
     if (census.view.alive(node) && census.nodes[node].status.disk.noting)
       return of(node, "is noting the drain");
+  if (notes(&membership::View::stays).copies == 0)
+    return "no node that stays has noted the drain on its disk";
 
-  const auto unread = std::ranges::find_if(
-      *ids, [&](NodeId node) { return census.nodes[node].status.disk.has_unread_files; });
   std::size_t shards = 0;
   std::string other, lacking;
   for (const auto& [id, job] : supervisors_) {
     if (job.state() == JobState::deleted) continue;
-    if (unread != ids->end() &&
-        (job.legs_missing() > 0 ||
-         (job.may_need_seeds() && seeds_.shortfall(id, job.outline(), census.now) == 0U))) {
-      return of(*unread,
-                fmt::format("cannot read some files, and no other node has all of job {}: mend its disk, or "
-                            "delete the job, or stop the node and `forget` it",
-                            job_id_text(id)));
-    }
-    // A node knows nothing of files that were out of sight as it started.
-    if (job.state() == JobState::repairing && job.legs_missing() > 0) {
-      lacking = fmt::format(
-          "job {} lacks chunks, which may be in files that a leaving node cannot see: bring them back, wait "
-          "for its repair, delete the job, or stop the node and `forget` it",
-          job_id_text(id));
-    }
+    for (const NodeId node : *ids)
+      if (const std::string why = why_it_may_hide(node, job); !why.empty()) lacking = of(node, why);
     shards += job.catalog().count_relying_on(*ids, census.view, census.spread());
     if (job.state() != JobState::running && job.catalog().has_single_copies())
       other = fmt::format("job {} has lost copies, which are being made again", job_id_text(id));

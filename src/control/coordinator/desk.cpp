@@ -29,11 +29,18 @@ std::optional<JobId> job_in(const Question& question) {
 
 Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why)}; }
 
+Error too_few_notes(std::string_view what, Safety notes, std::string_view risk) {
+  return not_now(fmt::format(
+      "{} in etcd, but no {}disk has noted that, so it may {} {}if etcd is lost: start another node, free "
+      "some space on one, or mend its disk, and it is noted",
+      what, notes.copies > 0 ? "other " : "", risk, notes.copies > 0 ? "" : "after a move or "));
+}
+
 }  // namespace
 
 Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book,
-           Nodes& nodes, const Deeds& deeds, SeedFiles& seeds, const Supervisors& supervisors,
-           const Outlook& outlook)
+           Nodes& nodes, const Deeds& deeds, SeedFiles& seeds, const Sites& sites,
+           const Supervisors& supervisors, const Outlook& outlook)
     : platform_(platform),
       links_(links),
       tenure_(tenure),
@@ -44,7 +51,7 @@ Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& ro
       supervisors_(supervisors),
       outlook_(outlook),
       began_at_(nodes.census().now),
-      departures_(roster, nodes, deeds, seeds, supervisors) {}
+      departures_(roster, nodes, deeds, seeds, sites, supervisors) {}
 
 void Desk::on_request(platform::Peer from, Request request) {
   const Ticket ticket{from, request.number, platform_.clock.now(), nodes_.census().now};
@@ -199,7 +206,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
       std::holds_alternative<ask::Submit>(question) &&
       (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed() || deeds_.awaits_its_turn(*id) ||
        (supervisors_.contains(*id) && may_strand_seeds(supervisors_.at(*id))));
-  if (answer) reply(ticket, std::move(*answer), confirmed, advancing);
+  if (answer) reply(ticket, std::move(*answer), confirmed, advancing || awaits_distant_note(question));
   return answer.has_value();
 }
 
@@ -211,8 +218,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     return room_for(room->copies, nodes_.census(), supervisors_);
   if (const auto* page = std::get_if<ask::Cluster>(&question)) return cluster(page->first_job);
   if (std::holds_alternative<ask::Load>(question)) return nodes_.load_history();
-  if (const auto* change = std::get_if<ask::SetService>(&question))
-    return departures_.is_made(*change) ? std::optional<Answer>(Accepted{}) : std::nullopt;
+  if (const auto* change = std::get_if<ask::SetService>(&question)) return judge_service(*change, waited);
 
   const JobId id = *job_in(question);
   const bool deleted = book_.find(id)->status.state == JobState::deleted;
@@ -325,13 +331,32 @@ Locations Desk::locate_seeds(const ask::Locate& question) const {
 // Any one deed that says so keeps the job from running again.
 std::optional<Answer> Desk::judge_cancellation(JobId id, Duration waited) const {
   if (deeds_.is_safe(id)) return Accepted{};
-  const bool is_noted = deeds_.safety(id).copies > 0;
-  if (waited <= erasure_max && (!is_noted || outlook_.trouble.empty())) return std::nullopt;
-  if (is_noted) return Accepted{};
-  return not_now(fmt::format(
-      "job {} is cancelled in etcd, but no disk has noted that, so it may run again after a move or if "
-      "etcd is lost: free some space on a node, or mend its disk, and it is noted",
-      job_id_text(id)));
+  const Safety notes = deeds_.safety(id);
+  const bool will_do = notes.will_do_after(deeds_.short_for(id));
+  if (waited <= erasure_max && (!will_do || outlook_.trouble.empty())) return std::nullopt;
+  if (will_do) return Accepted{};
+  return too_few_notes(fmt::format("job {} is cancelled", job_id_text(id)), notes, "run again");
+}
+
+// A drain is confirmed only by "safe to stop", and a node that was forgotten is not meant to stay so.
+std::optional<Answer> Desk::judge_service(const ask::SetService& change, Duration waited) const {
+  if (!departures_.is_made(change)) return std::nullopt;
+  const Safety notes = departures_.notes(&membership::View::alive);
+  if (change.service == membership::Service::draining || change.is_of_awaited() ||
+      (notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do_after({})))
+    return Accepted{};
+  if (waited <= erasure_max) return std::nullopt;
+  if (change.service == membership::Service::forgotten || notes.will_do_after(departures_.unchanged_for()))
+    return Accepted{};
+  return too_few_notes("the drain is undone", notes, "begin again");
+}
+
+bool Desk::awaits_distant_note(const Question& question) const {
+  const auto awaits = [](Safety notes) { return !notes.is_distant && notes.will_do_after(Duration::max()); };
+  if (const auto* cancellation = std::get_if<ask::Cancel>(&question))
+    return !outlook_.registry_lost && awaits(deeds_.safety(cancellation->job));
+  return std::holds_alternative<ask::SetService>(question) &&
+         awaits(departures_.notes(&membership::View::alive));
 }
 
 // Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.

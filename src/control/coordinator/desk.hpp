@@ -19,7 +19,8 @@ class Desk {
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
-       const Deeds& deeds, SeedFiles& seeds, const Supervisors& supervisors, const Outlook& outlook);
+       const Deeds& deeds, SeedFiles& seeds, const Sites& sites, const Supervisors& supervisors,
+       const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
   // Looks again at the requests that are waiting.
@@ -46,6 +47,8 @@ class Desk {
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
   bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
+  std::optional<Answer> judge_service(const ask::SetService& change, Duration waited) const;
+  bool awaits_distant_note(const Question& question) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
   Locations locate_seeds(const ask::Locate& question) const;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t nodes_max = 16384;
 const std::string serials_key = keys::roster + "/serials";  // written with keys::services
+const std::string disks_key = keys::roster + "/disks";
 const std::string awaited = "awaited";  // in the place of their addresses, which nobody knows
 
 }  // namespace
@@ -24,6 +25,7 @@ Roster::Roster(platform::Clock& clock, Tenure& tenure, Watch& watch, membership:
     : clock_(clock), tenure_(tenure), watch_(watch), self_(std::move(self)), on_join_(std::move(on_join)) {}
 
 void Roster::tick() {
+  write_disks();
   if (waiting_) return;
   if (!revision_) {
     load();
@@ -72,6 +74,28 @@ void Roster::recall(const store::Drains& drains) {
   }
 }
 
+void Roster::note_disk(NodeId node, DiskId disk, const std::function<std::uint64_t()>& end_of_places) {
+  if (node >= disks_.size()) disks_.resize(node + 1);
+  Disks& known = disks_[node];
+  if (known.last == disk) return;
+  known = {disk, known.last == 0 || disk == 0 ? 0 : end_of_places()};
+  have_disks_changed_ = true;
+}
+
+bool Roster::had_another_disk(NodeId node, std::uint64_t place) const {
+  return node < disks_.size() && place < disks_[node].first_place;
+}
+
+void Roster::write_disks() {
+  if (!have_disks_changed_ || std::exchange(writing_disks_, true)) return;
+  have_disks_changed_ = false;
+  tenure_.commit({.put = {{disks_key, wire::encode(disks_)}}},
+                 [this](const Result<Tenure::Revision>& revision) {
+                   writing_disks_ = false;
+                   have_disks_changed_ |= !revision;
+                 });
+}
+
 void Roster::forget_awaited() { changes_[awaited] = {membership::Service::forgotten}; }
 
 bool Roster::has_forgotten_awaited() const { return services_.contains(awaited); }
@@ -117,6 +141,8 @@ void Roster::load() {
         services_ = wire::decode<Services>(entry.value).value_or(services_);
       } else if (entry.key == serials_key) {
         serials_ = wire::decode<Serials>(entry.value).value_or(serials_);
+      } else if (entry.key == disks_key && disks_.empty()) {
+        disks_ = wire::decode<std::vector<Disks>>(entry.value).value_or(disks_);
       }
     }
     for (const auto& [address, service] : services_) serials_.try_emplace(address, 1);  // 0.11.0 wrote none

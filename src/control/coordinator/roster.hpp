@@ -36,7 +36,18 @@ class Roster {
   void forget_awaited();
   bool has_forgotten_awaited() const;
 
+  // The disk that a node has now, or 0 if it is forgotten. If that is another one, the jobs so far may have
+  // files on the last, which may only be unmounted. `end_of_places` gives a place after all of theirs.
+  void note_disk(NodeId node, DiskId disk, const std::function<std::uint64_t()>& end_of_places);
+  bool had_another_disk(NodeId node, std::uint64_t place) const;  // since the job in that place was taken
+
  private:
+  struct Disks {
+    DiskId last = 0;
+    std::uint64_t first_place = 0;  // of the jobs that have known no other at this address
+
+    void serialize(auto& archive) { archive(last, first_place); }
+  };
   using Services = std::map<std::string, membership::Service>;  // by address
   using Serials = std::map<std::string, std::uint64_t>;
   struct Change {
@@ -46,6 +57,7 @@ class Roster {
 
   void load();
   void write_services();
+  void write_disks();
   void poll();
   void admit(const Tenure::Entries& joins);
   bool newcomers_have_gathered(std::size_t newcomers);
@@ -69,6 +81,8 @@ class Roster {
   Duration poll_at_{};
   std::size_t newcomers_ = 0;
   Duration first_came_at_{}, last_came_at_{};
+  std::vector<Disks> disks_;  // by NodeId
+  bool have_disks_changed_ = false, writing_disks_ = false;
 };
 
 }  // namespace tidewright::control

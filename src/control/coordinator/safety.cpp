@@ -26,7 +26,9 @@ void Sites::survey(const Census& census) {
 
 Safety Sites::safety_of(std::span<const NodeId> sound_holders, const Census& census) const {
   return {store::count_copies(census.view, sound_holders, census.spread()),
-          std::ranges::any_of(sound_holders, [&](NodeId node) { return is_distant(node, census); })};
+          std::ranges::any_of(sound_holders, [&](NodeId node) { return is_distant(node, census); }),
+          std::ranges::any_of(sound_holders,
+                              [&](NodeId node) { return census.nodes[node].etcd_room.disks != 1; })};
 }
 
 }  // namespace tidewright::control

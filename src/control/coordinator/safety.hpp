@@ -15,10 +15,16 @@ constexpr Duration distant_copy_awaited_for = 30s;
 using Counted = bool (membership::View::*)(NodeId) const;
 
 struct Safety {
-  std::uint32_t copies = 0;  // as store::count_copies() has it
-  bool is_distant = false;   // no node that could take one lies further from etcd's disks than they do
+  std::uint32_t copies = 0;       // as store::count_copies() has it
+  bool is_distant = false;        // no node that could take one lies further from etcd's disks than they do
+  bool is_off_sole_disk = false;  // of etcd; or etcd has several
 
   bool suffices(std::uint32_t wanted) const { return copies >= wanted && is_distant; }
+  // Whether an operator's word that is in etcd may be confirmed with fewer notes than it should have, since
+  // it must be possible in a cluster that is in trouble. One disk is never enough.
+  bool will_do_after(Duration waited) const {
+    return (copies > 1 || is_off_sole_disk) && (is_distant || waited > distant_copy_awaited_for);
+  }
 };
 
 // Where etcd's disks are, as of the last pulse.

@@ -18,6 +18,9 @@ constexpr const char* hard_to_top_up =
 constexpr const char* hard_to_record =
     "its results are stored, but too few disks have taken its record: look for failed writes in the nodes' "
     "logs, or add a node";
+constexpr const char* in_two_places =
+    "some results are in only two zones or on two hosts, since the third has no working disk: free space "
+    "there, or mend one";
 constexpr Duration spares_after = 3s;           // of its end, when it is most likely to be read or deleted
 constexpr Duration beyond_repair_after = 1min;  // what hinders a repair, or hides the copies, may pass
 constexpr Duration unhindered_after = 30s;      // a repair that is only tried again does not begin that anew
@@ -140,9 +143,11 @@ bool Supervisor::owes_pulse(const Census& census) {
 }
 
 bool Supervisor::take_stock(const Census& census) {
-  if (catalog_.refresh(census.view, census.spread()))
+  if (catalog_.refresh(census.view, census.spread())) {
+    is_spread_.reset();
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 &&
                (*recorded_.digest != digest() || (recorded_.sums && recorded_.sums != sums()));
+  }
   if (!is_open()) legs_kept_ = std::max(legs_kept_, catalog_.totals().legs_traced);
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
@@ -449,11 +454,21 @@ std::uint64_t Supervisor::legs_missing() const {
   return std::max({recorded, reached, legs_kept_, held}) - held;
 }
 
+bool Supervisor::lacks_third_place(const Census& census) const {
+  const store::Spread living = census.ring.living_spread();
+  if (state_ != JobState::done || catalog_.wanted() <= 2 || living == census.spread()) return false;
+  if (!is_spread_ || is_spread_->second != census.view.version)
+    is_spread_ = {catalog_.is_spread(census.view, living), census.view.version};
+  return !is_spread_->first;
+}
+
 JobStatus Supervisor::status(const Census& census) const {
   JobStatus told = status();
   const Catalog::Totals& totals = catalog_.totals();
   Shortage shortage{.is_beyond_repair = is_beyond_repair_};
   shortage.missing = legs_missing();
+  shortage.lacks_third_place = lacks_third_place(census);
+  if (shortage.lacks_third_place) told.reason = in_two_places;
   // A running job's latest chunks always have copies on their way.
   if (state_ != JobState::running || copies_.is_overdue(census) || copies_.is_top_up_stalled(census))
     shortage.under_replicated = totals.legs_short;

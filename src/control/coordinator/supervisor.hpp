@@ -102,6 +102,7 @@ class Supervisor {
     bool has_given_up = false;  // until the job is started afresh
   };
   void note_done();
+  bool lacks_third_place(const Census& census) const;
   void retire(NodeId node);
   void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
                       OrdersByNode& orders);
@@ -164,6 +165,8 @@ class Supervisor {
   Duration hindered_at_{};
   bool is_beyond_repair_ = false;
   std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped
+  // What Catalog::is_spread() last said of the living spread, and at which version of the view.
+  mutable std::optional<std::pair<bool, std::uint64_t>> is_spread_;
   std::string loss_;
   JobState state_;
   std::string reason_;

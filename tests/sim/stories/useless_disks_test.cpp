@@ -59,11 +59,16 @@ TEST(UselessDisks, TheJobStaysDoneUnderANewCoordinatorWhichSpreadsItLater) {
     const std::size_t coordinator = it.coordinator();
     it.stage.cluster.machine(coordinator).kill();
     it.stage.cluster.start(coordinator);
-    ASSERT_TRUE(it.await_health());
+    ASSERT_TRUE(it.await([&] {
+      const auto cluster = it.client.cluster_status();
+      const auto warnings = cluster.map(control::Health::of).value_or(control::Health()).warnings;
+      return warnings.size() == 1 && warnings[0].starts_with("a third zone") && cluster->trouble.empty();
+    }));
     EXPECT_EQ(it.client.status(it.id)->state, JobState::done);
     EXPECT_EQ(client::Results::open(it.client, it.id)->verify()->chunks_without_third, 0);
     mend(it, {2, 5});
     EXPECT_TRUE(it.await([&] { return sleep(it.client, 1s), cover(it).zones == 3; }));
+    EXPECT_TRUE(it.await_health());
   });
 }
 

@@ -171,6 +171,83 @@ TEST(Safety, ACancellationIsAcknowledgedOnlyOnceADiskHasIt) {
   EXPECT_EQ(cluster.nodes[0].store->deeds().at(1).stamp.rank, store::Rank::stopped);
 }
 
+TEST(Safety, ACancellationIsNotAcknowledgedWhileOnlyEtcdsOneDiskHasIt) {
+  Cluster cluster(2);
+  run_etcd_on_the_first(cluster, 1);
+  cluster.submit(1, 1, 1000);
+  cluster.nodes[1].machine->kill();
+  cluster.world.run_for(10s);
+  EXPECT_FALSE(accepted(cluster.ask(ask::Cancel{1})));
+  cluster.start(1);
+  EXPECT_TRUE(accepted(cluster.ask(ask::Cancel{1})));
+}
+
+void slow_syncs(Cluster& cluster, std::size_t node, std::chrono::duration<double> each) {
+  cluster.nodes[node].process().disk.slow_down(each / cluster.world.conditions.disk.sync_latency);
+}
+
+// As a client does, which hears answers that take seconds.
+bool is_accepted_in_time(Cluster& cluster, const Question& question) {
+  for (int tries = 0; tries < 10; ++tries) {
+    cluster.send(cluster.view().coordinator, question);
+    if (cluster.await([&] { return cluster.reply.has_value(); }, 5s) && accepted(cluster.reply->answer))
+      return true;
+  }
+  return false;
+}
+
+TEST(Safety, ACancellationWaitsForASlowDiskOutsideEtcd) {
+  Cluster cluster(4);
+  run_etcd_on_the_first(cluster, 3);
+  cluster.submit(1, 1, 1000);
+  slow_syncs(cluster, 3, 8s);
+  ASSERT_TRUE(is_accepted_in_time(cluster, ask::Cancel{1}));
+  EXPECT_EQ(cluster.nodes[3].store->deeds().at(1).stamp.rank, store::Rank::stopped);
+}
+
+TEST(Safety, TheUndoingOfADrainOutlivesEtcdTheMomentItIsAcknowledged) {
+  Cluster cluster(3);
+  ASSERT_TRUE(accepted(cluster.ask(ask::SetService{{"host:3"}, membership::Service::draining})));
+  cluster.world.run_for(2s);
+  for (const std::size_t node : {0, 1, 2}) slow_syncs(cluster, node, 1s);
+  ASSERT_TRUE(is_accepted_in_time(cluster, ask::SetService{{"host:3"}, membership::Service::serving}));
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_EQ(cluster.view().members[2].service, membership::Service::serving);
+}
+
+TEST(Safety, TheSeedsOfANodeThatKeepsRestartingAreCopiedWithoutWaitingForItsCheck) {
+  Cluster cluster(5);
+  constexpr std::uint32_t pieces = 40;  // so many that each has only four copies
+  job::Job job = Cluster::make_job(1, legs);
+  job.seeding.listed = true;
+  for (std::uint32_t piece = 0; piece < pieces; ++piece) {
+    const Bytes rows = job::pack_seeds(std::vector<job::Seed>(piece == 0 ? 4 : 4000));
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, rows, pieces})));
+  }
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(30s);  // for the indexes
+  cut_power(cluster);          // the coordinator that took the job never waits for a check
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  const NodeId restless = cluster.other(0);
+  cluster.nodes[restless].machine->kill();
+  ASSERT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 3);
+  cluster.world.conditions.disk.bytes_per_second = 1e6;
+  ASSERT_TRUE(
+      cluster.nodes[restless].machine->drive.append("0000000000000009-00000001.chunks", Bytes(32 * MiB)));
+  for (int starts = 0; starts < 3; ++starts) {
+    cluster.start(restless);
+    cluster.nodes[restless].process().disk.slow_down(5);
+    cluster.world.run_for(130s);
+    ASSERT_FALSE(cluster.nodes[restless].store->is_checked());
+    cluster.nodes[restless].machine->kill();
+  }
+  EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
+}
+
 // Returns the registry as it was while the job ran.
 Backup finish_and_lose_the_holders(Cluster& cluster, job::Digest& digest) {
   cluster.submit(1, 1, legs);
@@ -260,6 +337,22 @@ TEST(Health, MissesOneOfTwoHostsThatNameNoZoneUntilItIsForgotten) {
   cluster.world.run_for(15s);
   EXPECT_TRUE(warns(cluster, "only one zone"));
   ASSERT_TRUE(accepted(cluster.ask(ask::SetService{{"host:3", "host:4"}, membership::Service::forgotten})));
+  EXPECT_TRUE(health(cluster).is_healthy);
+}
+
+TEST(Health, AndTheJobTellOfAThirdHostThatWasPassedOver) {
+  Cluster cluster(5, 1, 2);
+  const std::uint64_t capacity = fill(cluster, 4);
+  job::Job job = Cluster::make_job(shards, legs);
+  job.copies = 3;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  ASSERT_TRUE(cluster.await(1, JobState::done, 20s));
+  EXPECT_NE(cluster.status(1).reason.find("the third has no working disk"), std::string::npos);
+  EXPECT_TRUE(warns(cluster, "a third zone or host"));
+  cluster.nodes[4].machine->drive.capacity_bytes = capacity;
+  cluster.world.run_for(30s);
+  fill(cluster, 4);  // but now it has its copies
+  EXPECT_EQ(cluster.status(1).reason, "");
   EXPECT_TRUE(health(cluster).is_healthy);
 }
 

@@ -1,4 +1,4 @@
-#include "unit/control/cluster.hpp"
+#include "unit/control/losses.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -56,6 +56,99 @@ TEST(VanishedFiles, OfADoneJobHoldUpADrainAfterARestartUntilTheyAreBack) {
   }
   EXPECT_EQ(hindrance(), "");
   EXPECT_EQ(cluster.status(1).state, JobState::done);
+}
+
+using namespace losses;
+
+std::string drain(Cluster& cluster, std::size_t node) {
+  const std::vector leaving{cluster.nodes[node].machine->address};
+  cluster.ask(ask::SetService{leaving, membership::Service::draining});
+  cluster.world.run_for(20s);
+  return std::get<Departure>(cluster.ask(ask::Drained{leaving})).hindrance;
+}
+
+// The harm is done while the nodes are stopped, and then undone.
+void expect_drain_to_wait(Cluster& cluster, std::string_view words,
+                          const std::function<void(sim::Drive::Files&)>& harm) {
+  cut_power(cluster);
+  std::vector<sim::Drive::Files> before;
+  for (const Cluster::Node& node : cluster.nodes) {
+    sim::Drive::Files files = before.emplace_back(node.machine->drive.files());
+    harm(files);
+    node.machine->drive.replace_with(files);
+  }
+  for (int starts = 0; starts < 2; ++starts) {
+    cut_power(cluster);
+    start_the_stopped(cluster);
+    cluster.world.run_for(20s);
+  }
+  const std::string hindrance = drain(cluster, 1);
+  EXPECT_NE(hindrance.find(words), std::string::npos) << hindrance;
+  cut_power(cluster);
+  for (std::size_t node = 0; node < before.size(); ++node)
+    cluster.nodes[node].machine->drive.replace_with(before[node]);
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_EQ(drain(cluster, 1), "");
+}
+
+auto without(std::string_view suffix) {
+  return [suffix](sim::Drive::Files& files) {
+    std::erase_if(files, [&](const auto& file) { return file.first.ends_with(suffix); });
+  };
+}
+
+void cancel_a_job(Cluster& cluster) {
+  cluster.submit(1, 6, 100);
+  cluster.world.run_for(3s);
+  cluster.ask(ask::Cancel{1});
+  cluster.world.run_for(6s);
+}
+
+TEST(VanishedFiles, OfACancelledJobAreMissedThoughTheyWentWhileTheNodeWasStopped) {
+  Cluster cluster(3);
+  cancel_a_job(cluster);
+  expect_drain_to_wait(cluster, "lacks chunks", without(".chunks"));
+}
+
+TEST(VanishedFiles, AndSoAreTheirEnds) {
+  Cluster cluster(3);
+  cancel_a_job(cluster);
+  expect_drain_to_wait(cluster, "lacks chunks", [](sim::Drive::Files& files) {
+    for (auto& [name, file] : files)
+      if (name.ends_with(".chunks")) file.bytes.resize(file.synced_bytes = file.bytes.size() / 2);
+  });
+}
+
+TEST(VanishedFiles, AndSoIsAWholeFolder) {
+  Cluster cluster(3);
+  cancel_a_job(cluster);
+  expect_drain_to_wait(cluster, "had another data folder", without(""));
+}
+
+TEST(VanishedFiles, AndSoAreSeeds) {
+  Cluster cluster(3);
+  job::Job job = Cluster::make_job(1, legs);
+  job.seeding.listed = true;
+  cluster.ask(ask::UploadSeeds{1, 0, job::pack_seeds(std::vector<job::Seed>(4))});
+  cluster.ask(ask::Submit{1, job});
+  cluster.world.run_for(10s);
+  expect_drain_to_wait(cluster, "lacks seeds", without(".seeds"));
+}
+
+TEST(VanishedFiles, OfOtherNodesHoldUpNoDrain) {
+  Cluster cluster(6);
+  cluster.submit(1, 1, legs);
+  cluster.world.run_for(20s);
+  std::size_t bystander = 0;
+  for (std::size_t node = 0; node < cluster.nodes.size(); ++node) {
+    cluster.nodes[node].tracer->skew = 1;
+    if (cluster.nodes[node].store->holdings().empty()) bystander = node;
+    remove_files(cluster.nodes[node], ".chunks");
+  }
+  cluster.world.run_for(2min);
+  ASSERT_TRUE(cluster.status(1).shortage.value().is_beyond_repair);
+  EXPECT_EQ(drain(cluster, bystander), "");
 }
 
 }  // namespace

@@ -25,6 +25,14 @@ class Cluster {
 
   sim::Machine& machine(NodeId node) { return *machines_[node]; }
   sim::Drive& drive(NodeId node) { return machines_[node]->drive; }
+  // All that is on a drive but the few lines that list its files.
+  std::uint64_t bytes_beside_list(NodeId node) {
+    std::uint64_t list_bytes = 0;
+    for (const auto& [name, file] : drive(node).files())
+      if (name.ends_with(".disk")) list_bytes += file.bytes.size();
+    EXPECT_LE(list_bytes, 256U);
+    return drive(node).used_bytes() - list_bytes;
+  }
   Store& operator[](NodeId node) { return *stores_[node]; }
 
   // Returns once it has checked its disk, and everyone has the new view.

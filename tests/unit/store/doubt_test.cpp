@@ -33,13 +33,13 @@ struct Doubt : testing::Test {
 
 TEST_F(Doubt, OneRuinedChunkHasItsWholeFileReadAgain) {
   for (const std::uint32_t number : {150, 250, 350}) cluster.damage(1, leg(number));
-  const std::uint64_t bytes = cluster.drive(1).used_bytes();
+  const std::uint64_t bytes = cluster.bytes_beside_list(1);
   read(cluster, leg(250));
   EXPECT_EQ(legs_reported(cluster[1], true), 0);
   EXPECT_EQ(legs_reported(cluster[1], false), 399);
   cluster.world.run_for(10s);
   EXPECT_EQ(legs_reported(cluster[1], true), 397);
-  EXPECT_EQ(cluster.drive(1).used_bytes(), bytes);
+  EXPECT_EQ(cluster.bytes_beside_list(1), bytes);
 }
 
 TEST_F(Doubt, AScanTakesBackWhatItFindsRuined) {

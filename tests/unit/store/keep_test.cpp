@@ -277,7 +277,7 @@ TEST(Erase, FreesTheSpaceEvenInTheMiddleOfAWrite) {
     Cluster cluster(2);
     ASSERT_TRUE(cluster.keep(0, {sample::id + 1, 0, 0}));
     cluster.world.run_for(1s);
-    const std::uint64_t others_bytes = cluster.drive(0).used_bytes();
+    const std::uint64_t others_bytes = cluster.bytes_beside_list(0);
     ASSERT_TRUE(cluster.keep(0, first));
     cluster.begin_keep(1, second);
     cluster.world.run_for(after);
@@ -285,7 +285,7 @@ TEST(Erase, FreesTheSpaceEvenInTheMiddleOfAWrite) {
     cluster.world.run_for(2s);
     EXPECT_EQ(cluster[0].jobs(), std::vector<JobId>{sample::id + 1});
     EXPECT_EQ(cluster[0].holdings().size(), 1);
-    EXPECT_EQ(cluster.drive(0).used_bytes(), others_bytes);
+    EXPECT_EQ(cluster.bytes_beside_list(0), others_bytes);
   }
 }
 
