@@ -1,8 +1,8 @@
 # tally-01: a dead disk in one of two zones leaves a done job on single copies in the other
 
 - Class: lost data
-- State: open
-- Test: `tests/bugs/tally-01-a-dead-disk-in-one-zone-leaves-single-copies-in-the-other.py`
+- State: fixed
+- Test: `tests/unit/control/safety_test.cpp`, `Safety.ResultsGetASecondDiskWhileTheOtherHostTakesNothing`
 - Found by: an independent test (tally)
 
 **How it showed.** After one disk dies under a living node, a done job stays on single copies for good, though three sound disks have room.
@@ -16,3 +16,7 @@ Promises: P32 (lost copies are made again), P34 and P138 (a dead disk is passed 
 
 **Cause.** Ring (src/store/holders.cpp) counts a second zone or host whose disks are all useless, so Ring::next_holder finds no target.
 Copies::mend (src/control/coordinator/copies.cpp) falls back on a disk in the same zone only after a first target in another.
+
+**Fix.** If no other zone or host takes a copy, a leg that is on one disk is copied to any other. The job stays `repairing`.
+
+**Cost.** That copy stays when the zone recovers. A job with `copies = 3` gets only two disks meanwhile.

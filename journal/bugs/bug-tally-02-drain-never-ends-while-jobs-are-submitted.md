@@ -1,8 +1,8 @@
 # tally-02: `drain` does not end while small jobs are being submitted
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/tally-02-drain-never-ends-while-jobs-are-submitted.py`
+- State: fixed
+- Test: `tests/unit/control/safety_test.cpp`, `Safety.ADrainDoesNotWaitForTheDeedOfAJobThatIsStillComing`
 - Found by: an independent test (tally)
 
 **How it showed.** With no fault, `drain` does not end while small jobs are being submitted, though the node has nothing left to hand over.
@@ -16,3 +16,7 @@ Promises: P226 (jobs go on during a drain), P228 (it waits for full disks or an 
 **Cause.** Departures::hindrance (src/control/coordinator/departures.cpp) waits for the deed of every job, even one that is still being
 submitted and that no leaving node has. Desk::judge_departure (desk.cpp) needs no hindrance from the question until every node has
 reported again, so one submission in each beat or two is enough.
+
+**Fix.** A drain waits for an open job's deed only if a leaving node has it.
+
+**Cost.** None.

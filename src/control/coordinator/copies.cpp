@@ -90,14 +90,19 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       // Every holder tries a target before the next is taken, so that in time every pair has had a turn.
       const NodeId source = choose_source(stretch.holders, 0, turn, census);
       if (orders[source].copy.size() >= orders_max) continue;
-      const NodeId target =
+      const auto next_disk = [&](const auto& usable, bool) {
+        return census.ring.next_holder(census.view, source, stretch.holders, usable, 0, store::Spread());
+      };
+      NodeId target =
           choose_target(turn / stretch.holders.size(), census, [&](const auto& usable, bool is_first) {
             const NodeId next =
                 census.ring.next_holder(census.view, source, stretch.holders, usable, partner);
             // If it can reach no other host, a neighbour that can will be a later turn's source.
-            if (next != no_node || is_first) return next;
-            return census.ring.next_holder(census.view, source, stretch.holders, usable, 0, store::Spread());
+            return next != no_node || is_first ? next : next_disk(usable, false);
           });
+      // No other zone or host takes any. A second disk does not count for one, but is better than none.
+      if (target == no_node && !store::stored_twice(census.view, stretch.keepers, store::Spread()))
+        target = choose_target(turn / stretch.holders.size(), census, next_disk);
       if (target == no_node) continue;
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, false,
                                      catalog.is_proven(source, index, stretch.first_leg), true});

@@ -139,6 +139,9 @@ Result<std::string> Departures::hindrance(const ask::Drained& question) const {
     if (seeds_.relies_on_leavers(id, job.outline(), census) ||
         (seed_copies > 0U && seed_copies < job.outline().copies))
       other = fmt::format("the seeds of job {} are being copied", job_id_text(id));
+    // While jobs keep coming, there is always one whose deed is on its way.
+    const auto leaves = [&](NodeId node) { return ids->contains(node); };
+    if (job.is_open() && std::ranges::none_of(deeds_.living_holders(id), leaves)) continue;
     if (job.needs_outcomes() || !deeds_.lasting_safety(id).suffices(job.outline().copies))
       other = fmt::format("the record of job {} is being copied", job_id_text(id));
   }

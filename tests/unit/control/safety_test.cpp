@@ -248,6 +248,32 @@ TEST(Safety, TheSeedsOfANodeThatKeepsRestartingAreCopiedWithoutWaitingForItsChec
   EXPECT_EQ(cluster.least_copies(store::seeds_id(1), pieces, 1), 4);
 }
 
+TEST(Safety, ResultsGetASecondDiskWhileTheOtherHostTakesNothing) {
+  Cluster cluster(4, 1, 3);
+  finish(cluster, 1);
+  remove_files(cluster.nodes[3], ".chunks");
+  fill(cluster, 3);
+  for (const std::size_t node : {0, 1}) {
+    cluster.world.run_for(20s);
+    ASSERT_EQ(cluster.least_copies(1, shards, legs), 2);
+    remove_files(cluster.nodes[node], ".chunks");
+  }
+  EXPECT_EQ(cluster.status(1).state, JobState::repairing);
+}
+
+TEST(Safety, ADrainDoesNotWaitForTheDeedOfAJobThatIsStillComing) {
+  Cluster cluster(3);
+  ASSERT_TRUE(accepted(cluster.ask(ask::SetService{{"host:3"}, membership::Service::draining})));
+  cluster.world.run_for(3s);
+  cluster.world.fabric.tap = [](std::size_t, std::size_t, platform::Channel channel, Bytes& frame) {
+    const auto message = channel == platform::Channel::control ? decode(frame) : std::nullopt;
+    return !message || !std::holds_alternative<Filing>(*message);
+  };
+  cluster.send(cluster.view().coordinator, ask::Submit{1, Cluster::make_job(1, 1000)});
+  cluster.world.run_for(500ms);
+  EXPECT_EQ(std::get<Departure>(cluster.ask(ask::Drained{{"host:3"}})).hindrance, "");
+}
+
 // Returns the registry as it was while the job ran.
 Backup finish_and_lose_the_holders(Cluster& cluster, job::Digest& digest) {
   cluster.submit(1, 1, legs);
