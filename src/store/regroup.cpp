@@ -15,7 +15,7 @@ constexpr std::size_t folders_with_every_deed = 3;
 struct Listed {
   IdleFolder* folder = nullptr;
   std::set<std::string> names, unreadable;
-  std::set<JobId> deeds, jobs;  // the latter have a deed or chunks
+  std::set<JobId> deeds, jobs;  // the latter have a deed, chunks or seeds here, or are about to
   std::uint64_t bytes = 0;
 };
 
@@ -28,7 +28,8 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
       listed.names.insert(name);
       listed.bytes += size;
       if (const auto job = deed_named_by(name)) listed.deeds.insert(*job);
-      if (const auto job = job_named_by(name)) listed.jobs.insert(*job);
+      if (const auto job = job_named_by(name))
+        listed.jobs.insert(name.ends_with(seeds_suffix) ? seeds_id(*job) : *job);
     }
     listed.jobs.insert(listed.deeds.begin(), listed.deeds.end());
   }
@@ -158,6 +159,17 @@ std::vector<std::string> namesakes(const Listed& listed, const std::string& name
   return {listed.names.lower_bound(stem), listed.names.lower_bound(stem + '\x7f')};
 }
 
+// One for each folder that leaves.
+std::vector<Listed*> choose_takers(std::span<Listed> all, std::size_t staying) {
+  std::vector<Listed*> takers;
+  for (const Listed& from : all.subspan(staying)) {
+    Listed* to = takers.emplace_back(&*std::ranges::min_element(all.first(staying), {}, &Listed::bytes));
+    to->bytes += from.bytes;
+    to->jobs.insert(from.jobs.begin(), from.jobs.end());
+  }
+  return takers;
+}
+
 Result<> empty_into(const Listed& from, Listed& to) {
   for (const std::string& name : from.names) {
     const std::optional<JobId> job = job_named_by(name);
@@ -172,7 +184,6 @@ Result<> empty_into(const Listed& from, Listed& to) {
       to.names.insert(renamed);
     }
   }
-  to.bytes += from.bytes;
   for (const std::string& name : from.names) {
     if (from.unreadable.contains(name)) continue;
     if (is_paper(name) || format_named_by(name)) TW_TRY(from.folder->remove(name));
@@ -250,11 +261,11 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster) {
   std::set<JobId> jobs;
   for (const Listed& listed : all)
     std::ranges::set_difference(listed.deeds, *buried, std::inserter(jobs, jobs.end()));
+  // The deeds go first, since seeds without one pass for an upload that was given up.
+  const std::vector<Listed*> takers = choose_takers(all, staying.size());
   for (const JobId job : jobs) TW_TRY(spread_deed(job, all, staying.size(), cluster));
-
-  const std::span<Listed> takers = std::span(all).first(staying.size());
-  for (const Listed& listed : std::span(all).subspan(staying.size()))
-    TW_TRY(empty_into(listed, *std::ranges::min_element(takers, {}, &Listed::bytes)));
+  for (std::size_t index = 0; index < takers.size(); ++index)
+    TW_TRY(empty_into(all[staying.size() + index], *takers[index]));
   return {};
 }
 

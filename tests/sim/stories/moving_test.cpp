@@ -2,7 +2,9 @@
 // registry, and only the data folders go from one to the next.
 #include "client/results.hpp"
 #include "sim/stories/story.hpp"
+#include "store/log.hpp"
 #include "store/regroup.hpp"
+#include "store/seeds.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -56,7 +58,8 @@ void move_to(Folders& folders, std::size_t nodes, std::int64_t changes = INT64_M
 }
 
 // The power goes as soon as the script has ended. Returns the steps that were taken.
-std::uint64_t allocate(Dice& dice, Folders& folders, Duration lateness_max, const User::Script& script) {
+std::uint64_t allocate(Dice& dice, Folders& folders, Duration lateness_max, const User::Script& script,
+                       Duration limit = 5min) {
   World world(dice.bits());
   if (std::getenv("TIDEWRIGHT_SHOW_LOGS") != nullptr) world.show_logs();
   Cluster cluster(world, {.step_ns = 4e5 * folders.size(), .task_max = 100ms});
@@ -71,7 +74,7 @@ std::uint64_t allocate(Dice& dice, Folders& folders, Duration lateness_max, cons
   }
   User user(world, cluster, "user", script);
   user.start();
-  EXPECT_TRUE(world.run_until([&] { return user.finished(); }, 5min));
+  EXPECT_TRUE(world.run_until([&] { return user.finished(); }, limit));
   for (std::size_t node = 0; node < folders.size(); ++node) {
     cluster.machine(node).lose_power();
     folders[node] = cluster.machine(node).drive.files();
@@ -114,6 +117,33 @@ const SampleJob& sample() {
       physics.name = "rk4"
       tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 16})");
   return job;
+}
+
+// The emptiest folders take what those that leave have held, and here only they come in time.
+TEST(MovedSeeds, AreKeptThoughTheFirstThreeFoldersAreLate) {
+  Dice dice(1);
+  Folders held(2);
+  JobId id = 0;
+  allocate(dice, held, 10ms, [&](client::Client& client) { id = submit(client, sample()); });
+  Folders folders(5);
+  for (std::size_t late = 0; late < 3; ++late) folders[late]["ballast"].bytes.resize(1);
+  folders.insert(folders.end(), held.begin(), held.end());
+  move_to(folders, 5);
+
+  Folders early(folders.begin() + 3, folders.end());
+  allocate(
+      dice, early, 10ms,
+      [](client::Client& client) {
+        sleep(client, 11min);
+        submit(client, sample());  // which syncs any removal
+      },
+      12min);
+  std::ranges::copy(early, folders.begin() + 3);
+  for (const Drive::Files& files : early)
+    ASSERT_TRUE(std::ranges::any_of(files, [&](const auto& file) {
+      return file.first.ends_with(".seeds") && store::job_named_by(file.first) == store::seeds_id(id);
+    }));
+  allocate(dice, folders, 10ms, [&](client::Client& client) { expect_whole(client, id, sample()); });
 }
 
 class Moves : public testing::TestWithParam<int> {};
