@@ -1,8 +1,8 @@
 # tally-03: one dead disk makes every `submit` fail, if there are thousands of old jobs
 
 - Class: hang or crash
-- State: open
-- Test: `tests/bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py`
+- State: fixed
+- Test: `tests/unit/control/deeds_test.cpp`, `Deeds.ThoseOfOldJobsOnADeadDiskHoldUpNoSubmission`; `tests/bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py`
 - Found by: an independent test (tally)
 
 **How it showed.** In a cluster with some thousands of old jobs, one dead disk under a living node makes `submit` fail, again and again.
@@ -17,3 +17,7 @@ Promises: P34 and P138 (a dead disk is passed over, and soon counts for nothing)
 **Cause.** Deeds::keepers (src/control/coordinator/deeds.cpp) keeps a node whose disk is useless, and its deeds are all doubted, so
 Deeds::send sends it every old job's deed for ever. Deeds::spread serves 32 jobs a pulse, always from the oldest on
 (Coordinator::reconcile), so those retries use up every pulse, and the newest jobs get no turn.
+
+**Fix.** Only two deeds a pulse are sent again to disks that have a fault and doubt them, so the other turns are left to other jobs. They are still sent, since a disk that counts as full can take a deed.
+
+**Cost.** A doubted deed on a full disk may be replaced later than before.

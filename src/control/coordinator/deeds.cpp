@@ -10,6 +10,8 @@ using store::Rank;
 using store::Stamp;
 
 constexpr std::size_t jobs_per_pulse_max = 32, bytes_per_pulse_max = 2 * MiB;
+// A dead disk doubts every deed that it has, for good. To send those again must leave turns for other jobs.
+constexpr std::size_t long_shots_per_pulse_max = 2;
 constexpr std::size_t fetches_max = 8, burials_per_pulse_max = 64;
 constexpr std::size_t spare_keepers_max = 8;
 constexpr std::size_t witnesses_max = 64;  // since the coordinator keeps count of each, for every job
@@ -255,12 +257,14 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   bool settled = true;
   const auto offer = [&](NodeId node, bool is_keeper) {
     store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
+    const bool is_long_shot = filed.doubted && !census.nodes[node].status.disk.fault.empty();
     filed.defined = !is_keeper || (filed.defined && !filed.doubted);
     if (has(filed, stamp)) return;
     settled = false;
     const bool on_its_way = kept.sent.contains(node) && census.now < kept.sent.at(node).until &&
                             (filed.defined || kept.sent.at(node).is_whole);
     if (on_its_way && !stamp.replaces(kept.sent.at(node).stamp)) return;
+    if (is_long_shot && long_shots_++ >= long_shots_per_pulse_max) return;
     (filed.defined || on_its_way ? part : whole).nodes.push_back(node);
   };
   const std::vector<NodeId> nodes = keepers(kept, job, stamp);
@@ -326,7 +330,7 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
 
 void Deeds::restore(bool gathering, bool arriving) {
   const Duration now = nodes_.census().now;
-  jobs_sent_ = bytes_sent_ = 0;
+  jobs_sent_ = bytes_sent_ = long_shots_ = 0;
   if (std::exchange(judged_view_, nodes_.view().version) != nodes_.view().version) {
     for (const auto& [id, kept] : jobs_) unjudged_.insert(id);
   }

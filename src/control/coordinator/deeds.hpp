@@ -103,7 +103,7 @@ class Deeds {
   std::map<JobId, Duration> returning_;  // since when
   std::set<JobId> withheld_;
   std::map<JobId, Fetch> fetches_;
-  std::size_t jobs_sent_ = 0, bytes_sent_ = 0;  // in this pulse
+  std::size_t jobs_sent_ = 0, bytes_sent_ = 0, long_shots_ = 0;  // in this pulse
 };
 
 }  // namespace tidewright::control
