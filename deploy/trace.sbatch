@@ -230,10 +230,15 @@ if [[ -z $id ]]; then
   fi
 fi
 echo "$id" >"$STATE/job"
+# Whoever has cancelled or deleted the job still waits for the nodes to note that on their disks, and to say so.
+leave() {
+  sleep 5
+  exit "$1"
+}
 # `wait` gives up on a cluster that it has never reached, as when a task is lost just now.
 until "$TIDEWRIGHT" wait "$id" & wait $!; do
   status=$?
-  if ((status != 1)) || is_gone; then exit $status; fi
+  if ((status != 1)) || is_gone; then leave $status; fi
   sleep 1
 done
-"$TIDEWRIGHT" export "$id" -o "$out"
+"$TIDEWRIGHT" export "$id" -o "$out" || leave $?

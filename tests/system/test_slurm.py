@@ -308,3 +308,14 @@ def test_a_job_is_traced_anew_only_if_every_copy_of_its_seeds_is_lost(slurm, tmp
     job.let_through()
     assert (trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() == first) == (lost == "data/0")
     shutil.rmtree(state)
+
+
+@pytest.mark.parametrize("command", ["cancel", "delete"])
+def test_the_nodes_stay_until_the_end_of_their_job_is_confirmed(slurm, tmp_path, command):
+    state, job = tmp_path / "state", GatedJob(tmp_path)
+    slurm("sbatch", "--nodes=3", f"--output={tmp_path}/%j.out", ROOT / "deploy/trace.sbatch", state, job.file, tmp_path / "out.nc", "--threads", "1")
+    job_id = until(lambda: (state / "job").exists() and (state / "job").read_text().strip(), "the job is submitted")
+    until(lambda: Cluster(state).status(job_id)["stored_until"] > 0, "it is under way")
+    Cluster(state)(command, job_id)
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    shutil.rmtree(state)
