@@ -19,6 +19,9 @@ constexpr Duration retry_after = 60ms;     // to one that has said "not now", or
 constexpr Duration fall_back_after = 2500ms;
 constexpr Duration unreachable_after = 5s;
 constexpr Duration give_up_after = 12s;
+// A pause of the client's own is not held against the cluster.
+constexpr Duration own_pause_min = 1s;
+constexpr std::size_t own_pauses_max = 16;
 constexpr std::size_t large_request_bytes_min = 32 * KiB;
 constexpr std::size_t slowest_link_bytes_each_second = 8 * KiB;
 
@@ -60,7 +63,9 @@ class Enquirer::Enquiry {
           std::max<Duration>(pause, 1ms));
       if (auto reply = read_replies()) return outcome({std::move(reply->answer)});
 
-      if (is_receiving || (upload_.copies > 0 && on_the_link_ < upload_time_max_))
+      const bool was_paused = now() - turn_began > pause + own_pause_min;
+      if (is_receiving || (was_paused && pauses_++ < own_pauses_max) ||
+          (upload_.copies > 0 && on_the_link_ < upload_time_max_))
         on_the_link_ += now() - turn_began;
       const Duration waited = now() - began_ - on_the_link_;
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
@@ -178,7 +183,7 @@ class Enquirer::Enquiry {
   const bool anyone_may_answer_;
   const Instant began_;
   Instant coordinator_due_, others_due_;
-  std::size_t rounds_ = 0, redirections_ = 0;
+  std::size_t rounds_ = 0, redirections_ = 0, pauses_ = 0;
 
   // A large request that the present coordinator has not answered, and that is not known to be lost.
   struct Upload {
