@@ -12,3 +12,5 @@
 **Fix.** While a trial is due or under way, later jobs of that priority leave one place free.
 
 **Cost.** While many jobs of a priority are paused, seven of its others are traced at once, and not eight.
+
+**The test.** It fails with the fix taken out.

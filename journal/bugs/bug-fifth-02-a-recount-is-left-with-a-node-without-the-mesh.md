@@ -12,3 +12,5 @@
 **Fix.** An unfit node no longer reports its orders to recount, so the leg is counted again by the others. While every node is unfit, no recount is ordered.
 
 **Cost.** A node that lacks its wind for a moment may cause one more recount.
+
+**The test.** It passed with the fix taken out, since the job was all but done before the first kill. It now has six earlier kills too, and three of those fail without the fix.

@@ -19,3 +19,5 @@ bounds the lead of a job only when it is chosen, which the one that is hours ahe
 **Fix.** A task counts only for the time that its node was awake, by a `Watch` that is read at every beat. The same time feeds the costs of bricks. A dear task still counts in full, since the event loop runs beside it.
 
 **Cost.** A pause still counts for up to one second.
+
+**The test.** It fails with the fix taken out.

@@ -117,7 +117,7 @@ TEST(Blocked, NorDoesARecountStayWithSuchANode) {
   std::map<std::string, control::JobStatus> jobs;
   Scenario scenario = scenario_of(4, "name = 'sea'" + text, 400ms);
   add_job(scenario, "late", 0, on_a_flow(1, 1, 1, 1), 31s);
-  for (const Duration at : {1200ms, 1300ms, 1400ms}) {
+  for (const Duration at : {1050ms, 1075ms, 1100ms, 1125ms, 1150ms, 1175ms, 1200ms, 1300ms, 1400ms}) {
     EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
       stage.world.after(at, [stage] {
         stage.cluster.machine(3).kill();
