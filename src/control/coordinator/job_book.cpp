@@ -192,6 +192,19 @@ void JobBook::write(const JobRecord& record, Transaction transaction, Done done)
   });
 }
 
+Result<> JobBook::check_count(JobId id) const {
+  std::size_t unfinished = 0, arriving = 0;
+  for (const auto& [other, each] : entries_) {
+    unfinished += each.record.is_open() ? 1 : 0;
+    arriving += other != id && each.record.uploading && (each.busy || each.doubtful) ? 1 : 0;
+  }
+  if (unfinished >= unfinished_jobs_max)
+    return failure(fmt::format("{} jobs are unfinished: wait for some, or cancel some", unfinished));
+  if (unfinished + arriving >= unfinished_jobs_max)
+    return unavailable("other submissions are taking the last places for unfinished jobs");
+  return {};
+}
+
 Result<> JobBook::check_room(JobId id, const JobRecord& record) const {
   std::uint64_t definitions = record.definition_bytes, seeds = seed_bytes_of(record);
   for (const auto& [other, each] : entries_) {
@@ -239,11 +252,7 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
   }
   if (!record.uploading) return done({});
   if (Result<> fit = check(job); !fit) return done(fit);
-  const auto unfinished =
-      std::ranges::count_if(entries_, [](auto& each) { return each.second.record.is_open(); });
-  if (static_cast<std::size_t>(unfinished) >= unfinished_jobs_max) {
-    return done(failure(fmt::format("{} jobs are unfinished: wait for some, or cancel some", unfinished)));
-  }
+  if (Result<> room = check_count(id); !room) return done(room);
   auto definition = std::make_shared<const Bytes>(encode_definition(job));
   if (definition->size() > definition_bytes_max) {
     return done(tl::unexpected(definition_too_large()));

@@ -70,6 +70,7 @@ class JobBook {
   };
   using Transaction = platform::Registry::Transaction;
 
+  Result<> check_count(JobId id) const;                          // of unfinished jobs, with this one
   Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
   // Whether the members' disks can take so many bytes. If so, those count as written.
   Result<> claim_disks(const Census& census, std::uint64_t bytes);

@@ -19,7 +19,6 @@ class Places {
     return taken_.count(priority) + trials < traced_jobs_max &&
            not_lower + trials < traced_jobs_of_all_priorities_max;
   }
-  bool is_full() const { return taken_.size() >= traced_jobs_of_all_priorities_max; }
   void take(std::int32_t priority) { taken_.insert(priority); }
 
  private:
@@ -28,12 +27,13 @@ class Places {
 
 // A job that was set aside takes no place until it has got further than before, so its trials stop no other.
 // Whichever has waited longest is tried first, whatever its priority.
-void add_trials(std::vector<const Supervisor*> jobs, const Places& places, std::set<JobId>& chosen) {
+void add_trials(std::vector<Supervisor*> jobs, const Places& places, std::set<JobId>& chosen) {
   std::ranges::stable_sort(
       jobs, {}, [](const Supervisor* job) { return std::pair(!job->is_traced(), job->set_aside_at()); });
   std::multiset<std::int32_t> trials;
-  for (const Supervisor* job : jobs) {
+  for (Supervisor* job : jobs) {
     const std::int32_t priority = job->outline().priority;
+    if (job->is_open() && !places.has_free(priority)) job->queue_for_trial();
     if (trials.size() >= trials_max || !places.has_free(priority, trials.count(priority))) continue;
     trials.insert(priority);
     chosen.insert(job->id());
@@ -42,8 +42,9 @@ void add_trials(std::vector<const Supervisor*> jobs, const Places& places, std::
 
 }  // namespace
 
-// One that is under way goes on, since to stop it would lose its legs. A failure ends an open job. A repair
-// is set aside for it, and so begins afresh: the cause may be mended.
+// One that is under way goes on, since to stop it would lose its legs, unless an earlier one that was paused
+// wants its place back. A failure ends an open job. A repair is set aside for it, and so begins afresh: the
+// cause may be mended.
 std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census,
                               const std::string& trouble) {
   std::set<std::tuple<std::int64_t, bool, std::uint64_t, JobId>> line;
@@ -53,7 +54,7 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
   }
   std::set<JobId> chosen;
   Places places;
-  std::vector<const Supervisor*> to_try;
+  std::vector<Supervisor*> to_try;
   std::set<std::int32_t>
       on_trial;  // later jobs of these priorities leave one place free, or they would starve it
   std::size_t blocked = 0;
@@ -78,7 +79,7 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
       }
     } else if (const std::optional<Duration> since = next.set_aside_at()) {
       if (!waits || census.now - *since > set_aside_for) ask_for_a_trial();
-    } else if (waits ? places.has_free(priority, on_trial.count(priority)) : !places.is_full()) {
+    } else if (places.has_free(priority, waits ? on_trial.count(priority) : 0)) {
       chosen.insert(id);
       places.take(priority);
     }

@@ -73,7 +73,9 @@ class Supervisor {
   bool was_given_up(const Census& census) const;
   // It gives up its turn, and stays paused for that reason until it moves in another.
   void set_aside(const Census& census, std::string reason);
-  // When that was last done, unless it has since got further than ever.
+  // Its next trial awaits a place, so nothing tells whether that reason still holds.
+  void queue_for_trial() { set_aside_for_.clear(); }
+  // When it was last set aside, unless it has since got further than ever.
   std::optional<Duration> set_aside_at() const { return set_aside_at_; }
   Duration traced_for(const Census& census) const { return census.now - untraced_at_; }
   bool is_traced() const { return traced_; }

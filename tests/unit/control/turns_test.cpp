@@ -30,7 +30,7 @@ TEST(Turns, JobsThatArePausedForTheirOwnInputHoldNoOtherUp) {
   }
 }
 
-TEST(Turns, AJobThatHasBegunIsNotStoppedWhenEarlierOnesResume) {
+TEST(Turns, ALaterJobGivesBackItsPlaceOnlyWhenEightEarlierOnesHaveResumed) {
   Cluster cluster(3);
   for (JobId id = 1; id <= 8; ++id) {
     cluster.nodes[1].tracer->troubles[id] = {Error::Kind::unavailable, "cannot read winds.nc"};
@@ -38,11 +38,17 @@ TEST(Turns, AJobThatHasBegunIsNotStoppedWhenEarlierOnesResume) {
   }
   cluster.submit(9, 1, 200);
   ASSERT_TRUE(cluster.await(9, JobState::running, 2s));
+  for (JobId id = 1; id <= 7; ++id) cluster.nodes[1].tracer->troubles.erase(id);
+  EXPECT_FALSE(cluster.await([&] { return cluster.status(9).state != JobState::running; }, 2s));
   cluster.nodes[1].tracer->troubles.clear();
   cluster.world.run_for(2s);
   cluster.submit(10, 1, 200);
   cluster.world.run_for(2s);
-  for (JobId id = 1; id <= 9; ++id) EXPECT_EQ(cluster.status(id).state, JobState::running) << id;
+  for (JobId id = 1; id <= 8; ++id) EXPECT_EQ(cluster.status(id).state, JobState::running) << id;
+  EXPECT_EQ(cluster.status(9).state, JobState::queued);
+  EXPECT_GT(cluster.status(9).share_done, 0);
+  cluster.ask(ask::Cancel{1});
+  EXPECT_TRUE(cluster.await(9, JobState::running, 2s));
   EXPECT_EQ(cluster.status(10).state, JobState::queued);
 }
 
