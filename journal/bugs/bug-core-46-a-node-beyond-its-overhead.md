@@ -25,3 +25,5 @@ The coordinator's entries for shards are now smaller, and it drops those for hom
 The rest is open. To refuse a job for its shards would not bound the coordinator, which keeps entries for every stored job. Keeping those, or packed cells, on disk is a new design.
 
 **Cost.** The ensemble with grids took 20 s for 14, in single runs on a busy machine. For the rest, allow what [cluster.md](../../docs/cluster.md#memory) lists on top of the overhead.
+
+**Measured again** on 0.12.0, with 150,000 shards on four nodes: the coordinator peaked at 190 MiB, and the others at 97 to 100, from 17 when idle. So coordinating takes about 640 bytes a shard, and every node about 1,100 bytes for each chunk that it holds. By reading, a third of the former is what `Homes` and `Copies` keep of finished shards. To drop that would not be enough, and was not tried.

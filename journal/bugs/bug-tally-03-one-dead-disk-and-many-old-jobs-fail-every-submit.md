@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/unit/control/deeds_test.cpp`, `Deeds.ThoseOfOldJobsOnADeadDiskHoldUpNoSubmission`; `tests/bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py`
+- Test: `tests/bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py`
 - Found by: an independent test (tally)
 
 **How it showed.** In a cluster with some thousands of old jobs, one dead disk under a living node makes `submit` fail, again and again.
@@ -21,3 +21,5 @@ Deeds::send sends it every old job's deed for ever. Deeds::spread serves 32 jobs
 **Fix.** Only two deeds a pulse are sent again to disks that have a fault and doubt them, so the other turns are left to other jobs. They are still sent, since a disk that counts as full can take a deed.
 
 **Cost.** A doubted deed on a full disk may be replaced later than before.
+
+**The test.** The script passes beside 2,358 old jobs, with each `submit` in 0.2 s at most. A unit test with 1,500 old jobs did not tell the fix from its absence (0.42 s for 0.50), so `make test` has none.

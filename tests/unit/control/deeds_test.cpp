@@ -607,42 +607,5 @@ TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   }
 }
 
-TEST(Deeds, ThoseOfOldJobsOnADeadDiskHoldUpNoSubmission) {
-  constexpr JobId jobs = 1500;
-  Cluster cluster(3);
-  job::Job old = Cluster::make_job(1, 1000);
-  old.copies = 3;
-  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Submit{1, old})));
-  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Cancel{1})));
-  cut_power(cluster);
-  Backup backup = cluster.world.registry.backup();
-  JobRecord record = stored::decode<JobRecord>(backup.entries.at(keys::record(1)).value).value();
-  const Bytes definition = backup.entries.at(keys::definition(1, 0)).value;
-  for (JobId id = 2; id <= jobs; ++id) {
-    record.status.id = record.place = id;
-    backup.entries[keys::record(id)] = {keys::record(id), stored::encode(record), 1};
-    backup.entries[keys::definition(id, 0)] = {keys::definition(id, 0), definition, 1};
-  }
-  cluster.world.registry.go_back_to(backup);
-  start_the_stopped(cluster);
-  for (const Cluster::Node& node : cluster.nodes)
-    ASSERT_TRUE(cluster.await([&] { return node.store->deeds().size() == jobs; }, 2min));
-  ASSERT_EQ(cluster.status(jobs).state, JobState::cancelled);
-
-  const Cluster::Node& dead = cluster.nodes[cluster.other(0)];
-  dead.machine->drive.unreadable = true;
-  dead.machine->drive.sync_failure_chance = 1;
-  dead.store->read_deed(1, [](const store::Deed&) {});
-  ASSERT_TRUE(cluster.await([&] { return dead.store->deeds().at(jobs).doubted; }, 10s));
-  Duration longest{};
-  for (JobId id = jobs + 1; id <= jobs + 8; ++id) {
-    const Duration asked_at = cluster.world.now();
-    cluster.submit(id, 1, 1000);
-    longest = std::max(longest, cluster.world.now() - asked_at);
-    cluster.world.run_for(300ms);
-  }
-  EXPECT_LT(longest, 100ms);
-}
-
 }  // namespace
 }  // namespace tidewright::control
