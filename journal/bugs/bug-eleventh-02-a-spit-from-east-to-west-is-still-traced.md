@@ -1,0 +1,12 @@
+# eleventh-02: a spit from east to west is still traced
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/eleventh-02-a-spit-from-east-to-west-is-still-traced.py`, expected to fail
+- Found by: an independent test (eleventh)
+
+**How it showed.** The spit of intake-01, turned to run from east to west, is still traced as a current of 750 m/s. A particle ended 280 to 1,200 km off.
+
+Promises: P93.
+
+**Cause.** `check_speeds()` in src/dataset/audit/values.cpp asks `is_spit()` only after `is_peak()`, which looks for flanks along a row alone.

@@ -1,0 +1,12 @@
+# eleventh-04: the word "top" makes altitudes heights
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/eleventh-04-the-word-top-makes-altitudes-heights.py`, expected to fail
+- Found by: an independent test (eleventh)
+
+**How it showed.** A `height` with the comment "above mean sea level, from bottom to top" was taken for one above the ground. Going on from it to true heights was accepted. Going on to altitudes was refused, and so was a job over hills.
+
+Promises: P93, P103.
+
+**Cause.** Since the fix of intake-03, `datum_of()` in src/dataset/cf/datum.cpp ignores a comment that has "top", "site" or "station" anywhere.
