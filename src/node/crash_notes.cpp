@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -47,6 +48,13 @@ bool is_own_fault(int signal, const siginfo_t& cause) {
 
 void write_text(int fd, std::string_view text) { platform::write_all(fd, std::as_bytes(std::span(text))); }
 
+// A log whose reader has stalled must not keep the node from ending.
+void say_last_words(std::string_view line) {
+  constexpr int patience_ms = 200;
+  pollfd log{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0};
+  if (::poll(&log, 1, patience_ms) == 1 && log.revents == POLLOUT) write_text(log.fd, line);
+}
+
 void leave_note(JobId job, int signal) {
   Preparations& own = *prepared;
   fmt::format_to(own.job.data(), "{:016x}", job);
@@ -62,7 +70,7 @@ void leave_note(JobId job, int signal) {
   std::array<char, 128> line{};
   fmt::format_to(line.data(), "tidewright: SIG{} while working for job {}\n", ::sigabbrev_np(signal),
                  own.job.data());
-  write_text(STDERR_FILENO, line.data());
+  say_last_words(line.data());
   if (::_Fork() != 0) return;
   ::closefrom(STDERR_FILENO + 1);
   ::execv("/proc/self/exe", own.arguments.data());  // its path may lead to another version by now
@@ -81,7 +89,7 @@ void name_signal(int signal, const siginfo_t& cause) {
     fmt::format_to(end, " at {}\n", cause.si_addr);
   else
     fmt::format_to(end, " from the kernel\n");
-  write_text(STDERR_FILENO, line.data());
+  say_last_words(line.data());
 }
 
 void on_ending_signal(int signal, siginfo_t* cause, void* /*context*/) {

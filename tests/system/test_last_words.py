@@ -1,8 +1,13 @@
+import contextlib
 import os
 import resource
+import select
 import signal
+import subprocess
 
-from harness import until
+import pytest
+from harness import BINARY, until
+from ports import free_ports
 from test_deploy import is_running
 
 
@@ -21,3 +26,26 @@ def test_and_so_it_does_for_a_signal_that_is_no_crash(start_cluster):
         os.kill(pid := cluster.pid(node), number)
         until(lambda pid=pid: not is_running(pid), "it ends")
         assert f"{name} from process {os.getpid()}" in (cluster.node_folder(node) / "log").read_text()
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1, signal.SIGBUS], ids=lambda number: number.name)
+def test_a_log_that_nobody_reads_does_not_keep_a_node_from_ending(start_cluster, tmp_path, number):
+    cluster, (reader, writer) = start_cluster(2), os.pipe()
+    line = [BINARY, "node", "--cluster", cluster.file, "--data", tmp_path / "stalled", "--threads", "1"]
+    node = subprocess.Popen([*line, "--listen", f"127.0.0.1:{free_ports(1)[0]}"], stderr=writer)
+    filler = os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_NONBLOCK)  # the node's end still blocks
+    try:
+        resource.prlimit(node.pid, resource.RLIMIT_CORE, (0, 0))
+        until(lambda: len(cluster.status()["nodes"]) == 3, "it has joined")
+        while select.select([reader], [], [], 3)[0] and os.read(reader, 65536):
+            pass  # until it has nothing more to say
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(filler, b"\n")
+        node.send_signal(number)
+        assert node.wait(60) == (0 if number == signal.SIGTERM else -number)
+    finally:
+        node.kill()
+        node.wait()
+        for descriptor in (reader, writer, filler):
+            os.close(descriptor)
