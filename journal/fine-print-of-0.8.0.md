@@ -153,14 +153,15 @@ shows that it is old. So Tidewright trusts none:
   complete starts first. Until then a waiting node's log names the node that it is waiting for. The nodes
   pass each other's answers round a cut link, and a member that cannot reach the most complete log makes way for one that can.
   Of five members, if too few reach that log directly, a node that does copies its files, and so brings it nearer to the rest.
-  A member that was rejoining at the stop cannot do that ([durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md)).
+  A member that was rejoining at the stop takes no copy, but its node passes the files on to those that do ([durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md)).
+  A log that ends before etcd had settled its version is copied too. A member that is frozen as it starts blank is stopped, and makes way.
   Data that was set aside for a log counts again if that log is lost before it has been copied.
 
 A leader whose large packets reach no quorum, as when its machine has a wrong MTU, is paused for 5 s, so that the others choose another.
 
 If one of those machines is lost for good, start a node with the same `--listen` and an empty data folder. If you
 cannot, restart the others once with `--trust-etcd-disk`. That is your word that their data has not been restored
-from a copy. It does not help if another member was rejoining as the machine was lost. If the lost machine comes back under the same name, its node finds that the seat is in use, and exits with 2.
+from a copy. It does not help if another member was rejoining as the machine was lost, unless most of the voters are left ([durable-66](bugs/bug-durable-66-trust-with-a-learner.md)). If the lost machine comes back under the same name, its node finds that the seat is in use, and exits with 2.
 
 ### Wrong folders
 

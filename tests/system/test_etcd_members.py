@@ -646,6 +646,7 @@ def test_a_machine_that_was_replaced_does_not_take_its_seat_back(members, leads)
         twin.wait()
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="durable-66")
 def test_trusted_disks_bring_etcd_back_though_one_member_was_rejoining(members):
     cluster = members(3).start_all()
     cluster.restart_as_learner(1, through=0, held_by="gate")
@@ -663,21 +664,31 @@ def put(cluster, member, key):
     until(lambda: cluster.etcd.call(member, "/v3/kv/put", {"key": encoded(key), "value": encoded(key)}), "it is written")
 
 
-def test_two_voters_that_are_each_told_that_the_other_is_lost_make_one_cluster(members):
-    cluster, trust = members(3).start_all(), ["--trust-etcd-disk"]
+@pytest.mark.parametrize("emptied", [False, True], ids=["kept", "emptied"])
+def test_a_member_that_is_trusted_beside_each_voter_in_turn_undoes_no_write(members, emptied):
+    cluster, confirmed = members(3).start_all(), [b"before"]
+
+    def goes_on(voter):
+        cluster.start([voter, 1], options=["--trust-etcd-disk"])
+        deadline = time.monotonic() + 20
+        while not (votes := cluster.etcd.votes(voter)) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return votes
+
     cluster.restart_as_learner(1, through=0, held_by="gate")
     put(cluster, 2, b"before")
     cluster.kill([2, 1, 0])
     (cluster.etcd_folder(1) / "gate").unlink()
-    cluster.start([0, 1], options=trust)
-    put(cluster, 0, b"after")
+    if goes_on(0):
+        put(cluster, 0, b"after")
+        confirmed.append(b"after")
     cluster.kill([0, 1])
-    cluster.start([1, 2], options=trust)
-    time.sleep(14)  # they would go on after 8 s
-    assert "goes on with" not in cluster.log(2) and "starts blank" not in cluster.log_since_start(1)
+    if emptied:
+        shutil.rmtree(cluster.etcd_folder(1))
+    assert not goes_on(2), "it cannot know what the other two have confirmed"
     cluster.start([0])
     cluster.etcd.await_votes()
-    assert all(cluster.etcd.value(member, key) == key for member in cluster.all for key in (b"before", b"after"))
+    assert all(cluster.etcd.value(member, key) == key for member in cluster.all for key in confirmed)
 
 
 def end_before_the_version(data):

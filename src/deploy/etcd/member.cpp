@@ -125,9 +125,7 @@ Sighting EtcdMember::sighting() {
           .greeting = running && !unread && data.owner.seat == 0 && data.log == LogEnd(),
           .set_aside = running ? set_aside_ : std::nullopt,
           .first_jobs = database.first_jobs,
-          .seats = running ? seats_ : std::vector<Seat>(),
-          .trusted = trusted_,
-          .testimony = running ? testimony_ : std::nullopt};
+          .seats = running ? seats_ : std::vector<Seat>()};
 }
 
 Database EtcdMember::database_in(const fs::path& data, LogEnd log, bool running) {
@@ -316,9 +314,7 @@ void EtcdMember::note_quorum(bool in_it) {
   in_quorum_ = in_it;
   if (!in_it) return;
   passes_ = 0;
-  trusted_ = false;
   seats_.clear();
-  testimony_.reset();
 }
 
 bool EtcdMember::has_old_data() const {
@@ -419,7 +415,6 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
   // It may have failed on damage that changed no file's time.
   if (failed_starts_++ > 0) forget_log_ends();
   seats_.clear();
-  testimony_.reset();
   set_aside_.reset();
   known_as_ = Known::nothing;
   in_quorum_ = false;

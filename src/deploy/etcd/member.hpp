@@ -25,7 +25,6 @@ class EtcdMember {
   std::size_t index() const { return index_; }
   Process& process() { return process_; }
   Sighting sighting();
-  std::string peer_url_of(std::size_t member) const { return peer_url(cluster_.etcd[member]); }
   LogOwner owner() const { return read_log_owner(process_.data()).value_or(LogOwner()); }
 
   // Bad input, naming the folder, if that is another user's, another cluster's or another member's.
@@ -61,12 +60,8 @@ class EtcdMember {
   Result<> note_vote();
   bool may_have_voted() const;  // with the data that it has now
 
-  // These two last while the process runs without a quorum.
+  // They last while the process runs without a quorum.
   void note_seats(std::vector<Seat> seats) { seats_ = std::move(seats); }
-  void note_testimony(std::optional<Testimony> testimony) { testimony_ = std::move(testimony); }
-  // The operator's word that its data is no old copy. It is of use until the member has voted.
-  void trust() { trusted_ = true; }
-  bool is_trusted() const { return trusted_; }
 
   void make_way() { ++passes_; }
   void note_quorum(bool in_it);
@@ -101,9 +96,8 @@ class EtcdMember {
   Known known_as_ = Known::nothing;
   unsigned failed_starts_ = 0;  // counting one that has not voted yet
   std::uint32_t passes_ = 0;
-  bool in_quorum_ = false, trusted_ = false;
+  bool in_quorum_ = false;
   std::vector<Seat> seats_;
-  std::optional<Testimony> testimony_;
   // As of its last change, and of whether the member ran.
   std::optional<std::pair<std::pair<std::filesystem::file_time_type, bool>, Database>> database_;
   std::optional<LogEnd> set_aside_;

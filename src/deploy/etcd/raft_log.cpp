@@ -1,6 +1,5 @@
 #include "deploy/etcd/raft_log.hpp"
 
-#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -175,24 +174,6 @@ Result<std::vector<fs::path>> segments_in(const fs::path& etcd_data) {
   return segments;
 }
 
-// From etcd's raftpb package. An entry is its type, term, index and data; and a change of seats is the number
-// of its request, its kind, the seat and a description. Ours answer no request.
-constexpr std::uint64_t entry_of_seats = 1;
-
-std::string entry_for(const SeatChange& change, LogEnd place) {
-  std::string data, entry;
-  protozero::pbf_writer inner(data), outer(entry);
-  inner.add_uint64(2, std::uint64_t(change.kind));
-  inner.add_uint64(3, change.seat);
-  if (!change.peer_url.empty())
-    inner.add_bytes(4, fmt::format(R"({{"id":{},"peerURLs":["{}"]}})", change.seat, change.peer_url));
-  outer.add_uint64(1, entry_of_seats);
-  outer.add_uint64(2, place.term);
-  outer.add_uint64(3, place.index);
-  outer.add_bytes(4, data);
-  return entry;
-}
-
 }  // namespace
 
 Result<LogOwner> read_log_owner(const fs::path& etcd_data) {
@@ -266,67 +247,6 @@ Result<> change_log_owner(const fs::path& etcd_data, LogOwner owner) {
     TW_TRY(platform::write_private(path, segment));
   }
   return {};
-}
-
-Result<SeatHistory> read_seat_history(const fs::path& etcd_data) {
-  auto segments = segments_in(etcd_data);
-  TW_TRY(segments);
-  std::ranges::reverse(*segments);
-  SeatHistory history;
-  std::map<std::uint64_t, SeatChange> changes;  // by index
-  for (const fs::path& path : *segments) {
-    TW_TRY(visit_records(path, [&](const Record& record) {
-      if (record.is(RecordType::state)) history.term = number_in(record.data, 1);
-      if (record.is(RecordType::snapshot)) {
-        const LogEnd place{number_in(record.data, 2), number_in(record.data, 1)};
-        if (place <= history.end) return;
-        history.end = history.last_from_a_leader = place;
-        changes.clear();  // it came from the leader, and replaces the log
-      }
-      if (!record.is(RecordType::entry)) return;
-      history.end = {number_in(record.data, 2), number_in(record.data, 3)};
-      changes.erase(changes.lower_bound(history.end.index), changes.end());
-      protozero::pbf_reader fields(record.data);
-      if (number_in(record.data, 1) == entry_of_seats &&
-          fields.next(4, protozero::pbf_wire_type::length_delimited)) {
-        const std::string change = fields.get_bytes();
-        changes[history.end.index] = {SeatChange::Kind(number_in(change, 2)), number_in(change, 3)};
-        if (number_in(change, 1) == 0) return;
-      }
-      history.last_from_a_leader = history.end;
-    }));
-  }
-  history.term = std::max(history.term, history.end.term);
-  for (auto& [index, change] : changes) history.changes.push_back(std::move(change));
-  return history;
-}
-
-Result<> decree_seat_changes(const fs::path& etcd_data, std::span<const SeatChange> changes) {
-  // What its first leader writes must be greater than any log that goes on from the old seats.
-  constexpr std::uint64_t terms_skipped = 1'000'000;
-  const auto segments = segments_in(etcd_data);
-  const auto history = read_seat_history(etcd_data);
-  TW_TRY(segments);
-  TW_TRY(history);
-  if (segments->empty()) return failure("there is no log in " + etcd_data.string());
-  std::string segment;
-  std::uint32_t checksum = 0;
-  TW_TRY(visit_records(segments->front(), [&](const Record& record) {
-    checksum = record.checksum;
-    append_record(segment, record);
-  }));
-  const auto add = [&](RecordType type, const std::string& data) {
-    checksum = extend_checksum(checksum, data);
-    append_record(segment, {std::uint64_t(type), checksum, data});
-  };
-  for (std::size_t i = 0; i < changes.size(); ++i)
-    add(RecordType::entry, entry_for(changes[i], history->end_after(i + 1)));
-  std::string state;
-  protozero::pbf_writer fields(state);
-  fields.add_uint64(1, history->term + terms_skipped);
-  fields.add_uint64(3, history->end_after(changes.size()).index);
-  add(RecordType::state, state);
-  return platform::write_private(segments->front(), segment);
 }
 
 }  // namespace tidewright::deploy

@@ -7,10 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <span>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/result.hpp"
 
@@ -46,24 +43,5 @@ struct LogOwner {
 Result<LogOwner> read_log_owner(const std::filesystem::path& etcd_data);
 // Makes a copy of one member's log into another's. It fails if a file lacks records that the next follows on.
 Result<> change_log_owner(const std::filesystem::path& etcd_data, LogOwner owner);
-
-struct SeatChange {
-  enum class Kind : std::uint8_t { voter = 0, removal = 1, address = 2, learner = 3 };  // etcd's numbers
-  Kind kind = Kind::voter;
-  std::uint64_t seat = 0;
-  std::string peer_url;  // of a seat that is to be added
-};
-
-struct SeatHistory {
-  std::vector<SeatChange> changes;  // committed or not, oldest first
-  LogEnd end;
-  LogEnd last_from_a_leader;  // and not from decree_seat_changes()
-  std::uint64_t term = 0;     // the latest that the member has heard of
-
-  LogEnd end_after(std::size_t decreed) const { return {term + 1, end.index + decreed}; }
-};
-Result<SeatHistory> read_seat_history(const std::filesystem::path& etcd_data);
-// Appends them to a log that is not in use, and marks all of it as committed.
-Result<> decree_seat_changes(const std::filesystem::path& etcd_data, std::span<const SeatChange> changes);
 
 }  // namespace tidewright::deploy

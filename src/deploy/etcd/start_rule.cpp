@@ -197,14 +197,6 @@ bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Si
   return no_majority_can_start(now, before, voters);
 }
 
-bool has_all_of(const Sighting& survivor, const Sighting& partner) {
-  if (!survivor.testimony || !survivor.trusted || !partner.trusted) return false;
-  if (partner.refused || partner.unread || partner.in_quorum || is_stranger(partner, survivor.founding))
-    return false;
-  return partner.log <= survivor.testimony->log ||
-         std::ranges::count(survivor.testimony->learners, partner.seat) > 0;
-}
-
 std::vector<Start> choose_starts(std::span<const Sighting> members, const std::vector<bool>& voters,
                                  bool stuck) {
   std::vector starts(members.size(), Start::wait);

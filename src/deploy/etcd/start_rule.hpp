@@ -26,15 +26,6 @@ struct Seat {
   void serialize(auto& archive) { archive(id, member, learner); }
 };
 
-// Of a member that is one of only two voters, so that nothing is acknowledged without it: see reseat.hpp.
-struct Testimony {
-  std::vector<Seat> seats;
-  LogEnd log;                           // as far as leaders have written it
-  std::vector<std::uint64_t> learners;  // seats that have never had a vote
-
-  void serialize(auto& archive) { archive(seats, log, learners); }
-};
-
 struct Sighting {
   bool running = false;
   bool damaged = false;  // its log or its entries are
@@ -56,12 +47,10 @@ struct Sighting {
   std::optional<LogEnd> set_aside;
   std::optional<std::vector<std::string>> first_jobs;  // see Database
   std::vector<Seat> seats;  // as a holder of the greatest log has told them, for those that reach none
-  bool trusted = false;
-  std::optional<Testimony> testimony;
 
   void serialize(auto& archive) {
     archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, suspect,
-            resting, unread, greeting, set_aside, first_jobs, seats, trusted, testimony);
+            resting, unread, greeting, set_aside, first_jobs, seats);
   }
 };
 
@@ -107,9 +96,6 @@ std::optional<std::size_t> holder_with_seats(std::span<const Sighting> members);
 // has reached one since `before`, when there was already a holder_with_seats().
 bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Sighting> before,
                            std::size_t member);
-
-// Whether both are trusted, and the first testifies to a log with all that the second has acknowledged.
-bool has_all_of(const Sighting& survivor, const Sighting& partner);
 
 // For each member, given a sighting of every one. `voters` says which of them vote, according to a
 // running member that has the greatest log; it is empty if that is not known yet. `stuck` says that those

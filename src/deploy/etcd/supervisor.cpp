@@ -58,7 +58,6 @@ class Supervisor final : public EtcdSupervisor {
  private:
   void supervise(bool trust_disk) {
     keep_signal_stack();
-    if (trust_disk) member_.trust();
     if (trust_disk && member_.sighting().log != LogEnd()) {
       log_.warn("etcd member {} starts on its own disk, as it was told to", member_.index());
       if (const auto started = member_.start_on_own_disk(); !started) report(started);

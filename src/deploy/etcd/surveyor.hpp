@@ -17,8 +17,6 @@ class Surveyor final : platform::Network::Receiver {
 
   // A sighting of every member, each made after this call began. It runs the loop.
   Result<std::vector<Sighting>> survey();
-  // Those of the others that answered the last survey.
-  const std::map<std::size_t, Sighting>& answers() const { return answers_; }
   // The members by which that one was last reached, from our own on.
   std::vector<std::uint8_t> way_to(std::size_t member) const;
 

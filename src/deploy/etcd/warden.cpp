@@ -54,16 +54,13 @@ Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, 
       log_(log),
       surveyor_(surveyor),
       courier_(courier),
-      rejoiner_(admin_, log),
-      reseater_(admin_, log) {}
+      rejoiner_(admin_, log) {}
 
 Result<> Warden::tend(const std::function<void()>& on_votes) {
-  if (wards_.size() < member_count_ && is_awake(wards_.front()) && !reseater_.is_at_work())
-    depose_if_stalled(wards_.front());
+  if (wards_.size() < member_count_ && is_awake(wards_.front())) depose_if_stalled(wards_.front());
   const auto through = admin_.first_in_quorum(admin_.everyone());
   if (!through) return tend_without_quorum();
   outage_.reset();
-  reseater_.forget();
   Result<> result;
   bool rejoining = false;
   for (EtcdMember& ward : wards_) {
@@ -233,12 +230,6 @@ Result<> Warden::tend_without_quorum() {
     return unavailable("etcd has no quorum");
   for (EtcdMember& ward : wards_) TW_TRY(ward.check_folder());
   const auto members = survey();
-  if (!members && member_count_ == 3 && surveyor_->answers().size() == 1) {
-    const auto [partner, its] = *surveyor_->answers().begin();
-    TW_TRY(reseater_.tend(wards_.front(), partner, its));
-  } else {
-    reseater_.forget();
-  }
   if (!members && all_run) return unavailable("etcd has no quorum");
   TW_TRY(members);
   if (copies_from_afar(*members)) {

@@ -10,7 +10,6 @@
 #include "deploy/etcd/audit.hpp"
 #include "deploy/etcd/courier.hpp"
 #include "deploy/etcd/rejoin.hpp"
-#include "deploy/etcd/reseat.hpp"
 #include "deploy/etcd/surveyor.hpp"
 
 namespace tidewright::deploy {
@@ -60,7 +59,6 @@ class Warden {
   Surveyor* surveyor_;
   Courier* courier_;
   Rejoiner rejoiner_;
-  Reseater reseater_;
   Time inspection_due_;
   std::set<std::size_t> unreached_;  // by large packets, when they were last tried
 

@@ -203,23 +203,5 @@ TEST(StartRule, NoStateLosesTheBestLogOrAStrangersOrLetsThoseBehindBeAMajority) 
   }
 }
 
-TEST(StartRule, APartnerIsFilledOnlyFromALogWithAllThatItAcknowledged) {
-  Sighting survivor{.founding = 7, .trusted = true, .testimony = Testimony{.log = {3, 9}, .learners = {5}}};
-  const auto covers = [&](Sighting partner) {
-    partner.trusted = true;
-    return has_all_of(survivor, partner);
-  };
-  EXPECT_TRUE(covers({}));
-  EXPECT_TRUE(covers({.log = {3, 9}, .founding = 7, .seat = 4}));
-  EXPECT_TRUE(covers({.log = {3, 10}, .founding = 7, .seat = 5}));
-  EXPECT_FALSE(covers({.log = {3, 10}, .founding = 7, .seat = 4}));
-  EXPECT_FALSE(covers({.log = {3, 9}, .founding = 8}));
-  EXPECT_FALSE(covers({.refused = true}));
-  EXPECT_FALSE(covers({.unread = true}));
-  EXPECT_FALSE(has_all_of(survivor, {}));
-  survivor.testimony.reset();
-  EXPECT_FALSE(covers({}));
-}
-
 }  // namespace
 }  // namespace tidewright::deploy
