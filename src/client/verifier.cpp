@@ -88,15 +88,9 @@ void Verifier::count(store::Verified report) {
   }
 }
 
-// A holder that keeps restarting says Busy in each life, and begins its work anew.
 void Verifier::on_broken(platform::Peer peer) {
-  constexpr std::size_t lives_max = 3;
-  constexpr std::uint32_t ticks_min = 2 * silent_ticks_max;  // a burst of resets is over by then
-  for (auto& [id, call] : calls_) {
-    if (network_.peer(call.address) != peer) continue;
-    call.last_words.insert(call.ticks - call.silent_ticks);
-    if (call.last_words.size() >= lives_max && call.ticks >= ticks_min) call.ticks = busy_ticks_max;
-  }
+  for (auto& [id, call] : calls_)
+    if (network_.peer(call.address) == peer) call.last_words.insert(call.ticks - call.silent_ticks);
 }
 
 void Verifier::begin(Call call) {
@@ -123,12 +117,19 @@ bool Verifier::hangs(const Call& call, platform::Duration limit) const {
 }
 
 void Verifier::tick() {
-  const auto lags = [this](const auto& call) { return hangs(call.second, needless_stall_max); };
-  const auto stall_max =
-      std::ranges::any_of(calls_, lags) && result().sound() ? needless_stall_max : needed_stall_max;
+  // A holder that keeps restarting says Busy in each life, and begins its work anew. But resets look the
+  // same.
+  const auto may_restart = [](const Call& call) {
+    return call.last_words.size() >= 3 && call.ticks >= 2 * silent_ticks_max;
+  };
+  const auto lags = [&](const auto& call) {
+    return hangs(call.second, needless_stall_max) || may_restart(call.second);
+  };
+  const bool can_do_without = std::ranges::any_of(calls_, lags) && result().sound();
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     Call& call = entry->second;
-    if (++call.silent_ticks > silent_ticks_max || ++call.ticks > busy_ticks_max || hangs(call, stall_max)) {
+    if (++call.silent_ticks > silent_ticks_max || ++call.ticks > busy_ticks_max ||
+        hangs(call, needed_stall_max) || (can_do_without && lags(*entry))) {
       counts_.silent.push_back(call.address);
       entry = calls_.erase(entry);
     } else {

@@ -5,9 +5,10 @@ import resource
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
-from harness import Reference, command_line, until, write_job
+from harness import BINARY, Reference, command_line, until, write_job
 
 
 def logs(cluster, node="*"):
@@ -128,3 +129,14 @@ def test_verify_promises_no_repair_that_cannot_be_made(start_cluster, tmp_path):
     until(lambda: "too few nodes" in cluster.status(job_id)["reason"], "the job lacks a node")
     told = cluster("verify", job_id, expect=1).stderr
     assert "too few nodes" in told and "by itself" not in told
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="custody-03")
+def test_a_job_that_is_beyond_repair_holds_up_no_drain_of_a_bystander():
+    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*OfOtherNodesHoldUpNoDrain"]
+    ran = subprocess.run(
+        [Path(BINARY).with_name("control_test"), *options], capture_output=True, text=True, check=False
+    )
+    if "may have files that it cannot see" in ran.stdout:
+        raise TimeoutError("the drain waits")
+    assert ran.returncode == 0, ran.stdout

@@ -136,7 +136,24 @@ TEST(VanishedFiles, AndSoAreSeeds) {
   expect_drain_to_wait(cluster, "lacks seeds", without(".seeds"));
 }
 
-TEST(VanishedFiles, OfOtherNodesHoldUpNoDrain) {
+TEST(VanishedFiles, OfADoneJobHoldUpADrainThoughTheNodeRunsOnAnOldCopyOfItsFolder) {
+  Cluster cluster(3);
+  cluster.world.run_for(10s);
+  std::vector<sim::Drive::Files> old;
+  for (const Cluster::Node& node : cluster.nodes) old.push_back(node.machine->drive.files());
+  finish(cluster, 1);
+  cut_power(cluster);
+  for (std::size_t node = 0; node < old.size(); ++node) {
+    cluster.nodes[node].machine->drive.replace_with(old[node]);
+    cluster.start(node);
+    cluster.nodes[node].tracer->skew = 1;
+  }
+  cluster.world.run_for(2min);
+  EXPECT_NE(drain(cluster, 1).find("lacks chunks"), std::string::npos);
+}
+
+// custody-03, which is open. test_storage.py expects it to fail.
+TEST(VanishedFiles, DISABLED_OfOtherNodesHoldUpNoDrain) {
   Cluster cluster(6);
   cluster.submit(1, 1, legs);
   cluster.world.run_for(20s);
