@@ -59,14 +59,17 @@ Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, 
 Result<> Warden::tend(const std::function<void()>& on_votes) {
   if (wards_.size() < member_count_ && is_awake(wards_.front())) depose_if_stalled(wards_.front());
   const auto through = admin_.first_in_quorum(admin_.everyone());
-  if (!through) return tend_without_quorum();
+  return through ? tend_through(*through, on_votes) : tend_without_quorum();
+}
+
+Result<> Warden::tend_through(std::size_t through, const std::function<void()>& on_votes) {
   outage_.reset();
   Result<> result;
   bool rejoining = false;
   for (EtcdMember& ward : wards_) {
     const bool stopped = !ward.process().running();
     if (stopped && rejoining) continue;
-    Result<> tended = tend_with_quorum(ward, *through);
+    Result<> tended = tend_with_quorum(ward, through);
     ward.note_quorum(tended && is_awake(ward));
     rejoining |= stopped && ward.process().running();
     keep_first(result, std::move(tended));

@@ -25,6 +25,8 @@ class Warden {
   // If all wards vote, it calls `on_votes` before it checks them, which may take minutes.
   Result<> tend(const std::function<void()>& on_votes = {});
   bool has_twin() const { return rejoiner_.has_twin(); }
+  // The same, once that member is known to be in a quorum.
+  Result<> tend_through(std::size_t through, const std::function<void()>& on_votes = {});
 
  private:
   using Time = std::chrono::steady_clock::time_point;

@@ -378,8 +378,14 @@ TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
   fs::remove_all(data(0));
   fs::rename(folder.path / "true", data(0));
   Warden warden(loop, cluster, members, log);
-  Result<> tended = warden.tend();
-  for (int tries = 0; !tended && tended.error().kind == Error::Kind::unavailable; tended = warden.tend()) {
+  EtcdAdmin admin(loop, cluster);
+  const auto tend = [&]() -> Result<> {
+    const auto through = admin.first_in_quorum(admin.everyone());
+    if (!through) return unavailable("only with a quorum");
+    return warden.tend_through(*through);
+  };
+  Result<> tended = tend();
+  for (int tries = 0; !tended && tended.error().kind == Error::Kind::unavailable; tended = tend()) {
     ASSERT_LT(++tries, 2000);
     run_for(loop, 50ms);
   }
