@@ -13,7 +13,7 @@ was removed.
 **Fix.** The founders agree on a random token, from which etcd makes the id that stands in its log and in all its
 messages. Data of another founding is never set aside, and its logs are not compared; the node names the folder. Without
 a quorum, the founding that most members hold starts, once the others have stopped. Foundings by 0.4.0 all have one id:
-two of those are told apart only if the returning log has a later term than the quorum.
+two of those are told apart only if the returning log has a later term than the quorum. Without a quorum, the member of such a folder is started like any other.
 
 **Cost.** A member on a folder of another founding has no vote until a person moves that folder. The wardens' messages
 have more fields.
