@@ -107,6 +107,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
 - [Predicting 1,000 real nodes from the smaller runs](the-simulator-against-real-machines.md)
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
+- [What the simulator destroys](what-the-simulator-destroys.md)
+- [Fresh seeds of 0.13.0](fresh-seeds-of-0.13.0.md)
 - [A judge that shares nothing with the engine](the-differential-test.md)
 - [The promise check](the-promise-check.md)
 - [The promise checks of 0.5.0](promise-checks-of-0.5.0.md)

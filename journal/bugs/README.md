@@ -57,21 +57,32 @@ Worst class first. Each entry names its test in full.
 | [reader-08](bug-reader-08-an-edited-store-is-replaced.md) | an export replaces a Zarr store that was edited | lost data | `system/test_export_safety.py` | fixed |
 | [record-03](bug-record-03-drain-gives-up-copies-that-it-could-not-read.md) | `drain` gives up copies that it could not read | lost data | `sim/stories/rereading_test.cpp` | fixed |
 | [record-04](bug-record-04-a-deletion-during-a-backup.md) | a deletion during a back-up erased the job from it | lost data | `system/test_moving_safely.py` | fixed |
-| [rest-07](bug-rest-07-a-later-export-replaces-the-file-behind-arrays.md) | an export may replace the file that a job's seed arrays came from, if they no longer name it, as after `.values` | lost data | `bugs/rest-07-a-later-export-replaces-the-file-behind-arrays.py` | open |
-| [rest-08](bug-rest-08-out-replaces-a-result-that-gave-bare-numbers.md) | `out=` may replace the earlier result whose values were passed as bare numbers | lost data | `bugs/rest-08-out-replaces-a-result-that-gave-bare-numbers.py` | open |
+| [rest-07](bug-rest-07-a-later-export-replaces-the-file-behind-arrays.md) | an export may replace the file that a job's seed arrays came from, if they no longer name it, as after `.values` | lost data | `system/test_inputs_kept.py` | fixed |
+| [rest-08](bug-rest-08-out-replaces-a-result-that-gave-bare-numbers.md) | `out=` may replace the earlier result whose values were passed as bare numbers | lost data | `system/test_inputs_kept.py` | fixed |
 | [second-03](bug-second-03-a-back-up-opened-without-data-erases-a-job.md) | `move --backup` without `--data` erased a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
-| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion | lost data | `bugs/seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.py` | fixed |
-| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | `move` without `--data` erases a deleted job from folders that were restored in place. Remove `FILE.deleted` first | lost data | `bugs/seventh-02-a-move-erases-a-job-from-restored-folders.py` | fixed |
-| [seventh-03](bug-seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion | lost data | `bugs/seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.py` | fixed |
+| [seventh-01](bug-seventh-01-a-node-that-stops-after-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if nodes stopped within 5 s of the deletion | lost data | `system/test_moving_safely.py` | fixed |
+| [seventh-02](bug-seventh-02-a-move-erases-a-job-from-restored-folders.md) | `move` without `--data` erases a deleted job from folders that were restored in place | lost data | `system/test_moving_safely.py` | fixed |
+| [seventh-03](bug-seventh-03-a-pause-at-a-deletion-erases-the-job-from-a-back-up.md) | opening a back-up erases a job that was deleted during the copying, if a node was paused at the deletion | lost data | `system/test_moving_safely.py` | fixed |
 | [sim-01](bug-sim-01-submit-counted-a-copy-that-was-gone.md) | `submit` counted a copy that was gone before the next was made | lost data | `sim/stories/submission_test.cpp` | fixed |
 | [store-01](bug-store-01-three-copies-but-two-deeds.md) | a job with three copies is done on two deeds | lost data | `unit/control/safety_test.cpp` | fixed |
 | [store-02](bug-store-02-deeds-on-dead-disks-count.md) | deeds on dead disks went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-04](bug-store-04-ruined-chunks-count.md) | chunks that a scan had found ruined went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [store-13](bug-store-13-a-slowly-failing-disk-counts.md) | a dead disk that was slow to fail went on counting | lost data | `unit/store/doubt_test.cpp` | fixed |
 | [tail-01](bug-tail-01-a-restart-forgets-files-that-are-out-of-sight.md) | restarted nodes are called safe to stop while their files, the only copies, are out of sight | lost data | `unit/control/vanished_files_test.cpp` | fixed |
-| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `bugs/tail-02-a-back-up-erases-a-job-whose-holders-were-away.py` | fixed |
+| [tail-02](bug-tail-02-a-back-up-erases-a-job-whose-holders-were-away.md) | opening a back-up erases a job that was deleted during the copying, if its holders were away at the deletion | lost data | `system/test_moving_safely.py` | fixed |
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
+| [eighth-01](bug-eighth-01-out-replaces-the-result-whose-ends-are-among-the-seeds.md) | `out=` replaces the earlier result whose ends are among the seeds | lost data | `system/test_inputs_kept.py` | fixed |
+| [left-01](bug-left-01-a-later-export-replaces-the-result-behind-a-few-seeds.md) | a later export replaces the result behind a few of its seeds | lost data | `bugs/left-01-a-later-export-replaces-the-result-behind-a-few-seeds.py` | open |
+| [left-02](bug-left-02-drain-gives-up-a-folder-that-was-missing-at-a-move.md) | `drain` gives up a folder that was missing at a move | lost data | `bugs/left-02-drain-gives-up-a-folder-that-was-missing-at-a-move.py` | open |
+| [left-03](bug-left-03-drain-gives-up-files-that-vanished-before-the-upgrade.md) | `drain` gives up files that vanished before the upgrade | lost data | `bugs/left-03-drain-gives-up-files-that-vanished-before-the-upgrade.py` | open |
+| [left-13](bug-left-13-links-to-a-running-cluster-share-its-deletions.md) | links to a running cluster of `up` share its deletions | lost data | `bugs/left-13-links-to-a-running-cluster-share-its-deletions.py` | open |
+| [queue-01](bug-queue-01-move-parts-seeds-from-their-deed.md) | `move` parts seeds from their deed | lost data | `sim/stories/moving_test.cpp` | fixed |
+| [steward-01](bug-steward-01-a-linked-copy-of-ups-folder-shares-its-deletions.md) | deleting a job in a hard-linked copy of `up`'s folder erased it from the original | lost data | `system/test_etcd_members.py` | fixed |
+| [steward-02](bug-steward-02-a-back-up-of-ups-folder-erases-a-job-that-it-holds.md) | a back-up of a cluster of `up` erases a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
+| [steward-05](bug-steward-05-one-read-error-erases-a-job-from-a-back-up.md) | one file that `move --backup` cannot read makes it erase a job that the back-up holds | lost data | `system/test_moving_safely.py` | fixed |
+| [tally-01](bug-tally-01-a-dead-disk-in-one-zone-leaves-single-copies-in-the-other.md) | a dead disk in one of two zones leaves a done job on single copies in the other | lost data | `unit/control/safety_test.cpp` | fixed |
+| [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `bugs/twelfth-01-drain-gives-up-an-unmounted-disk.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -315,7 +326,7 @@ Worst class first. Each entry names its test in full.
 | [client-08](bug-client-08-a-dataset-hides-nemos-true-depths.md) | a Dataset hides NEMO's true depths | wrong answer | `system/test_harmless_gaps.py` | fixed |
 | [client-09](bug-client-09-units-of-releases-and-listed-seeds-are-lost.md) | units of releases and of listed seeds are lost | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [client-10](bug-client-10-ring-levels-under-the-ground.md) | a ring grid's levels lie under its ground | wrong answer | `system/test_doubtful_winds.py` | fixed |
-| [client-11](bug-client-11-map-winds-on-an-ellipsoid.md) | winds along a map on an ellipsoid are turned by up to 0.2 degrees | wrong answer | `bugs/client-11-map-winds-on-an-ellipsoid-are-turned.py` | open |
+| [client-11](bug-client-11-map-winds-on-an-ellipsoid.md) | winds along a map on an ellipsoid are turned by up to 0.2 degrees | wrong answer | `system/test_faint_signs.py` | fixed |
 | [client-13](bug-client-13-a-releases-kilograms-become-grams.md) | a release's kilograms become grams | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [client-14](bug-client-14-convection-misreads-cape-and-cloud-tops.md) | convection misreads CAPE and cloud tops | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [client-15](bug-client-15-going-on-mixes-altitudes-and-heights.md) | going on mixes altitudes and heights | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
@@ -378,19 +389,19 @@ Worst class first. Each entry names its test in full.
 | [reader-15](bug-reader-15-a-step-beside-a-folds-end-leaps-across-the-ocean.md) | a step beside a fold's end leaps across the ocean | wrong answer | `system/test_fold_ends.py` | fixed |
 | [record-01](bug-record-01-a-cut-off-coordinator-hides-reachable-results.md) | a coordinator that is cut off hides results that the client can reach | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [record-02](bug-record-02-an-undo-is-confirmed-and-the-node-drains.md) | `drain --undo` is confirmed by a coordinator that was replaced | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
-| [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `bugs/rest-01-receptors-that-cpp-computes-are-taken-for-parts.py` | open |
-| [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `bugs/rest-02-an-optional-hides-a-difference-until-it-is-recorded.py` | open |
-| [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `bugs/rest-03-a-write-through-a-pointer-changes-another-particle.py` | open |
-| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `bugs/rest-04-going-on-flips-the-sign-of-a-zero.py` | open |
-| [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | numeric times, or a lone column of S and N, are ignored under a heading that says nothing | wrong answer | `bugs/rest-06-times-and-hemispheres-under-bare-headings-are-ignored.py` | open |
-| [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `bugs/rest-10-a-seeds-altitude-is-taken-for-a-height.py` | open |
-| [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `bugs/rest-11-a-marker-averaged-below-400-is-traced-as-wind.py` | open |
+| [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
+| [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed |
+| [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
 | [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | open |
 | [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `bugs/sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.py` | open |
+| [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [sixth-06](bug-sixth-06-kilograms-still-become-milligrams-and-tonnes.md) | kilograms are taken for mg or tonnes, if `seed` changes the mass | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
-| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | a slope in a file of constants is missed | wrong answer | `system/test_doubtful_winds.py` | fixed in part |
+| [sixth-07](bug-sixth-07-a-slope-in-a-file-of-constants-is-missed.md) | a slope in a file of constants is missed | wrong answer | `system/test_faint_signs.py` | fixed |
 | [spec-01](bug-spec-01-grib-that-is-dated-when-valid-has.md) | GRIB that is dated when valid has its step added again | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-02](bug-spec-02-a-longitude-with-the-sign-bit-misplaces.md) | a longitude with the sign bit misplaces a map | wrong answer | `system/test_grib_codes.py` | fixed |
 | [spec-03](bug-spec-03-a-statistic-of-the-wind-is-traced.md) | a statistic of the wind is traced as wind | wrong answer | `system/test_grib_codes.py` | fixed |
@@ -462,6 +473,24 @@ Worst class first. Each entry names its test in full.
 | [wind-30](bug-wind-30-a-quarter-of-healpix-passes-despite-its-nside.md) | a quarter of HEALPix passes despite its nside | wrong answer | `system/test_field_audit.py` | fixed |
 | [wind-32](bug-wind-32-a-refusals-advice-gives-a-wrong-answer.md) | a refusal's advice gives a wrong answer | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [wind-33](bug-wind-33-a-fill-value-blows-round-the-globe.md) | a fill value blows round the globe | wrong answer | `system/test_judged_values.py` | fixed |
+| [eleventh-02](bug-eleventh-02-a-spit-from-east-to-west-is-still-traced.md) | a spit from east to west is still traced | wrong answer | `bugs/eleventh-02-a-spit-from-east-to-west-is-still-traced.py` | open |
+| [eleventh-03](bug-eleventh-03-era5s-ground-and-others-are-missed.md) | ERA5's ground, and others, are missed | wrong answer | `bugs/eleventh-03-era5s-ground-and-others-are-missed.py` | open |
+| [eleventh-04](bug-eleventh-04-the-word-top-makes-altitudes-heights.md) | the word "top" makes altitudes heights | wrong answer | `bugs/eleventh-04-the-word-top-makes-altitudes-heights.py` | open |
+| [intake-01](bug-intake-01-an-interpolated-marker-passes-for-a-jet.md) | an interpolated marker passes for a jet | wrong answer | `system/test_faint_signs.py` | fixed |
+| [intake-03](bug-intake-03-heights-above-a-slope-are-still-traced.md) | an upward wind on heights above a slope is still traced | wrong answer | `system/test_faint_signs.py` | fixed |
+| [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `bugs/left-04-kilograms-become-grams-in-plain-python.py` | open |
+| [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `bugs/left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.py` | open |
+| [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `bugs/left-06-a-union-hides-a-step-that-does-not-repeat.py` | open |
+| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `bugs/left-07-going-on-flips-the-sign-of-a-recorded-zero.py` | open |
+| [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `bugs/left-08-hemispheres-under-an-unknown-word-are-ignored.py` | open |
+| [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `bugs/left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.py` | open |
+| [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `bugs/ninth-01-an-empty-disk-lets-a-stale-member-go-on.py` | open |
+| [sim-08](bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md) | the cluster was healthy for one pulse, with one copy of some seeds | wrong answer | `sim/stories/health_test.cpp` | fixed |
+| [steward-03](bug-steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.md) | the Slurm script exports the job of an edit that was undone | wrong answer | `system/test_slurm.py` | fixed |
+| [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `bugs/tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.py` | open |
+| [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
+| [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -491,9 +520,10 @@ Worst class first. Each entry names its test in full.
 | [cloud-26](bug-cloud-26-awsnosignrequest-is-ignored-for-a-buckets-own.md) | AWS_NO_SIGN_REQUEST is ignored for a bucket's own profile | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-27](bug-cloud-27-refusals-repeat-a-password-or-a-token.md) | refusals repeat a password or a token | security | `system/test_credentials_stay.py` | fixed |
 | [cloud-29](bug-cloud-29-a-redirect-may-lead-to-a-metadata.md) | a redirect may lead to a metadata service | security | `system/test_credentials_stay.py` | fixed |
-| [rest-09](bug-rest-09-an-unrecognised-secret-is-stored-with-the-job.md) | a secret in a URL that is not recognised is stored with the job, on the nodes and in etcd | security | `bugs/rest-09-an-unrecognised-secret-is-stored-with-the-job.py` | open |
+| [rest-09](bug-rest-09-an-unrecognised-secret-is-stored-with-the-job.md) | a secret in a URL that is not recognised is stored with the job, on the nodes and in etcd | security | `system/test_credentials_stay.py` | fixed |
 | [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a URL's parameters | security | `system/test_credentials_stay.py` | fixed |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
+| [eleventh-01](bug-eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.md) | a space or an apostrophe lays a URL's parameters open | security | `bugs/eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -513,7 +543,7 @@ Worst class first. Each entry names its test in full.
 | [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
-| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `bugs/core-51-etcd-dies-when-another-program-fills-its-disk.py` | open |
+| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd dies when another program fills its disk | hang or crash | `faults/test_harmed_members.py` | fixed in part |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -534,10 +564,10 @@ Worst class first. Each entry names its test in full.
 | [durable-47](bug-durable-47-two-blank-members-wait-for-each-other.md) | two of five members that start blank together hang each other | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | an allowed pause |
+| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members did not come back if the greatest log was linked only to a learner | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-62](bug-durable-62-a-replaced-machine-returns.md) | a replaced machine that comes back takes its replacement's seat in etcd | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-65](bug-durable-65-slurm-waits-in-vain.md) | Slurm's script waits for a job that can never go on, or starts no node | hang or crash | `system/test_slurm.py` | fixed |
-| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | an allowed pause |
+| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` did not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-67](bug-durable-67-a-leader-that-loses-large-packets.md) | one machine that loses large packets stops the cluster, if it has etcd's leader | hang or crash | `faults/test_partitions.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
@@ -608,6 +638,12 @@ Worst class first. Each entry names its test in full.
 | [store-17](bug-store-17-scattered-damage-stalls-the-cluster.md) | scattered damage in a long job stalls the cluster | hang or crash | `unit/control/catalog_test.cpp` | fixed |
 | [warden-08](bug-warden-08-short-lived-coordinators-never-repair.md) | short-lived coordinators never repair | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [warden-09](bug-warden-09-an-export-hangs-on-the-winds-file-system.md) | an export hangs on the wind's file system | hang or crash | `system/test_hung_inputs.py` | fixed |
+| [known-38](bug-known-38-a-log-without-a-version.md) | etcd got no quorum if its only log ended before it had settled its version | hang or crash | `system/test_etcd_members.py` | fixed |
+| [known-39](bug-known-39-a-frozen-blank-member.md) | a member of etcd that was frozen as it started blank held up the rest | hang or crash | `system/test_etcd_members.py` | fixed |
+| [ninth-02](bug-ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.md) | a node whose log has stalled no longer ends at a signal | hang or crash | `bugs/ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.py` | open |
+| [steward-07](bug-steward-07-a-passing-error-in-a-path-ends-a-node-for-good.md) | a passing error in looking up its folder ends a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
+| [tally-02](bug-tally-02-drain-never-ends-while-jobs-are-submitted.md) | `drain` does not end while small jobs are being submitted | hang or crash | `unit/control/safety_test.cpp` | fixed |
+| [tally-03](bug-tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.md) | one dead disk makes every `submit` fail, if there are thousands of old jobs | hang or crash | `bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -629,7 +665,7 @@ Worst class first. Each entry names its test in full.
 | [core-38](bug-core-38-verify-counts-disks-not-hosts.md) | `verify` passes with both copies on one host, while another host lives | other promise | `system/test_etcd_members.py` | fixed |
 | [core-39](bug-core-39-advice-to-go-back.md) | after an upgrade, `status` advises the older version | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | fixed |
-| [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open |
+| [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open for shards and packed cells |
 | [core-47](bug-core-47-repair-copies-to-node-after-node.md) | a long repair copies the same chunks to node after node | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-50](bug-core-50-recounts-crawl.md) | recounts crawl if a job has far more particles than the nodes have room for | other promise | `system/test_recounts.py` | fixed |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
@@ -640,7 +676,7 @@ Worst class first. Each entry names its test in full.
 | [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
 | [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
-| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | an allowed pause |
+| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop) |
 | [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
 | [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
@@ -705,7 +741,7 @@ Worst class first. Each entry names its test in full.
 | [promises-21](bug-promises-21-prefixes-at-the-first-hindrance.md) | `--partial` gives prefixes of a done job at the first hindrance | other promise | `system/test_departures.py` | fixed |
 | [promises-22](bug-promises-22-a-zone-of-useless-disks.md) | three copies wait for a zone in which no disk works | other promise | `faults/test_useless_disks.py` | fixed |
 | [promises-23](bug-promises-23-a-hung-disk-cache.md) | a hung disk cache stops a job | other promise | `faults/test_useless_disks.py` | fixed |
-| [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `system/test_stalling_seeds.py` | open |
+| [stalling-seeds](bug-stalling-seeds.md) | six fresh seeds of the simulator stall | other promise | `sim/stories/submission_test.cpp` | fixed |
 | [client-12](bug-client-12-two-histories-of-600-are-refused.md) | two histories of 600 are refused | other promise | `system/test_python_types.py` | fixed |
 | [client-16](bug-client-16-other-grib-tables.md) | other GRIB tables fail a job as changed | other promise | `system/test_doubtful_winds.py` | fixed |
 | [cloud-12](bug-cloud-12-a-cache-fills-its-own-disk.md) | a cache fills its own disk | other promise | `unit/platform/cached_ranges_test.cpp` | fixed |
@@ -721,10 +757,10 @@ Worst class first. Each entry names its test in full.
 | [keeper-06](bug-keeper-06-an-unreadable-deed-stops-a-move.md) | one unreadable deed made every `move --data` fail | other promise | `system/test_moving_safely.py` | fixed |
 | [keeper-07](bug-keeper-07-slurm-cannot-go-on-once-the-earlier-job-is-deleted.md) | a job with `from` cannot be resumed once the earlier one is deleted | other promise | `system/test_earlier_ends.py` | fixed |
 | [keeper-08](bug-keeper-08-a-damaged-member-is-a-stranger.md) | `up` took a damaged member of etcd for another cluster's | other promise | `system/test_moving_safely.py` | fixed |
-| [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed in part |
+| [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) | a move gave etcd to disks that results had left too little room on | other promise | `system/test_moving_safely.py` | fixed |
 | [lead-06b](bug-lead-06b-a-users-file-called-seeds.md) | a user's own `seeds` in a folder of `up` broke `submit` or `up` | other promise | `system/test_seeds_beside_etcd.py` | fixed |
 | [lead-13](bug-lead-13-a-long-repair-is-given-up-at-once.md) | `export --partial` gives up a long repair at its first hindrance | other promise | `sim/stories/restless_test.cpp` | fixed |
-| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job is served again after a move | other promise | `system/test_moving_safely.py` | open |
+| [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) | a deleted job was served again after a move | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-09](bug-ops-09-slurm-takes-cannot-tell-for-an-answer.md) | the Slurm script failed on a cancelled job if a machine was late | other promise | `system/test_slurm.py` | fixed |
 | [ops-10](bug-ops-10-move-strands-mount-points.md) | `move --data` on mount points left a cluster that no file could start | other promise | `system/test_moving_safely.py` | fixed |
 | [ops-12](bug-ops-12-move-overlooks-running-nodes.md) | `move` overlooked running nodes if etcd's were down | other promise | `system/test_moving_safely.py` | fixed |
@@ -740,16 +776,16 @@ Worst class first. Each entry names its test in full.
 | [reader-16](bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md) | failures in Python that are no TidewrightError | other promise | `system/test_odd_arguments.py` | fixed |
 | [record-05](bug-record-05-drain-takes-the-member-that-joins-the-other-two.md) | the member of etcd that joins the other two is called safe to stop | other promise | `faults/test_names_and_links.py` | fixed |
 | [record-07](bug-record-07-a-reader-swamps-slow-disks.md) | a reader swamped slow disks, and failed | other promise | `unit/store/slow_disk_test.cpp` | fixed |
-| [rest-05](bug-rest-05-a-conditions-passing-complex-value-fails-the-scan.md) | a scan fails if a condition's keyword is complex for a moment | other promise | `bugs/rest-05-a-conditions-passing-complex-value-fails-the-scan.py` | open |
-| [rest-13](bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md) | a cluster is healthy, and a job with `copies = 3` gives no reason, while a full third zone has no copy | other promise | `bugs/rest-13-a-job-is-done-in-two-zones-of-three-unannounced.py` | open |
+| [rest-05](bug-rest-05-a-conditions-passing-complex-value-fails-the-scan.md) | a scan fails if a condition's keyword is complex for a moment | other promise | `system/test_python_types.py` | fixed |
+| [rest-13](bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md) | a cluster is healthy, and a job with `copies = 3` gives no reason, while a full third zone has no copy | other promise | `unit/control/safety_test.cpp` | fixed |
 | [room-01](bug-room-01-a-job-that-fits-when-packed-is-refused.md) | `submit` refuses a job that fits on the disks once it is packed | other promise | `system/test_admission.py` | fixed |
 | [room-02](bug-room-02-workers-take-the-descriptor-of-the-wind.md) | `reference` with few descriptors fails now and then | other promise | `system/test_workers.py` | fixed |
 | [seventh-04](bug-seventh-04-drain-refuses-during-an-election-of-etcd.md) | it refuses, for a false cause, while etcd elects a leader | other promise | `system/test_departures.py` | fixed |
 | [seventh-06](bug-seventh-06-submit-takes-a-job-ten-times-too-large.md) | `submit` may take a job that is ten times too large, with only a warning | other promise | `system/test_admission.py` | fixed |
-| [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `system/test_stalling_seeds.py` | open |
+| [sim-04](bug-sim-04-verify-waits-beside-a-restarting-node.md) | `verify` does not pass soon beside a holder that keeps restarting | other promise | `sim/stories/restless_test.cpp` | fixed |
 | [sim-05](bug-sim-05-a-torn-file-remembers-a-failed-sync.md) | the simulated drive spoiled what was written after a tear | other promise | `unit/simworld/world_test.cpp` | fixed |
-| [sim-06](bug-sim-06-the-only-side-with-room-never-leads.md) | in a large cluster that is split three ways, the only side with room never leads | other promise | `system/test_stalling_seeds.py` | open |
-| [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md) | a `submit` that gives up and is tried again leaves two jobs | other promise | `system/test_stalling_seeds.py` | open |
+| [sim-06](bug-sim-06-the-only-side-with-room-never-leads.md) | in a large cluster that is split three ways, the only side with room never leads | other promise | `sim/stories/minority_test.cpp` | fixed |
+| [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md) | a `submit` that gives up and is tried again leaves two jobs | other promise | `sim/stories/submission_test.cpp` | fixed |
 | [sixth-04](bug-sixth-04-altitudes-are-taken-for-heights-above-the-ground.md) | altitudes are taken for heights above the ground | other promise | `system/test_doubtful_winds.py` | fixed |
 | [sixth-05](bug-sixth-05-sound-masses-are-refused-with-releases.md) | some sound masses are refused, such as those in `kg CO2` | other promise | `system/test_kinds_of_quantity.py` | fixed |
 | [sixth-08](bug-sixth-08-a-sound-physics-with-an-optional-fails-in-record.md) | a sound physics with an optional fails in `record` | other promise | `system/test_unnoticed_mistakes.py` | fixed |
@@ -773,3 +809,30 @@ Worst class first. Each entry names its test in full.
 | [warden-06](bug-warden-06-squeue-defaults-hide-the-holder.md) | a user's defaults for `squeue` hid the allocation that had the folder | other promise | `system/test_slurm.py` | fixed |
 | [wind-31](bug-wind-31-sound-files-are-refused-for-false-causes.md) | sound files are refused for false causes | other promise | `system/test_field_audit.py` | fixed |
 | [wind-40](bug-wind-40-new-checks-refuse-sound-input.md) | new checks refuse input that 0.11.0 read rightly | other promise | `system/test_sound_input.py` | fixed |
+| [custody-01](bug-custody-01-a-cancellation-dies-with-etcds-disks.md) | a confirmed `cancel` dies with etcd's disks | other promise | `unit/control/safety_test.cpp` | fixed |
+| [custody-02](bug-custody-02-an-undone-drain-returns-after-a-move.md) | `drain --undo` is confirmed before any disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
+| [custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md) | a job that is beyond repair holds up every drain | other promise | `unit/control/vanished_files_test.cpp` | fixed |
+| [custody-04](bug-custody-04-verify-promises-a-repair-that-cannot-be.md) | `verify` promises a repair that cannot be made | other promise | `system/test_storage.py` | fixed |
+| [custody-06](bug-custody-06-prefixes-are-refused-without-etcd.md) | without etcd, `--partial` refuses an unfinished job | other promise | `system/test_python_results.py` | fixed |
+| [eighth-02](bug-eighth-02-up-fills-a-tight-disk-after-a-linked-copy.md) | after a copy by hard links, `up` fills a tight disk and does not start | other promise | `system/test_etcd_members.py` | fixed |
+| [eleventh-05](bug-eleventh-05-a-packed-current-in-a-strait-is-refused.md) | a packed current in a strait is refused | other promise | `bugs/eleventh-05-a-packed-current-in-a-strait-is-refused.py` | open |
+| [intake-02](bug-intake-02-sound-seeds-with-n-and-s-are-refused.md) | sound seeds with a column of N and S are refused | other promise | `system/test_seed_meanings.py` | fixed |
+| [left-09](bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md) | a cancellation dies with all of etcd's nodes | other promise | `bugs/left-09-a-cancellation-dies-with-all-of-etcds-nodes.py` | open |
+| [left-10](bug-left-10-read-of-an-unfinished-job-fails-without-etcd.md) | `read` of an unfinished job fails without etcd | other promise | `bugs/left-10-read-of-an-unfinished-job-fails-without-etcd.py` | open |
+| [left-11](bug-left-11-a-killed-submit-leaves-its-job.md) | a killed `submit` leaves its job | other promise | `bugs/left-11-a-killed-submit-leaves-its-job.py` | open |
+| [left-14](bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md) | a job that was deleted with another cluster file is served again | other promise | `bugs/left-14-a-job-deleted-with-another-cluster-file-is-served-again.py` | open |
+| [queue-02](bug-queue-02-submissions-together-pass-the-limit-of-unfinished-jobs.md) | submissions together pass the limit of unfinished jobs | other promise | `unit/control/places_test.cpp` | fixed |
+| [queue-03](bug-queue-03-sixteen-jobs-of-one-priority-are-traced.md) | sixteen jobs of one priority are traced | other promise | `unit/control/places_test.cpp` | fixed |
+| [queue-04](bug-queue-04-a-job-that-was-set-aside-keeps-a-stale-reason.md) | a job that was set aside keeps a stale reason | other promise | `unit/control/places_test.cpp` | fixed |
+| [queue-05](bug-queue-05-cancel-and-delete-fail-under-slurm.md) | `cancel` and `delete` fail under Slurm | other promise | `system/test_slurm.py` | fixed |
+| [queue-06](bug-queue-06-a-paused-client-says-that-no-node-answers.md) | a paused client says that no node answers | other promise | `system/test_paused_client.py` | fixed |
+| [sim-09](bug-sim-09-a-done-job-is-confirmed-without-its-seeds.md) | `submit` did not wait for the seeds of a job that was done already | other promise | `sim/stories/submission_test.cpp` | fixed |
+| [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
+| [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md) | a job pauses if its seeds are only on the smaller side of a lasting partition | other promise | `sim/stories/submission_test.cpp` | open |
+| [steward-04](bug-steward-04-slurm-fails-a-job-with-from-if-a-machine-is-late.md) | under Slurm, a late machine fails the allocation of a job with `from` | other promise | `system/test_slurm.py` | fixed |
+| [steward-06](bug-steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.md) | the Slurm script cannot trace a job anew from the ends that it kept | other promise | `system/test_earlier_ends.py` | fixed |
+| [tenth-02](bug-tenth-02-sound-seeds-are-refused-as-totals.md) | sound seeds are refused as totals | other promise | `bugs/tenth-02-sound-seeds-are-refused-as-totals.py` | open |
+| [tenth-03](bug-tenth-03-going-on-fails-for-a-zero-that-cannot-be.md) | going on fails for a zero that cannot be | other promise | `bugs/tenth-03-going-on-fails-for-a-zero-that-cannot-be.py` | open |
+| [tenth-04](bug-tenth-04-a-converted-mass-that-grows-from-zero-is-refused.md) | a converted mass that grows from zero is refused | other promise | `bugs/tenth-04-a-converted-mass-that-grows-from-zero-is-refused.py` | open |
+| [twelfth-02](bug-twelfth-02-three-resets-make-verify-fail-a-sound-job.md) | three resets of a connection make `verify` fail a sound job | other promise | `bugs/twelfth-02-three-resets-make-verify-fail-a-sound-job.py` | open |
+| [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

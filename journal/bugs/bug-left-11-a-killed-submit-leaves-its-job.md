@@ -1,0 +1,10 @@
+# left-11: a killed `submit` leaves its job
+
+- Class: other promise
+- State: open
+- Test: `tests/bugs/left-11-a-killed-submit-leaves-its-job.py`
+- Found by: a test of what the fix of [sim-07](bug-sim-07-a-submit-that-is-tried-again-leaves-two-jobs.md) leaves
+
+**How it showed.** `submit` was killed while it waited for slow disks, before it had printed an id. Run again, it made a second job, and both were traced. Nothing is lost or wrong, and no numbered promise covers it.
+
+**Cause.** Only the client withdraws a job that was never confirmed.

@@ -1,0 +1,10 @@
+# left-14: a job that was deleted with another cluster file is served again
+
+- Class: other promise
+- State: open
+- Test: `tests/bugs/left-14-a-job-deleted-with-another-cluster-file-is-served-again.py`
+- Found by: a test of what the fix of [lead-15](bug-lead-15-a-deleted-job-is-served-again.md) leaves
+
+**How it showed.** `delete` used a copy of the cluster file, while two of five nodes were away. After a `move` without `--data` the three others were over a minute late, and the job could be read, against P196.
+
+**Cause.** `move` can reach only the list of deletions that lies beside its own cluster file.
