@@ -11,7 +11,7 @@ A sweep of all ranges ran 200,040 seeds, of which 15 failed: 84,870 seeds on 8d8
 | 7000000004225, 7000310430144, 7000310620146 | about b5e14e20 | Acknowledged with seeds in too few zones, or on too few drives | [sim-09](bugs/bug-sim-09-a-done-job-is-confirmed-without-its-seeds.md), fixed |
 | 7000000003677, 2000310580078 | the same | A done job could not be read or verified | sim-09: it was done and confirmed on a side that then lost the lead. |
 | 7000000001735 | the same | Safe to stop, with seeds on two drives of three | sim-09. The leaving nodes held none of them. |
-| 5000310410082 | the same | `verify` never passed | [sim-10](bugs/bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md), fixed |
+| 5000310410082 | the same | `verify` never passed | [sim-10](bugs/bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md), open |
 | 7000000003975 | the same | A job stayed paused | [sim-11](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md), **open** |
 | 7000000000605, 7000000001460, 7000000001974, 7000000002318, 7000310420165, 7000310540111, 7000310560192, 7000310630061, 7000310630198, 7000310690055 | the same | Never whole again after a disaster | The trial's fault. A drain rightly outlived etcd, and left too few nodes. The disaster's user now undoes it. |
 | 7000000001643, 7000310620002 | the same | Healthy, with a deed on too few drives | The judge's fault. It excused a whole deed that was damaged under its running node, but not one half of a deed whose other half came later. |

@@ -193,7 +193,7 @@ void Coordinator::pulse() {
   pulse_alarm_->set(pace.beat());
   const bool cannot_write = tenure_.cannot_write() || book_.cannot_write();
   tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
-                      .reached = nodes_ ? nodes_->strength() : 0,
+                      .reached = nodes_ ? nodes_->with_sound_disks() : 0,
                       .nodes = pace.nodes,
                       .yielding = is_slow() || book_.cannot_load() || cannot_write});
   tenure_.call_roll();

@@ -17,7 +17,6 @@ using membership::Standing;
 constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
 // A disk at its quota seems sound between one refused chunk and the next.
-constexpr Duration trouble_borne_for = 30s;
 constexpr Duration useless_after = 3s, useful_after = 5s;
 constexpr std::size_t load_samples_max = 400;
 
@@ -274,8 +273,7 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
   beat.epoch = epoch_;
   beat.round = now;
   beat.pace = pace_;
-  if (untroubled_at_ == 0s || trouble().empty()) untroubled_at_ = now;
-  beat.reached = strength();
+  beat.reached = with_sound_disks();
   // Calling the absent finds those that have lost track of the coordinator, even while etcd is down.
   const bool call = now - called_at_ > std::max<Duration>(500ms, 2 * pace_.beat());
   if (call) {
@@ -324,7 +322,7 @@ void Nodes::send(Filing filing) {
   }
 }
 
-std::uint32_t Nodes::strength() const {
+std::uint32_t Nodes::with_sound_disks() const {
   std::uint32_t count = 0;
   for (NodeId node = 0; node < facts_.size(); ++node) {
     // A full disk is tried again now and then, and has no fault meanwhile.
@@ -332,8 +330,7 @@ std::uint32_t Nodes::strength() const {
         !view().members[node].has_useless_disk)
       ++count;
   }
-  return watch_.now() - untroubled_at_ > trouble_borne_for && untroubled_at_ > 0s ? std::min(count, 1U)
-                                                                                  : count;
+  return count;
 }
 
 bool Nodes::all_ready() const {

@@ -37,8 +37,7 @@ class Nodes {
   Census census() const { return {view(), facts_, ring_, watch_.now(), pace_}; }
   Duration own_lateness_lasted() const { return detector_.late_for(self_); }
   std::size_t alive() const { return alive_; }
-  // Living nodes whose disks work. Any number that have long been unable to store results count as one.
-  std::uint32_t strength() const;
+  std::uint32_t with_sound_disks() const;  // of those alive
 
   void presume_strain(Duration strain) { detector_.presume_strain(strain); }
   // The roster has grown. Its new nodes are absent until they join.
@@ -106,7 +105,7 @@ class Nodes {
   std::vector<NodeFacts> facts_;
   std::size_t alive_ = 0;
   store::Ring ring_;
-  Duration last_join_at_{}, called_at_{}, untroubled_at_{}, sampled_at_{};
+  Duration last_join_at_{}, called_at_{}, sampled_at_{};
   std::size_t calls_ = 0;
   std::deque<LoadHistory::Sample> load_;
 };

@@ -49,7 +49,8 @@ TEST(Minority, TheOnlySideWithRoomGetsATurn) { expect_a_turn_for_the_last_two_of
 TEST(Minority, TheOnlySideWithRoomGetsATurnInALargeCluster) { expect_a_turn_for_the_last_two_of(70); }
 
 // The larger side has room on only one of its two hosts, and a second host is always waited for.
-TEST(Minority, AMajorityThatCannotStoreGivesWay) {
+// sim-10, which is open. test_stalling_seeds.py expects it to fail.
+TEST(Minority, DISABLED_AMajorityThatCannotStoreGivesWay) {
   Scenario scenario = plain_scenario({"a", "a", "a", "a", "b", "c", "d"});
   EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
     stage.world.after(1500ms, [=] {
@@ -58,6 +59,26 @@ TEST(Minority, AMajorityThatCannotStoreGivesWay) {
         for (const std::size_t other : {5, 6}) cut_link(stage, node, other);
     });
   }));
+}
+
+TEST(Minority, ALoneNodeTakesNoTurnFromAMajorityThatCannotStore) {
+  Scenario scenario = plain_scenario({"a", "a", "a", "a", "b", "c"});
+  scenario.errands[0].submitted_at = 160s;
+  bool has_led = false;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.after(1500ms, [=] {
+      stage.cluster.machine(4).drive.capacity_bytes = 0;
+      for (std::size_t node = 0; node < 5; ++node) cut_link(stage, node, 5);
+    });
+    for (Duration at = 25s; at < 150s; at += 1s)
+      stage.world.after(at,
+                        [=, &has_led] { has_led |= stage.cluster.index_of(stage.onlooker.lead()) == 5U; });
+    stage.world.after(150s, [=] {
+      stage.cluster.machine(4).drive.capacity_bytes = GiB;
+      stage.world.fabric.mend_all();
+    });
+  }));
+  EXPECT_FALSE(has_led);
 }
 
 // Or they would outvote two nodes beyond a partition that have room.
