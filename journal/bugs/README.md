@@ -82,7 +82,7 @@ Worst class first. Each entry names its test in full.
 | [steward-02](bug-steward-02-a-back-up-of-ups-folder-erases-a-job-that-it-holds.md) | a back-up of a cluster of `up` erases a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
 | [steward-05](bug-steward-05-one-read-error-erases-a-job-from-a-back-up.md) | one file that `move --backup` cannot read makes it erase a job that the back-up holds | lost data | `system/test_moving_safely.py` | fixed |
 | [tally-01](bug-tally-01-a-dead-disk-in-one-zone-leaves-single-copies-in-the-other.md) | a dead disk in one of two zones leaves a done job on single copies in the other | lost data | `unit/control/safety_test.cpp` | fixed |
-| [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `bugs/twelfth-01-drain-gives-up-an-unmounted-disk.py` | open |
+| [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -485,12 +485,13 @@ Worst class first. Each entry names its test in full.
 | [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `bugs/left-07-going-on-flips-the-sign-of-a-recorded-zero.py` | open |
 | [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `bugs/left-08-hemispheres-under-an-unknown-word-are-ignored.py` | open |
 | [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `bugs/left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.py` | open |
-| [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `bugs/ninth-01-an-empty-disk-lets-a-stale-member-go-on.py` | open |
+| [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `system/test_etcd_members.py` | fixed |
 | [sim-08](bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md) | the cluster was healthy for one pulse, with one copy of some seeds | wrong answer | `sim/stories/health_test.cpp` | fixed |
 | [steward-03](bug-steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.md) | the Slurm script exports the job of an edit that was undone | wrong answer | `system/test_slurm.py` | fixed |
 | [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `bugs/tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.py` | open |
 | [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
 | [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
+| [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `bugs/left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -567,7 +568,7 @@ Worst class first. Each entry names its test in full.
 | [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members did not come back if the greatest log was linked only to a learner | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-62](bug-durable-62-a-replaced-machine-returns.md) | a replaced machine that comes back takes its replacement's seat in etcd | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-65](bug-durable-65-slurm-waits-in-vain.md) | Slurm's script waits for a job that can never go on, or starts no node | hang or crash | `system/test_slurm.py` | fixed |
-| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` did not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | open |
 | [durable-67](bug-durable-67-a-leader-that-loses-large-packets.md) | one machine that loses large packets stops the cluster, if it has etcd's leader | hang or crash | `faults/test_partitions.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
@@ -640,7 +641,7 @@ Worst class first. Each entry names its test in full.
 | [warden-09](bug-warden-09-an-export-hangs-on-the-winds-file-system.md) | an export hangs on the wind's file system | hang or crash | `system/test_hung_inputs.py` | fixed |
 | [known-38](bug-known-38-a-log-without-a-version.md) | etcd got no quorum if its only log ended before it had settled its version | hang or crash | `system/test_etcd_members.py` | fixed |
 | [known-39](bug-known-39-a-frozen-blank-member.md) | a member of etcd that was frozen as it started blank held up the rest | hang or crash | `system/test_etcd_members.py` | fixed |
-| [ninth-02](bug-ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.md) | a node whose log has stalled no longer ends at a signal | hang or crash | `bugs/ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.py` | open |
+| [ninth-02](bug-ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.md) | a node whose log has stalled no longer ends at a signal | hang or crash | `system/test_last_words.py` | fixed |
 | [steward-07](bug-steward-07-a-passing-error-in-a-path-ends-a-node-for-good.md) | a passing error in looking up its folder ends a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [tally-02](bug-tally-02-drain-never-ends-while-jobs-are-submitted.md) | `drain` does not end while small jobs are being submitted | hang or crash | `unit/control/safety_test.cpp` | fixed |
 | [tally-03](bug-tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.md) | one dead disk makes every `submit` fail, if there are thousands of old jobs | hang or crash | `bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py` | fixed |
@@ -811,7 +812,7 @@ Worst class first. Each entry names its test in full.
 | [wind-40](bug-wind-40-new-checks-refuse-sound-input.md) | new checks refuse input that 0.11.0 read rightly | other promise | `system/test_sound_input.py` | fixed |
 | [custody-01](bug-custody-01-a-cancellation-dies-with-etcds-disks.md) | a confirmed `cancel` dies with etcd's disks | other promise | `unit/control/safety_test.cpp` | fixed |
 | [custody-02](bug-custody-02-an-undone-drain-returns-after-a-move.md) | `drain --undo` is confirmed before any disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
-| [custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md) | a job that is beyond repair holds up every drain | other promise | `unit/control/vanished_files_test.cpp` | fixed |
+| [custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md) | a job that is beyond repair holds up every drain | other promise | `system/test_storage.py` | open |
 | [custody-04](bug-custody-04-verify-promises-a-repair-that-cannot-be.md) | `verify` promises a repair that cannot be made | other promise | `system/test_storage.py` | fixed |
 | [custody-06](bug-custody-06-prefixes-are-refused-without-etcd.md) | without etcd, `--partial` refuses an unfinished job | other promise | `system/test_python_results.py` | fixed |
 | [eighth-02](bug-eighth-02-up-fills-a-tight-disk-after-a-linked-copy.md) | after a copy by hard links, `up` fills a tight disk and does not start | other promise | `system/test_etcd_members.py` | fixed |
@@ -834,5 +835,7 @@ Worst class first. Each entry names its test in full.
 | [tenth-02](bug-tenth-02-sound-seeds-are-refused-as-totals.md) | sound seeds are refused as totals | other promise | `bugs/tenth-02-sound-seeds-are-refused-as-totals.py` | open |
 | [tenth-03](bug-tenth-03-going-on-fails-for-a-zero-that-cannot-be.md) | going on fails for a zero that cannot be | other promise | `bugs/tenth-03-going-on-fails-for-a-zero-that-cannot-be.py` | open |
 | [tenth-04](bug-tenth-04-a-converted-mass-that-grows-from-zero-is-refused.md) | a converted mass that grows from zero is refused | other promise | `bugs/tenth-04-a-converted-mass-that-grows-from-zero-is-refused.py` | open |
-| [twelfth-02](bug-twelfth-02-three-resets-make-verify-fail-a-sound-job.md) | three resets of a connection make `verify` fail a sound job | other promise | `bugs/twelfth-02-three-resets-make-verify-fail-a-sound-job.py` | open |
+| [twelfth-02](bug-twelfth-02-three-resets-make-verify-fail-a-sound-job.md) | three resets of a connection make `verify` fail a sound job | other promise | `unit/client/verifier_test.cpp` | fixed |
+| [twelfth-03](bug-twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.md) | beside a full zone, a node that is cut off keeps taking the lead | other promise | `bugs/twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.py` | open |
+| [left-17](bug-left-17-eccodes-constant-with-a-decimal-scale-is-refused.md) | ecCodes' constant with a decimal scale is refused | other promise | `bugs/left-17-eccodes-constant-with-a-decimal-scale-is-refused.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |
