@@ -83,6 +83,7 @@ Worst class first. Each entry names its test in full.
 | [steward-05](bug-steward-05-one-read-error-erases-a-job-from-a-back-up.md) | one file that `move --backup` cannot read makes it erase a job that the back-up holds | lost data | `system/test_moving_safely.py` | fixed |
 | [tally-01](bug-tally-01-a-dead-disk-in-one-zone-leaves-single-copies-in-the-other.md) | a dead disk in one of two zones leaves a done job on single copies in the other | lost data | `unit/control/safety_test.cpp` | fixed |
 | [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) | `drain` gives up an unmounted disk with a cancelled job's only copies | lost data | `bugs/left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -828,7 +829,7 @@ Worst class first. Each entry names its test in full.
 | [queue-05](bug-queue-05-cancel-and-delete-fail-under-slurm.md) | `cancel` and `delete` fail under Slurm | other promise | `system/test_slurm.py` | fixed |
 | [queue-06](bug-queue-06-a-paused-client-says-that-no-node-answers.md) | a paused client says that no node answers | other promise | `system/test_paused_client.py` | fixed |
 | [sim-09](bug-sim-09-a-done-job-is-confirmed-without-its-seeds.md) | `submit` did not wait for the seeds of a job that was done already | other promise | `sim/stories/submission_test.cpp` | fixed |
-| [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
+| [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `system/test_stalling_seeds.py` | open |
 | [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md) | a job pauses if its seeds are only on the smaller side of a lasting partition | other promise | `sim/stories/submission_test.cpp` | open |
 | [steward-04](bug-steward-04-slurm-fails-a-job-with-from-if-a-machine-is-late.md) | under Slurm, a late machine fails the allocation of a job with `from` | other promise | `system/test_slurm.py` | fixed |
 | [steward-06](bug-steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.md) | the Slurm script cannot trace a job anew from the ends that it kept | other promise | `system/test_earlier_ends.py` | fixed |
@@ -836,6 +837,6 @@ Worst class first. Each entry names its test in full.
 | [tenth-03](bug-tenth-03-going-on-fails-for-a-zero-that-cannot-be.md) | going on fails for a zero that cannot be | other promise | `bugs/tenth-03-going-on-fails-for-a-zero-that-cannot-be.py` | open |
 | [tenth-04](bug-tenth-04-a-converted-mass-that-grows-from-zero-is-refused.md) | a converted mass that grows from zero is refused | other promise | `bugs/tenth-04-a-converted-mass-that-grows-from-zero-is-refused.py` | open |
 | [twelfth-02](bug-twelfth-02-three-resets-make-verify-fail-a-sound-job.md) | three resets of a connection make `verify` fail a sound job | other promise | `unit/client/verifier_test.cpp` | fixed |
-| [twelfth-03](bug-twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.md) | beside a full zone, a node that is cut off keeps taking the lead | other promise | `bugs/twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.py` | open |
+| [twelfth-03](bug-twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.md) | beside a full zone, a node that is cut off keeps taking the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
 | [left-17](bug-left-17-eccodes-constant-with-a-decimal-scale-is-refused.md) | ecCodes' constant with a decimal scale is refused | other promise | `bugs/left-17-eccodes-constant-with-a-decimal-scale-is-refused.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |
