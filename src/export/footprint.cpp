@@ -148,7 +148,7 @@ job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const
     return Kind::receptor;
   if (std::ranges::count(job_.physics.carried_columns, name) > 0 && !are_the_releases_ &&
       std::ranges::count(job_.seeding.columns, name) == 0)
-    return has_every_step_ ? Kind::receptor : Kind::unstated;
+    return Kind::unstated;  // a flag that only some steps would set looks the same
   const bool is_given = release_ends_.empty() && std::ranges::count(job_.seeding.columns, name) > 0;
   const bool may_be_given = is_given || (!varies && release_ends_.empty() && !job_.seeding.columns.empty());
   // That nobody happened to cross a coast does not make land and sea receptors.

@@ -186,9 +186,9 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
         fmt::format("particles.values: it names over {} columns; use fewer", starting_values_max));
   if (!is_native(physics)) return {};
   physics.carried_columns =
-      carried_columns(submission.job, *findings, [&](Trajectory trajectory, bool is_moved) {
+      carried_columns(submission.job, *findings, [&](Trajectory trajectory, std::optional<Trajectory> place) {
         worker::ProbeRecord request{trajectory, row_of(submission, trajectory)};
-        if (is_moved) request.in_place_of = {0, row_of(submission, 0)};
+        if (place) request.in_place_of = {*place, row_of(submission, *place)};
         return ask_worker(submission.job, confinement, request, source, false).and_then(findings_in);
       });
   mark_worked_out_classes(submission, first_released);

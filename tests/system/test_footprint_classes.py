@@ -156,10 +156,19 @@ def test_land_in_cpp_is_a_part_though_its_records_are_those_of_a_receptor(tmp_pa
 WORKED_OUT = """#include <tidewright/physics.hpp>
 namespace tw = tidewright;
 struct P {
-  struct State { int home, land; };
-  void seed(tw::Particle<State>& p, tw::Random&) const { p.state.home = p.state.land = p.position[0] < 35; }
-  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { p.state.land = p.position[0] < 35; }
+  struct State { int home, land, ever, late; };
+  void seed(tw::Particle<State>& p, tw::Random&) const {
+    p.state.home = p.state.land = p.state.ever = p.state.late = p.position[0] < 35;
+  }
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const {
+    p.state.land = p.position[0] < 35;
+    p.state.ever |= p.state.land;
+    p.state.late |= p.state.land && p.position[2] < 100;
+  }
   void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out("ever", p.state.ever);
+    out("never", 1 - p.state.ever);
+    out("late", p.state.late);
     out("tower", p.id / 4);
     out("home", p.state.home);
     out("land", p.state.land);
@@ -169,13 +178,17 @@ TIDEWRIGHT_PHYSICS(P)
 """
 
 
-def test_a_class_that_cpp_works_out_is_a_receptor_if_the_particle_carries_it(tmp_path):
+def test_a_class_that_cpp_works_out_may_be_a_receptor_if_the_particle_carries_it(tmp_path):
     (source := tmp_path / "mine.cpp").write_text(WORKED_OUT)
     seeds = {"lon": [50.0] * 4 + [20.0], "lat": 0, "z": 500}
     for name in ("tower", "home"):
-        assert footprints(source, name, 2, seeds, record_every="10min") == pytest.approx([1, 1])
-        with pytest.raises(tw.BadInput, match="class_is"):
-            footprints(source, name, 2, seeds, record_every="1h")
+        for every in ("10min", "1h"):
+            with pytest.raises(tw.BadInput, match="class_is"):
+                footprints(source, name, 2, seeds, record_every=every)
+    with pytest.raises(tw.BadInput, match="class_is"):  # a part, which no trial tells from `home`
+        footprints(source, "late", 2, seeds, record_every="10min")
+    assert footprints(source, "ever", 2, seeds, record_every="10min") == pytest.approx([0.8, 0.2])
+    assert footprints(source, "never", 2, seeds, record_every="1h") == pytest.approx([0.2, 0.8])
     assert footprints(source, "land", 2, seeds, record_every="1h") == pytest.approx([0.8, 0.2])
 
 

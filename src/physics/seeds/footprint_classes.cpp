@@ -33,7 +33,7 @@ std::optional<double> recorded(const Result<Findings>& found, const std::string&
 
 std::vector<std::string> carried_columns(
     const job::Job& job, const Findings& first,
-    const std::function<Result<Findings>(Trajectory, bool in_place_of_first)>& probe) {
+    const std::function<Result<Findings>(Trajectory, std::optional<Trajectory> in_place_of)>& probe) {
   const std::uint64_t count = job.seeding.count;
   if (job.timeline.dt > 0 || job.seeding.continued > 0 || count < 2) return {};
   const auto is_a_class = [](std::optional<double> x) { return x && *x >= 0 && *x == std::floor(*x); };
@@ -45,21 +45,24 @@ std::vector<std::string> carried_columns(
   // Receptors mostly come in runs of ids, or in turns.
   for (const Trajectory other : std::set<Trajectory>{1, 2, 3, count / 3, count / 2, count - 2, count - 1}) {
     if (open.empty() || other == 0 || other >= count) continue;
-    const Result<Findings> own = probe(other, false);
-    std::optional<Result<Findings>> moved;
+    const Result<Findings> own = probe(other, std::nullopt);
+    std::optional<Result<Findings>> moved, reversed;
     std::erase_if(open, [&](const std::string& name) {
       const std::optional<double> its = recorded(own, name);
       if (!its || its == recorded(first, name)) return false;
       if (!is_a_class(its)) return true;
-      if (!moved) moved = probe(other, true);
+      if (!moved) moved = probe(other, 0);
       const std::optional<double> then = recorded(*moved, name);
-      if (then == its) carried.push_back(name);
-      return then.has_value();
+      if (then != its) return then.has_value();
+      // A flag that steps set and never clear is kept in one direction only.
+      if (!reversed) reversed = probe(0, other);
+      if (!*reversed || recorded(*reversed, name) == recorded(first, name)) carried.push_back(name);
+      return true;
     });
   }
   if (carried.empty()) return {};
   // The first particle's own step may lead into that class.
-  const Result<Findings> stepped = probe(0, true);
+  const Result<Findings> stepped = probe(0, 0);
   std::erase_if(carried, [&](const std::string& name) {
     return stepped && recorded(stepped, name) != recorded(first, name);
   });
@@ -72,8 +75,7 @@ void mark_worked_out_classes(job::Submission& submission,
   const job::Seeding& seeding = job.seeding;
   const auto is_in_doubt = [&](const job::Grid& grid) {
     return grid.classes > 1 && grid.class_is == job::Grid::ClassKind::unstated &&
-           std::ranges::count(seeding.columns, grid.class_column) == 0 &&
-           std::ranges::count(job.physics.carried_columns, grid.class_column) == 0;
+           std::ranges::count(seeding.columns, grid.class_column) == 0;
   };
   const bool by_release = seeding.releases.size() > 1;
   if (job.timeline.dt > 0 || seeding.continued > 0 || std::ranges::none_of(job.grids, is_in_doubt) ||
@@ -90,8 +92,13 @@ void mark_worked_out_classes(job::Submission& submission,
   for (job::Grid& grid : job.grids) {
     const std::optional<double> one = recorded(first, grid.class_column),
                                 other = recorded(second, grid.class_column);
-    if (is_in_doubt(grid) && one && other && (by_release ? std::islessgreater(*one, *other) : one == other))
-      grid.class_is = job::Grid::ClassKind::part;
+    if (!is_in_doubt(grid) || !one || !other) continue;
+    std::vector<std::string>& carried = job.physics.carried_columns;
+    if (by_release ? std::islessgreater(*one, *other) : one == other) {
+      if (std::ranges::count(carried, grid.class_column) == 0) grid.class_is = job::Grid::ClassKind::part;
+    } else if (!by_release) {
+      std::erase(carried, grid.class_column);  // it counts as a seed's own value
+    }
   }
 }
 

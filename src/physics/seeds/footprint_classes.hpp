@@ -6,11 +6,11 @@
 namespace tidewright::physics {
 
 // For Physics::carried_columns, in a backward job: the columns in which some particle has another whole
-// number than the first, and still has it after a step from the first one's place. Its id or its State
-// decides those, and not where it is. `probe` records a particle at its release, or after that step.
+// number than the first, and each keeps its own in a step from the other's place. Those may be receptors.
+// `probe` records a particle at its release, or after such a step.
 std::vector<std::string> carried_columns(
     const job::Job& job, const Findings& first,
-    const std::function<Result<Findings>(Trajectory, bool in_place_of_first)>& probe);
+    const std::function<Result<Findings>(Trajectory, std::optional<Trajectory> in_place_of)>& probe);
 
 // Marks as parts the other classes that follow neither the seeds' values nor the releases' numbers, however
 // much their records may look as if they did. `probe` is for a submission's first particle.
