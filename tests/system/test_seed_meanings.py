@@ -73,6 +73,8 @@ REFUSED = {
     "lon,lat,z,h\n10,20,500,0\n10,20,500,6": "`h`",
     "lon,lat,z,h\n10,20,500,6\n10,20,500,18": "`h`",
     "lon,lat,z,d\n10,20,500,1.5\n10,20,500,0": "`d`",
+    "lon,lat,z,kind\n10,20,300,total PM\n11,21,310,total PM\n21,41,610,Total": "totals",
+    "lon,lat,z,site\n10,20,300,a\n10,20,310,b\n10,20,305,mean": "means",
     "lon,lat,z,site\n10,20,300,a\n11,21,310,b\n21,41,610,Total": "totals",
     "lon,lat,z,site\n10,20,300,a\n11,21,310,b\n10.5,20.5,305,mean": "means",
     "lon,lat,z\n" + "1,0.25,500\n" * 120 + "120,30,500": "totals",
@@ -137,6 +139,21 @@ def test_heights_are_no_hours_and_places_may_add_up(either, heading, cells):
 def test_banks_and_coasts_are_no_hemispheres(either):
     for heading, (one, other) in {"bank": "NS", "activo": "SN", "coast": "EW"}.items():
         assert either(f"lon,lat,z,{heading}\n2,41,500,{one}\n2,41,500,{other}\n") == [(2, 41, 500, START)] * 2
+
+
+@pytest.mark.parametrize(
+    ("places", "labels"),
+    [
+        ([(10, 2, 500), (10, 2, 400), (10, 2, 450)], ["total PM"] * 3),
+        ([(10, 2, 500)] * 3, ["ozone", "soot", "total PM"]),
+        ([(0, 0, 500), (0, 0, 450), (0, 0, 400)], ["ships", "roads", "all"]),
+        ([(1, 0, 500), (2, 0, 500), (3, 0, 500)], ["all"] * 3),
+        ([(1, 1, 500), (3, 3, 500), (2, 2, 500)], ["Total depot", "farm", "Total refinery"]),
+    ],
+)
+def test_a_seed_may_have_a_label_such_as_total(either, places, labels):
+    rows = "".join(f"{x},{y},{z},{label}\n" for (x, y, z), label in zip(places, labels, strict=True))
+    assert either(f"lon,lat,z,kind\n{rows}") == [(*place, START) for place in places]
 
 
 def test_an_altitude_is_no_height_above_the_ground():
