@@ -171,6 +171,9 @@ def in_two_legs(physics):
         ("p.a += p.kept + p.kept\np.kept = np.isfinite(p.x)", 3),
         ("p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = bool(np.isfinite(p.x))", 6),
         ("p.a += math.copysign(1, -p.kept)\np.kept = 0.0 * abs(p.x)", -2),
+        ("if p.time:\n    p.a += 1 / (p.kept * p.kept)\np.kept = max(1, p.x - 9)", 3),
+        ("if p.time:\n    p.a += 1 / (2 * p.kept**3)\np.kept = max(1, p.x - 9)", 1.5),
+        ("p.a += 1 / (2 * p.kept) if p.kept > 0 else 1\np.kept = max(0, p.x - 9)", 4),
         ("p.a += 1 / (1 + -p.kept * 2.0 + 1)\np.kept = max(0, p.x - 9)", 2),
         ("p.a += math.copysign(1, -p.kept)\np.kept = max(0, 0.5 + 0 * p.x)", -2),
         ("p.a += math.copysign(1, -p.kept)\nif p.x < 9:\n    p.kept = 0\nelse:\n    p.kept = 0.5", 4),
@@ -190,6 +193,16 @@ def test_going_on_fails_if_nothing_tells_whose_truth_a_keyword_held(tmp_path):
 def test_going_on_fails_if_nothing_tells_the_sign_of_a_zero(tmp_path, use):
     with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
         in_two_legs(with_body(tmp_path, f"p.a += {use}\np.kept = max(0, p.x - 9)"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rest-04")
+def test_going_on_keeps_the_sign_of_a_division_by_zero(tmp_path):
+    physics = with_body(tmp_path, "p.a += math.atan(1.0 / -p.kept)\np.kept = min(1, 0.0 * abs(p.x))")
+    try:
+        assert in_two_legs(physics) == traced(physics, count=1, end=1.0, step=0.25).a[0, -1]
+    except tw.TidewrightError as error:
+        if "cannot go on" not in str(error):
+            raise
 
 
 def test_a_conditions_keyword_may_be_complex_until_it_ends(cluster, tmp_path):

@@ -6,7 +6,8 @@ import numpy as np
 
 from .builder import Instruction, Kind, Value
 
-_SHOW_THE_SIGN = {"atan2": (0, 1), "copysign": (1,), "divide": (1,)}  # of these arguments
+# A divisor is left out: sound steps keep it from being zero, in ways that cannot be seen here.
+_SHOW_THE_SIGN = {"atan2": (0, 1), "copysign": (1,)}  # of these arguments
 _SUMS = {"add", "subtract", "multiply_add"}
 _LOSE_THE_SIGN = {"absolute", "exp", "exp2", "cos", "cosh", "hypot", "log", "log2", "log10"}
 
