@@ -108,6 +108,28 @@ def test_a_mass_that_is_switched_on_later_must_be_converted_too(tmp_path, kind, 
         trace(source, calm(), releases=STACK, parameters={"factor": 1.0})
 
 
+GROWING = """struct State { double given, rate, mass; };
+    double factor;
+    explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
+    void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
+      p.state = {start.number("mass"), factor * start.number("mass"), 0};
+    }
+    void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { p.state.mass = 3600 * p.state.rate; }
+    void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const { out("mass", p.state.mass, "g"); }"""
+
+
+def test_a_converted_mass_may_be_kept_as_a_rate_or_a_share(tmp_path):
+    for share in (1, 0.02):
+        result = trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": share * 1000 / 3600})
+        assert float(result.mass[0, -1]) == pytest.approx(2000 * share)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="intake-04")
+def test_a_rate_must_be_converted_too(tmp_path):
+    with pytest.raises(tw.BadInput, match='is in "kg"'):
+        trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": 1 / 3600})
+
+
 def test_nor_are_they_in_cpp(tmp_path):
     physics = cpp(
         tmp_path,

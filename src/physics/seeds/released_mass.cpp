@@ -38,7 +38,7 @@ bool is_converted(double given, double recorded, std::optional<double> ratio) {
 // The numbers in the State that follow the release. If the physics shows a mass of its
 // own, it may keep the release's for another purpose, though not in the keyword `mass`.
 std::vector<double> masses_kept(const job::Physics& physics, const Findings& found, const Findings& heavier,
-                                bool shows_a_mass) {
+                                double given, bool shows_a_mass) {
   const std::size_t end = std::min(found.state.size(), heavier.state.size());
   if (const auto keyword = std::ranges::find(physics.keywords, "mass"); keyword != physics.keywords.end()) {
     const std::size_t at = sizeof(double) * (keyword - physics.keywords.begin());
@@ -57,7 +57,9 @@ std::vector<double> masses_kept(const job::Physics& physics, const Findings& fou
   };
   gather(0.0);
   gather(0.0F);
-  return masses;
+  // A number without a name may be a rate or a share, in any units, unless it is the release's very own.
+  const auto is_as_given = [&](double mass) { return std::abs(mass / given - 1) < 1e-6; };
+  return std::ranges::all_of(masses, is_as_given) ? masses : std::vector<double>();
 }
 
 }  // namespace
@@ -95,7 +97,7 @@ Result<> check_released_mass(const job::Job& job,
       return {};
     // A record that does not follow the release is of the physics' own mass, or is switched on later.
     if (!follows) {
-      const std::vector<double> kept = masses_kept(physics, *found, *heavier, recorded > 0);
+      const std::vector<double> kept = masses_kept(physics, *found, *heavier, given, recorded > 0);
       if (kept.empty() ||
           std::ranges::any_of(kept, [&](double mass) { return is_converted(given, mass, ratio); }))
         return {};
