@@ -205,3 +205,23 @@ def test_a_large_chunk_that_comes_without_ranges_is_refused_at_once(server, tmp_
     server.fault = lambda: "whole"
     server.intercept = lambda request: not (tmp_path / request.path[1:]).is_file() and request.reply(404)
     assert "ignores ranges" in refusal(job_for(tmp_path, f"{server.url}/w.zarr"))
+
+
+@pytest.mark.parametrize("etag", ['W/"123456789abc"', 'W/"1"'])
+def test_a_redirect_to_ever_new_paths_does_not_cost_a_download_for_each_read(server, tmp_path, etag):
+    winds = flat(points=128).isel(time=[0] * 49)
+    winds["time"] = flat().time.to_index().to_series().quantile([n / 48 for n in range(49)]).values
+    winds.time.attrs = flat().time.attrs
+    winds.to_netcdf(path := tmp_path / "wind.nc", format="NETCDF3_64BIT")
+    tickets, ranges = itertools.count(), []
+
+    def door(request):
+        if request.path == "/w.nc":
+            return request.reply(302, Location=f"/{next(tickets)}/w.nc")
+        ranges.append(request.headers.get("Range"))
+        return answer(request, path, ETag=etag, Last_Modified="Wed, 01 Jan 2020 00:00:00 GMT")
+
+    server.intercept = door
+    assert end_of(job_for(tmp_path, f"{server.url}/w.nc")) == end_of(job_for(tmp_path, "wind.nc"))
+    bounds = [each.removeprefix("bytes=").split("-") for each in ranges if each]
+    assert sum(int(last) - int(first) for first, last in bounds) / path.stat().st_size < 10

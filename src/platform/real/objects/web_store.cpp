@@ -367,9 +367,10 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     if (object.sample && position && *position) {
       const Object found = object_in(*response, object.path, !keeps_name(*request, *response));
       const Object unsampled{object.path, object.bytes, object.stamp, object.edition};
-      TW_TRY(samples_.check(object, found.edition, [&](std::uint64_t at, std::span<std::byte> piece) {
-        return read(unsampled, at, piece);
-      }));
+      TW_TRY(samples_.check(
+          object, found.edition,
+          [&](std::uint64_t at, std::span<std::byte> piece) { return read(unsampled, at, piece); },
+          Claim(*response).time));
       if (found.edition != object.edition && object.is_sample_whole == false &&
           is_count_behind_redirect(*response, object.path))
         return unavailable(
