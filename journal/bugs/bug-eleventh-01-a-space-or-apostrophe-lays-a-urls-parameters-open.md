@@ -1,8 +1,8 @@
 # eleventh-01: a space or an apostrophe lays a URL's parameters open
 
 - Class: security
-- State: open
-- Test: `tests/bugs/eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.py`, expected to fail
+- State: fixed
+- Test: `tests/system/test_credentials_stay.py::test_a_space_or_an_apostrophe_does_not_end_what_is_hidden`
 - Found by: an independent test (eleventh)
 
 **How it showed.** With `w.nc?run='a'&k=SECRET` or `w.nc?run=my run&k=SECRET`, the job was done. The secret was in the clear in etcd, the nodes' data and the export. While the job was paused, it was also in its status and a node's log.
@@ -10,3 +10,7 @@
 Promises: P102, P330.
 
 **Cause.** `without_secrets()` in src/platform/url.cpp ends a URL at the first space or quote. The files' paths are sealed whole, but the job's text and all messages rely on that function.
+
+**Fix.** A quoted URL ends at its own closing quote, and an apostrophe ends no other. A node percent-encodes the spaces and double quotes of a URL with parameters before it reads it, so its messages have the URL as one word. The request is the same.
+
+**Limit.** A URL that stands unquoted in a comment of the job's file still ends at a space.

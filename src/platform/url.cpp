@@ -14,6 +14,8 @@ namespace {
 
 using Words = std::initializer_list<std::string_view>;
 
+constexpr std::string_view ends_of_urls = " \t\r\n\"";  // in a text, unless they are quoted
+
 bool is_digit(unsigned char c) { return std::isdigit(c) != 0; }
 bool is_sign(unsigned char c) { return std::isalnum(c) == 0; }
 
@@ -101,6 +103,22 @@ std::size_t sign_before_parameters(std::string_view url) {
   return url.find('=', sign) == url.npos ? url.npos : sign;
 }
 
+// Where the string ends that opens just before `start`, as TOML quotes it. `npos` if none does.
+std::size_t closing_quote(std::string_view text, std::size_t start) {
+  std::string_view before = text.substr(0, start);
+  while (before.ends_with('{')) before.remove_suffix(1);
+  for (const std::string_view quote : Words{R"(""")", "'''", "\"", "'"}) {
+    if (!before.ends_with(quote)) continue;
+    for (std::size_t at = start; at < text.size() && (text[at] != '\n' || quote.size() > 1); ++at) {
+      if (text[at] == '\\' && quote[0] == '"')
+        ++at;
+      else if (text.substr(at).starts_with(quote) && !text.substr(at + 1).starts_with(quote))
+        return at;
+    }
+  }
+  return text.npos;
+}
+
 }  // namespace
 
 Url::Url(std::string_view text) {
@@ -146,17 +164,30 @@ Result<> check_pattern(const std::string& pattern) {
 }
 
 std::string without_secrets(std::string text) {
+  std::size_t quote = text.npos;  // braces may hold several URLs before it
   for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
     const std::string_view before = std::string_view(text).substr(0, at);
     if (!boost::iends_with(before, "http") && !boost::iends_with(before, "https")) continue;
-    const std::size_t start = at + 3, end = std::min(text.find_first_of(" \t\r\n\"'", start), text.size());
+    if (quote == text.npos || quote < at) quote = closing_quote(text, before.find_last_of("hH"));
+    const bool is_quoted = quote != text.npos;
+    const std::size_t start = at + 3,
+                      end =
+                          is_quoted ? quote : std::min(text.find_first_of(ends_of_urls, start), text.size());
     std::string url = text.substr(start, end - start);
     if (const std::size_t query = sign_before_parameters(url); query != url.npos)
-      url.replace(query + 1, url.find_last_not_of(":;,") - query, "...");
+      url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,']") - query, "...");
     if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos) url.erase(0, login + 1);
     text.replace(start, end - start, url);
+    if (is_quoted) quote = start + url.size();
   }
   return text;
+}
+
+std::string as_one_word(std::string url) {
+  if (start_of_parameters(url) == url.npos) return url;
+  for (const char end : ends_of_urls)
+    boost::replace_all(url, std::string(1, end), percent_encoded({&end, 1}));
+  return url;
 }
 
 std::size_t start_of_parameters(std::string_view url) {

@@ -27,7 +27,9 @@ Result<> check_for_secrets(std::string_view text);
 Result<> check_pattern(const std::string& pattern);
 // A text as it may be shown: its web URLs lack their logins and parameters, any of which may be a secret.
 std::string without_secrets(std::string text);
-// Of what that hides in one URL. `npos` if it has none, or is not a web server's.
+// The same request, spelt so that without_secrets() finds all its parameters in any message.
+std::string as_one_word(std::string url);
+// Of what is hidden in one URL. `npos` if it has none, or is not a web server's.
 std::size_t start_of_parameters(std::string_view url);
 
 // As in a URL. Only letters, digits, "-._~" and `kept` stay as they are.

@@ -277,3 +277,20 @@ def test_a_urls_parameters_are_stored_only_sealed_and_outlive_a_move(job, server
     with pair:
         pair.wait(job_id)
         assert lost and pair.read(job_id) == trace(path)
+
+
+@pytest.mark.parametrize("first", ["run='a'", "run=my run"])
+def test_a_space_or_an_apostrophe_does_not_end_what_is_hidden(job, server, start_cluster, tmp_path, first):
+    cluster = start_cluster(2)
+    job_id = cluster.trace(path := job(f"{server.url}/wind/w.nc?{first}&k={WORD}"))
+    tidewright("reference", path, "-o", tmp_path / "out.nc")
+    assert WORD not in str(xr.load_dataset(tmp_path / "out.nc").attrs)
+    cluster.down()
+    for chunks in cluster.folder.glob("nodes/*/data/*.chunks"):
+        chunks.unlink()
+    server.intercept = lambda request: request.reply(404)
+    cluster.up(cache_disk=0)
+    until(lambda: "w.nc?" in cluster.status(job_id)["reason"], "the repair waits for the wind")
+    assert WORD not in cluster.status(job_id)["reason"]
+    cluster.down()
+    assert not [file for file in cluster.folder.rglob("*") if file.is_file() and WORD.encode() in file.read_bytes()]

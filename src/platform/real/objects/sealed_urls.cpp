@@ -62,7 +62,7 @@ class Unsealing final : public Objects {
   Unsealing(std::unique_ptr<Objects> store, const Key& key) : store_(std::move(store)), key_(key) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override {
-    Result<std::optional<Object>> found = store_->stat(unsealed_url(path, key_));
+    Result<std::optional<Object>> found = store_->stat(as_one_word(unsealed_url(path, key_)));
     if (found && *found) (*found)->path = path;
     return found;
   }
@@ -72,7 +72,7 @@ class Unsealing final : public Objects {
   }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     Object plain = object;
-    plain.path = unsealed_url(object.path, key_);
+    plain.path = as_one_word(unsealed_url(object.path, key_));
     return store_->read(plain, offset, to);
   }
   Result<Object> as_it_is_here(const Object& object) override { return store_->as_it_is_here(object); }
