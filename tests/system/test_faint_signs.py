@@ -162,3 +162,52 @@ def test_an_instantaneous_scalar_keeps_its_times_beside_a_mean_wind(bench, start
 def test_so_it_does_in_zarr(bench):
     means_with_an_instantaneous_scalar().to_zarr(store := bench.folder / "w.zarr", zarr_format=2)
     assert bench.end(store, start="2020-01-03", scalars=["Q"]) == blown_east(10)
+
+
+@pytest.mark.parametrize("comment", ["above mean sea level, from bottom to top", "top to bottom, above sea level"])
+def test_the_order_of_altitudes_does_not_make_them_heights(bench, comment):
+    assert bench.end(over_hills(comment=comment), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
+
+
+def test_a_packed_current_in_a_strait_may_pass_the_middle_of_its_range(bench):
+    data = box(u=lambda d: 10 + (d.lon == 40) * (d.lat - d.lat.min()) / 10, v=lambda d: d.lon / 1e6)
+    data.u.encoding["_FillValue"] = 1e20
+    assert bench.end(bench.tool("ncpdq", data)) == blown_east(10)
+
+
+def test_a_spit_from_east_to_west(bench):
+    data = box(u=lambda d: xr.where((d.lat == 20) & (abs(d.lon - 30) < 5), -999, 0.5), v=0)
+    bench.refusal("no wind blows", data.interp(lon=np.arange(0.25, 60, 0.5), lat=np.arange(0.25, 40, 0.5)))
+
+
+@pytest.mark.parametrize("length", [3, 8, 30, np.inf])
+def test_a_jet_from_east_to_west(bench, length):
+    streak = box(u=lambda d: 10 + 450 * np.exp(-(((d.lon - 40) / length) ** 2) - ((d.lat - 30) / 1.4) ** 2), v=0)
+    assert bench.end(streak) == blown_east(10)
+
+
+@pytest.mark.parametrize(
+    ("ground", "said"),
+    [
+        ("HGT_M", {}),
+        ("Geopotential_height_surface", {"units": "gpm"}),
+        ("ZS", {"long_name": "orography"}),
+        ("z", {"standard_name": "geopotential", "units": "m**2 s**-2", "GRIB_typeOfLevel": "surface"}),
+    ],
+)
+def test_other_names_of_the_ground(bench, ground, said):
+    data = over_hills(ground)
+    data[ground].attrs |= said
+    bench.refusal(f'slopes by "{ground}"', data, (10, 0, 500))
+
+
+def test_a_slope_in_grib_whose_parameter_is_also_aloft(tmp_path):
+    def job(heights):
+        speeds, z = {"u": 10, "v": 0, "wz": 0.01}.items(), {"parameterCategory": 3, "parameterNumber": 4}
+        winds = [grib_message(name, 103, at, hour, its) for hour in (0, 2) for at in (300, 900) for name, its in speeds]
+        aloft = grib_message("u", 100, 50_000, 0, 5e4 + 100 * np.arange(11), **z)
+        write_grib(tmp_path / "w.grib", [*winds, aloft, grib_message("u", 1, 0, 0, heights, **z)])
+        return job_for(tmp_path, "w.grib", seed=(2, 5, 500), wind=["u", "v", "wz"])
+
+    assert end_of(job(100))[2] == pytest.approx(572, abs=0.1)
+    assert "slopes by" in refusal(job(100 * np.arange(11)))

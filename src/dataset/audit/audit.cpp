@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "dataset/audit/points.hpp"
+#include "dataset/cf/datum.hpp"
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
@@ -188,9 +189,9 @@ Result<> check_slopes(const Finished& it) {
   const auto level = files.variable(axis.name);
   if (!level || axis.datum == field::Datum::sea) return {};
   const Array& said = level->array();
+  const std::string of_sea = cf::description_with(said, {" sea level", " msl ", " amsl ", " asl "});
   if ((!axis.datum && !is_from_the_ground(said)) ||
-      (!cf::description_with(said, {" sea level", " msl ", " amsl ", " asl "}).empty() &&
-       cf::description_with(said, {" top ", " site ", " station "}).empty()))
+      (!of_sea.empty() && !cf::places_something_else(said.text(of_sea))))
     return {};
   TW_TRY(check_ground_is_level(it, files));
   for (const auto& [name, path] : it.grounds) {
@@ -335,15 +336,20 @@ Result<> check_land(const Finished& it) {
 
 // Some call the heights of all their levels HGT.
 std::string name_as_ground(const Array& array) {
-  if (array.has(std::string(grib::levels_on) + "surface")) {
+  if (array.has(std::string(grib::levels_on) + "surface") || array.has(grib::also_on_surface)) {
     const std::string parameter = array.name.substr(0, array.name.find('@'));
-    return cf::is_any_of(parameter, {"orog", "hsurf", "h", "gh", "z"}) ? parameter + "@surface" : "";
+    return cf::is_any_of(parameter, {"orog", "hsurf", "h", "gh", "z", "mterh"}) ? parameter + "@surface" : "";
   }
-  const bool is_it = cf::is_any_of(array.text("standard_name"),
-                                   {"surface_altitude", "surface_geopotential", "ground_level_altitude"}) ||
-                     cf::is_any_of(array.name, {"orog", "orography", "hsurf", "terrain", "topography",
-                                                "topography_c", "phis", "hgt_surface"}) ||
-                     (array.name == "HGT" && array.dimensions.size() <= 3);
+  const bool is_it =
+      (array.text("GRIB_typeOfLevel") == "surface" &&
+       cf::is_any_of(array.text("standard_name"), {"geopotential", "geopotential_height"})) ||
+      cf::is_any_of(array.text("long_name"), {"orography", "terrain height", "model terrain height"}) ||
+      cf::is_any_of(array.text("standard_name"),
+                    {"surface_altitude", "surface_geopotential", "ground_level_altitude"}) ||
+      cf::is_any_of(array.name,
+                    {"orog", "orography", "hsurf", "terrain", "topography", "topography_c", "phis",
+                     "hgt_surface", "hgt_m", "geopotential_height_surface", "geopotential_surface"}) ||
+      (array.name == "HGT" && array.dimensions.size() <= 3);
   return is_it ? array.name : "";
 }
 

@@ -101,6 +101,19 @@ bool is_spit(float extreme, std::span<const float> values, Rows rows, const auto
          ((first > 0 && crest[first + 2] > 0.8) || (last < count - 1 && crest[last - 2] > 0.8));
 }
 
+// Most jets run that way too, so its crest must also be as level as a mark leaves it.
+bool is_spit_along_a_row(float extreme, std::span<const float> values, Rows rows, const auto& is_weather) {
+  const auto at = static_cast<std::size_t>(std::ranges::find(values, extreme) - values.begin());
+  const auto is_crest = [&](float value) { return value / extreme > 0.995; };
+  if (std::ranges::count_if(values.subspan(at - at % rows.length, rows.length), is_crest) < 3) return false;
+  std::vector<float> turned(rows.length * rows.count);
+  const std::span plane = values.subspan(at - at % turned.size(), turned.size());
+  for (std::size_t n = 0; n < plane.size(); ++n)
+    turned[n % rows.length * rows.count + n / rows.length] = plane[n];
+  return rows.count > 2 && is_peak(extreme, turned, is_weather) &&
+         is_spit(extreme, turned, {rows.count, rows.length}, is_weather);
+}
+
 bool is_the_earth(const field::Description& field) {
   return std::abs(field.radius / Request().radius - 1) < 0.01;
 }
@@ -133,9 +146,10 @@ Result<> check_speeds(const field::Description& field, std::uint32_t variable, s
   if (((weather > 0 || is_unearthly(extreme)) && has_plateau(values, may_be_mark)) ||
       (is_unearthly(extreme) && 4 * weather > values.size()) ||
       (is_on_earth && to_metres && speed(extreme) > gust_max && 4 * weather > 3 * values.size() &&
-       is_peak(extreme, values, is_weather) &&
-       (speed(extreme) > jet_max || !is_jet(extreme, values, row_max, is_weather) ||
-        is_spit(extreme, values, rows, is_weather))))
+       (is_spit_along_a_row(extreme, values, rows, is_weather) ||
+        (is_peak(extreme, values, is_weather) &&
+         (speed(extreme) > jet_max || !is_jet(extreme, values, row_max, is_weather) ||
+          is_spit(extreme, values, rows, is_weather))))))
     return bad_input(fmt::format(
         "it has the value {} {}, at which no wind blows there, as when a mark of what is missing is "
         "interpolated "
@@ -198,7 +212,7 @@ Result<> unpack_and_judge(const Packing& packing, const std::byte* raw, std::spa
                           const field::Description& field, std::uint32_t variable) {
   // What a wind has on the land of a mask is never used.
   const bool is_masked = variable < 2 && field.mesh && field.mesh->source.mask;
-  if (!is_masked) TW_TRY(packing.vet_marks(raw, values.size()));
+  if (!is_masked) TW_TRY(packing.vet_marks(raw, values.size(), rows.length));
   TW_TRY(packing.vet_range(raw, values.size()));
   packing.unpack(raw, values.size(), values.data());
   if (is_masked) return {};

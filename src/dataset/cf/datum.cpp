@@ -1,6 +1,6 @@
 #include "dataset/cf/datum.hpp"
 
-#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
@@ -26,6 +26,24 @@ bool may_be_length(const std::string& units) { return conversion(units, "m") || 
 
 }  // namespace
 
+bool places_something_else(const std::string& description) {
+  std::vector<std::string> clauses;
+  boost::split(clauses, description, boost::is_any_of(";\n"));
+  bool does = false;
+  for (const std::string& clause : clauses) {
+    std::string words = words_of(clause);
+    for (const char* order : {" to top ", " to the top ", " top to ", " top down ", " top first "})
+      boost::replace_all(words, order, " ");
+    std::size_t sea = words.npos;
+    for (const char* name : {" sea ", " sealevel ", "msl ", " asl ", " s l ", " geoid ", " ellipsoid "})
+      sea = std::min(sea, words.find(name));
+    if (sea == words.npos) continue;
+    if (!has_any_of(words.substr(0, sea + 1), {" top ", " site ", " station "})) return false;
+    does = true;
+  }
+  return does;
+}
+
 std::optional<Datum> datum_of(const Array& array) {
   const std::string meaning = array.text("standard_name");
   if (has_any_of(meaning, {"altitude"})) return Datum::sea;
@@ -36,9 +54,9 @@ std::optional<Datum> datum_of(const Array& array) {
   if (meaning != "height") return std::nullopt;
   // A comment may only tell how to get from one to the other, or where something else is.
   const std::string comment = array.text("comment");
-  return datum_in(comment) == Datum::sea &&
+  return datum_in(comment) == Datum::sea && !places_something_else(comment) &&
                  !has_any_of(words_of(comment), {" add", " plus ", "+", " not ", " orog", " topog", " ground",
-                                                 " terrain ", " surface ", " top ", " site ", " station "})
+                                                 " terrain ", " surface "})
              ? Datum::sea
              : Datum::ground;
 }

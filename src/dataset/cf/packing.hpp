@@ -16,7 +16,7 @@ class Packing {
   // Whatever is missing or infinite becomes one and the same NaN. Values of 4 bytes may be unpacked in place.
   void unpack(const std::byte* raw, std::size_t count, float* to) const;
   // These refuse stored values which show that the attributes are no longer true of them. In vetting.cpp.
-  Result<> vet_marks(const std::byte* raw, std::size_t count) const;
+  Result<> vet_marks(const std::byte* raw, std::size_t count, std::size_t row_length) const;
   Result<> vet_range(const std::byte* raw, std::size_t count) const;
   // For a coordinate, which needs doubles. `stored` is as the array's own type has it.
   double unpack(double stored) const;

@@ -19,17 +19,25 @@ bool is_round(double number, double slack) {
 }
 
 // Whether the mark is found far from the four codes beside it, which are alike, in a field that is smooth.
+// A current in a strait is so too, but goes on in the next row.
 template <class Raw>
-bool sticks_out(std::int64_t mark, const std::byte* raw, std::size_t count) {
+bool sticks_out(std::int64_t mark, const std::byte* raw, std::size_t count, std::size_t row_length) {
   const auto code = [&](std::size_t i) {
     return static_cast<std::int64_t>(load<Raw>(raw + i * sizeof(Raw)));
+  };
+  const auto goes_on = [&](std::size_t i, std::int64_t leap) {
+    for (const std::size_t next : {i - row_length, i + row_length})
+      for (const std::size_t n : {next - 1, next, next + 1})
+        if (n < count && n != i && 2 * std::abs(code(n) - code(i - 1)) > leap) return true;
+    return false;
   };
   std::int64_t leap = 0, differences = 0;
   for (std::size_t i = 2; i + 2 < count; ++i) {
     differences += std::abs(code(i) - code(i - 1));
     if (code(i) != mark) continue;
     const auto [low, high] = std::minmax({code(i - 2), code(i - 1), code(i + 1), code(i + 2)});
-    if (const std::int64_t its = std::max(mark - high, low - mark); its > 8 * (high - low + 4))
+    if (const std::int64_t its = std::max(mark - high, low - mark);
+        its > 8 * (high - low + 4) && !goes_on(i, its))
       leap = std::max(leap, its);
   }
   return leap > 20 * differences / static_cast<std::int64_t>(count);
@@ -72,7 +80,7 @@ void Packing::doubt_range(Type given_as) {
 }
 
 // A true value may be stored as the same number, but not far more often than those next to it.
-Result<> Packing::vet_marks(const std::byte* raw, std::size_t count) const {
+Result<> Packing::vet_marks(const std::byte* raw, std::size_t count, std::size_t row_length) const {
   if (!lost_mark_) return {};
   const std::int64_t mark = *lost_mark_;
   constexpr std::int32_t reach = 4096, neighbours = 8;  // codes on either side
@@ -88,8 +96,9 @@ Result<> Packing::vet_marks(const std::byte* raw, std::size_t count) const {
     was_mark = code == mark;
     marks += was_mark ? 1 : 0;
   });
-  const bool is_astray =
-      marks > 0 && with_type(type_, [&]<class Raw>(Raw) { return sticks_out<Raw>(mark, raw, count); });
+  const bool is_astray = marks > 0 && with_type(type_, [&]<class Raw>(Raw) {
+                           return sticks_out<Raw>(mark, raw, count, row_length);
+                         });
   if (marks < 4 && !is_astray) return {};
   std::vector<std::uint32_t> counts(2 * reach + 1);
   for_each_code([&](std::int64_t code) {

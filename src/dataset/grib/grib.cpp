@@ -258,7 +258,12 @@ class Messages final : public Container {
       if (kinds.size() == 1 || kind == "isobaricInhPa" || (kind == "hybrid" && spans_levels(group)))
         meant.push_back(kind);
     }
-    if (meant.size() == 1) return add_array(name, kinds.at(meant[0]), grids);
+    if (meant.size() == 1) {
+      add_array(name, kinds.at(meant[0]), grids);
+      if (kinds.size() > 1 && kinds.contains("surface"))
+        arrays_.back().attributes.merge(texts({{also_on_surface, "yes"}}));
+      return;
+    }
     std::map<std::string, Attribute> attributes;
     for (const auto& [kind, group] : kinds) attributes.merge(attributes_of(group));
     add({.name = name,

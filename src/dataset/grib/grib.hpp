@@ -10,6 +10,8 @@ namespace tidewright::dataset::grib {
 // Attributes that a parameter has even if it cannot be read. The first is followed by a kind of level, and
 // gives the least and the greatest. The second is "u" for "100u".
 constexpr std::string_view levels_on = "GRIB levels on ";
+// Of a parameter whose bare name means its levels aloft, if there is a "name@surface" too.
+constexpr const char* also_on_surface = "GRIB also on surface";
 constexpr char level_of[] = "GRIB level of";
 // The key which shows that some of its fields are only a statistic of the parameter, such as its spread.
 constexpr char statistic_key[] = "GRIB statistic";
