@@ -16,19 +16,19 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | cloud | Pins in groups compare only whole seconds. | **Fixed:** [client-06](bugs/bug-client-06-groups-miss-a-swapped-store.md). It needs equal sizes, and times within one second. |
 | cloud | cloud-02 should also lose `mask_rho`. | **Did not repeat.** 16 outages (listing, `.zarray`, `.zattrs`, chunk; S3 and HTTP; stale or no consolidation): 14 refused, 2 right. |
 | fifth | A hung mount leaks a node's threads. | Left by a test of 0.12.0. **Not tried** again. |
-| fifth | Sixteen jobs of one priority ran at once, where P225 says eight. | Seen on 0.12.0. **Not tried** again. |
+| fifth | Sixteen jobs of one priority ran at once, where P225 says eight. | **Fixed:** [queue-03](bugs/bug-queue-03-sixteen-jobs-of-one-priority-are-traced.md). |
 | flow | A repair may meet flow-05's circle when a home's disk is full. | **Not tried.** |
 | flow | If the earlier job is deleted while a continuation uploads, its seeds stay until the sweep. | Repeats (2 of 2; 128 MB, and 65 in `up`'s `seeds/`). **Breaks no promise:** all were swept between 590 and 650 s. |
 | flow | `verify` of a running job with over 100,000 shards did not return in 25 s. | Repeats (over 45 and 60 s). **Breaks no promise:** it seems only slow. Once the job was cancelled, it reread 835,000 copies in 54 s on crowded cores. |
 | flow | With 993 kept jobs, each node held 800 to 940 descriptors. | **Fixed:** [store-05](bugs/bug-store-05-a-descriptor-for-each-job.md). |
-| flow | Submissions at the same moment passed the limit of unfinished jobs by one. | Seen once. **Not tried** again. |
+| flow | Submissions at the same moment passed the limit of unfinished jobs by one. | **Fixed:** [queue-02](bugs/bug-queue-02-submissions-together-pass-the-limit-of-unfinished-jobs.md). |
 | flow | `drain` waits a minute for the shards of even a small paused job. | Seen once. **Not tried** again. |
 | flow | A grid job of 7,000 members was at 86% some 80 s after a disk was emptied, and still moving. | Seen once. **Not tried** again. |
 | flow | 256 members of 4,294,967,295 particles, just within 2⁴⁰, were refused. | Seen once. **Not tried** again. |
 | lead | With three of five disks hung, `submit` exited 0 after 37 s, with no warning. | Repeats (34 and 37 s, syncs delayed by strace). **Breaks no promise:** P194's two copies were there. With the three hung disks then destroyed, the job was done and verified. |
-| lead | A `cancel` and a `delete` were undone when only etcd's nodes had been up, and all lost their disks. | **Repeats** (1 of 1): both jobs ended `done`. For `delete` it **breaks no promise**, since P196 needs a surviving note. P44 has no such clause, but every disk that was up was destroyed, so only refusing the `cancel` could help. No script. |
+| lead | A `cancel` and a `delete` were undone when only etcd's nodes had been up, and all lost their disks. | **Fixed** for one disk, and where a node outside etcd was up: [custody-01](bugs/bug-custody-01-a-cancellation-dies-with-etcds-disks.md). For several members that all lose their disks, see [left-09](bugs/bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md). For `delete` it **breaks no promise**, since P196 needs a surviving note. |
 | lead | Seeds above 4 GiB; a torn write that destroys synced bytes; file systems that lose a synced file in an unsynced folder; a second digest after durable-69. | **Not tried.** |
-| ops | Under Slurm, `cancel` fails. | **Breaks no promise.** It exited 1 after 12 s in 3 of 3 tries, blaming etcd, but the cancel held and the next allocation traced anew. |
+| ops | Under Slurm, `cancel` fails. | **Fixed:** [queue-05](bugs/bug-queue-05-cancel-and-delete-fail-under-slurm.md). |
 | ops | A first `move` without `--data` keeps the old etcd's 147 MiB, on disks that may be full. | **Did not repeat** as a hang. The files stay, but on filled disks of 4 GB members rejoined singly and after a stop of all. |
 | ops | Clients say "no node answers" of a running older cluster, and `move` takes it for stopped. | **Fixed:** [warden-03](bugs/bug-warden-03-another-version-passes-for-stopped.md). |
 | ops | `move` from `FILE.before` exits 0 with a file that nodes refuse. | **Breaks no promise.** P249 is about a move that was stopped halfway. One more `move` mended it, and the job verified. |
@@ -104,12 +104,12 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-04 | `--trust-etcd-disk` on data that was restored from a copy can undo acknowledged writes. | **Did not repeat** as a visible loss (1 run). Two of three members' whole folders were put back from old copies, with `--trust-etcd-disk`. Two later submissions, a deletion and a cancellation all came back from the other two nodes' deeds. |
 | known-05 | `move` leaves the seeds of a job of 0.9.0 or before behind in the old etcd. | **Breaks no promise.** No later version may trace such a job (P246), so nothing reads its seeds. A done job of 0.8.0 was read, verified and exported after a move. |
 | known-06 | `move --data` empties every other data folder under that folder into the nodes' folders, a back-up kept there included. | **Fixed:** [lead-04](bugs/bug-lead-04-move-destroys-a-backup.md). |
-| known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | Repeats, for a changed wind and for a job of 0.11.0. **Breaks no promise** (P238, P239): `repairing` with its reason, `read` and `verify` exit 1, and `--partial` gave true values with `tidewright_complete` 0. `verify` says "the cluster makes them again by itself", which is untrue of both. |
+| known-07 | A done job that loses every copy of a leg stays `repairing`, with failing reads, if its wind is gone or has changed. | Repeats, for a changed wind and for a job of 0.11.0. **Breaks no promise** (P238, P239): `repairing` with its reason, `read` and `verify` exit 1, and `--partial` gave true values with `tidewright_complete` 0. `verify` promised a repair. **Fixed:** [custody-04](bugs/bug-custody-04-verify-promises-a-repair-that-cannot-be.md). |
 | known-08 | `drain` calls nodes safe to stop without rereading the other copies, and the promise check counts no copies after unseen damage, so a rotten copy may be the only one left. | **Fixed:** [lead-05](bugs/bug-lead-05-drain-gives-up-the-only-sound-copy.md), [keeper-02](bugs/bug-keeper-02-drain-is-safe-while-the-only-copies-are-unreadable.md), [record-03](bugs/bug-record-03-drain-gives-up-copies-that-it-could-not-read.md). |
 | known-09 | A done job's copies may all share one fate: one disk under `up`, one shared file system under Slurm, or one zone while only that one is alive. | **Not tried.** |
 | durable-55 (rest) | On a file system that cannot lock, two machines can still use one data folder; nothing has run on real NFS, Lustre or GPFS. | **Not tried.** |
 | durable-62 (rest) | Two nodes of one name, such as a replaced machine that returns, are not noticed unless they ran a member of etcd. | Jobs stall, and no loss was seen. **Fixed:** [lead-07](bugs/bug-lead-07-two-nodes-of-one-name-stall-a-job.md). |
-| durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Not tried.** |
+| durable-32 (rest) | Damage to a stopped etcd member's log that keeps the file's time is not seen by later surveys, only by etcd as it starts. | **Fixed:** [durable-32](bugs/bug-durable-32-surveys-of-long-logs.md). |
 | science-23 (rest) | An export replaces an earlier Zarr store whose values a user has overwritten in place, since that cannot be told. | **Fixed:** [reader-08](bugs/bug-reader-08-an-edited-store-is-replaced.md). |
 | known-10 | Power loss while etcd is defragmented, a write torn within a block, and a new file whose folder was not synced were never tried. | **Did not repeat.** Fourteen power cuts of all three disks, on ext4 and XFS, kept 45 jobs and 37 deletions. Six had torn tails. Two cuts during a defragmentation, and two just after, lost nothing. |
 | durable-69 | With all of etcd back on old disks and every holder away, `read` gives a done job as prefixes and exits 0, and the job is traced again with no check against the confirmed records; the entry left the README's known issues without a fix. | It repeats even beside nodes that saw the job end. **Fixed:** [lead-08](bugs/bug-lead-08-done-is-taken-back-beside-living-witnesses.md). With no such node left, it is still taken on trust. |
@@ -142,7 +142,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-24 | A variable with no members serves all members, even a v beside a u that has some. | **Fixed:** [lead-17](bugs/bug-lead-17-one-members-wind-serves-all.md). A plain v without members is as documented. |
 | files-60 (rest) | If all seven sampled values of a surface pressure are missing in every file, its name alone decides whether it is a logarithm. | **Breaks no promise.** The name decides wrongly, but `check_ground()` then refuses the job. |
 | clients-47 (rest) | Particles that go on from an earlier job are not checked against the one height of a wind, and take whichever wind the new job names. | **Fixed:** [lead-16](bugs/bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md). |
-| known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Open:** [client-11](bugs/bug-client-11-map-winds-on-an-ellipsoid.md). 1.9 km in 850, three times the recorded size. |
+| known-25 | Winds along a map on an ellipsoid are turned by up to 0.2°, an error of about 600 m in 850 km that finer cells do not lessen. | **Fixed:** [client-11](bugs/bug-client-11-map-winds-on-an-ellipsoid.md). |
 | known-26 | A vertical speed on pressure levels is converted without the change of pressure at a fixed height. | **Breaks no promise.** `levels` defines omega = −ρgw, and the run gave that. |
 | known-27 | `ncdump` silently prints wrong numbers for Zarr exports, and plain xarray shows the padding of `time` as 1970-01-01 in a model calendar. | **Breaks no promise.** This `ncdump` prints wrong numbers for xarray's own compressed stores too. The padding was not tried. |
 | science-50, heights-01 | Results that earlier versions stored, and that are still served as done, may be wrong: a sound particle ended as `missing_data` (0.9.0), or a temperature without levels was misread (up to 0.10.0). | **Fixed** for new jobs before 0.12.0. The changelog says which stored results may be wrong. |
@@ -161,15 +161,15 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | clouds-01 to 03 (rest) | Three leaks of cloud credentials were fixed in this version, and the code has met only nginx, SeaweedFS and mocks, never AWS, Google or Earthdata. | Mocks showed four more. **Fixed:** [cloud-09](bugs/bug-cloud-09-secrets-in-urls-reach-readers.md), [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md), [cloud-11](bugs/bug-cloud-11-aws-tokens-travel-in-the-clear.md), [cloud-17](bugs/bug-cloud-17-dots-pass-by-a-buckets-profile.md). Real clouds were not tried. |
 | stalling-seeds (b) | In seed `955017560 --unequal` a job stays `running` while no node has particles. | **Fixed:** [stall-05](bugs/bug-stall-05-after-a-suspension-lost-particles-wait-minutes.md). |
 | stalling-seeds (c) | In seed `950080016` coordinators keep deposing each other, and `verify` never passes. | **Breaks no promise.** The simulator emptied every disk, and put the seeds back on the smaller side of a lasting partition. |
-| stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Breaks no promise.** In the first, the job is taken by two nodes that are cut off for good. In the second, bits flip in both copies, and the simulator has none to put back. |
-| stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Open:** [stalling-seeds](bugs/bug-stalling-seeds.md). Failed submissions leave hundreds of duplicate jobs on slow disks. |
-| durable-58 | Five members of etcd do not come back from a stop of all if the fullest log is linked only to one that was rejoining; unfixed, and relabelled an allowed pause. | **Open:** [durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md). |
+| stalling-seeds (d) | In seeds `1000950006927` (no disk harmed) and `1000930007334` a job pauses for good for want of part of its seed file, probably behind a lasting partition in the first. | **Fixed:** [stalling-seeds](bugs/bug-stalling-seeds.md). A related case is [sim-11](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md). |
+| stalling-seeds (e) | In seed `3000930000029` the copies that are due are never made. | **Fixed:** [stalling-seeds](bugs/bug-stalling-seeds.md). |
+| durable-58 | Five members of etcd do not come back from a stop of all if the fullest log is linked only to one that was rejoining; unfixed, and relabelled an allowed pause. | **Fixed:** [durable-58](bugs/bug-durable-58-a-learner-does-not-carry-the-greatest-log.md). |
 | durable-66 | If a machine is lost for good while another member rejoins, `--trust-etcd-disk` does not bring etcd back; unfixed, and relabelled an allowed pause. | **Open:** [durable-66](bugs/bug-durable-66-trust-with-a-learner.md). |
-| core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Open:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md). |
-| durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | It repeats by way of `move`. **Fixed in part:** [keeper-10](bugs/bug-keeper-10-no-room-for-a-new-member.md). |
-| known-37 | After a stop of all, etcd waits until every member is there, so one lost machine, or one that cannot run etcd and has the fullest log, pauses the cluster until an operator acts. | **Not tried.** |
-| known-38 | If all of etcd is killed in its first second and only one of five members keeps its log, it gets no quorum. | **Not tried.** |
-| known-39 | With four of five members wiped, one that is frozen as it starts holds up the rest. | **Not tried.** |
+| core-51 (rest) | A member of etcd can die if other programs leave its disk under 77 MiB, and if most do the cluster stops; it was closed and left the README, while the bug index still names an expected failure. | **Fixed in part:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md). |
+| durable-54 (rest) | A member of etcd that never had room for its reserve cannot rejoin on a full disk, and waits. | **Fixed:** [keeper-10](bugs/bug-keeper-10-no-room-for-a-new-member.md). |
+| known-37 | After a stop of all, etcd waits until every member is there, so one lost machine, or one that cannot run etcd and has the fullest log, pauses the cluster until an operator acts. | **By reasoning alone, no fix is possible.** A and B with true disks hold the same bytes as A and a B that was restored from before a write which only B and C had. Only the operator can tell, by `--trust-etcd-disk`. |
+| known-38 | If all of etcd is killed in its first second and only one of five members keeps its log, it gets no quorum. | **Fixed:** [known-38](bugs/bug-known-38-a-log-without-a-version.md). |
+| known-39 | With four of five members wiped, one that is frozen as it starts holds up the rest. | **Fixed:** [known-39](bugs/bug-known-39-a-frozen-blank-member.md). |
 | known-40 | Under Slurm, if one task with a member of etcd is lost and another restarts, the allocation stalls. | **Fixed:** [keeper-03](bugs/bug-keeper-03-slurm-stalls-after-a-lost-task-and-a-crash.md). |
 | known-41 | With `copies = 3` and under three nodes, the Slurm script waits until its time runs out. | **Not tried.** |
 | core-22 (rest) | Two nodes that keep dying could pass a shard between them without end. | **Not tried.** |
@@ -186,23 +186,23 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-46 | A physics can keep its own job from ending, and one that loops for ever held `submit` for 55 s. | **Not tried.** |
 | known-47 | A passing error in reading the cluster file ends a node with exit 2, which neither systemd's unit nor Slurm's script restarts. | **Fixed:** [lead-14](bugs/bug-lead-14-a-passing-error-ends-a-node.md). |
 | known-48 | `up` exits 2 if one member's label, certificate and database were all emptied, and cannot start on a disk with no free inodes. | **Fixed:** [keeper-08](bugs/bug-keeper-08-a-damaged-member-is-a-stranger.md). A disk without inodes was not tried. |
-| known-49 | `verify` keeps an entry for every shard and leg, and waits long for a frozen disk. | **Breaks no promise.** P37 gives no time. A frozen disk did not delay `verify`, and hanging reads on one holder kept it over 40 s. |
+| known-49 | `verify` keeps an entry for every shard and leg, and waits long for a frozen disk. | A frozen disk did not delay `verify`, but hanging reads on one holder kept it over 40 s. **Fixed:** [custody-05](bugs/bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md). |
 | durable-41 | Nodes that start while etcd is down serve no results; unfixed, and relabelled an allowed pause. | **Open:** [durable-41](bugs/bug-durable-41-nodes-that-start-without-etcd.md). |
 | core-46 | A node exceeds its stated memory with very many shards (159 MiB for 133 at 150,000), very large grids, or a large mesh beside other jobs. | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). |
 | P181 | `submit` refuses a job that would fit once packed; the promise was narrowed to excuse this, and then restored. | **Fixed:** [room-01](bugs/bug-room-01-a-job-that-fits-when-packed-is-refused.md). |
 | known-50 | P118 says that no simulator seed is known to fail, but six are, about one in 20,000, and the foot of the same page still gives one in 200,000. | See the rows of stalling-seeds. |
-| promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Open:** [rest-13](bugs/bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md). |
+| promises-22 (rest) | P172 was narrowed after a failing run: with `copies = 3` a job is now done in two zones while a third is alive with no working disk. | **Fixed:** [rest-13](bugs/bug-rest-13-a-job-is-done-in-two-zones-of-three-unannounced.md). |
 | known-51 | A job with three copies goes to and fro between `done` and `repairing` while a zone's disk is at its quota, and a hung disk holds jobs for 60 to 80 s. | **Not tried.** |
 | promises-21 (rest) | `--partial` gives up a repair that has run for over a minute at its first hindrance, and gives prefixes of a done job with exit 0 and a warning. | **Fixed:** [lead-13](bugs/bug-lead-13-a-long-repair-is-given-up-at-once.md). |
 | core-50 (rest) | A grid job's legs are still counted twice if other jobs or lost nodes leave it short of particle memory; the 170 recounts of 0.9.0 are put down to the part that was fixed, and the rest is now a README limit. | **Not tried.** |
 | known-52 | One fault often repeats all of a grid job's steps, and under links that keep being reset such jobs crawl through recounts. | **Not tried.** |
-| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Open:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). |
+| known-53 | A deleted job shows again if etcd is lost, or the cluster is moved without `--data`, while every node that noted the deletion is away. | **Fixed:** [lead-15](bugs/bug-lead-15-a-deleted-job-is-served-again.md). A further case is [left-14](bugs/bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md). |
 | known-54 | After a fault a prefix may be shorter than an earlier one, and `stored_until` may fall. | **Not tried.** |
 | known-55 | `read` may take the word of all nodes but one that a job is not done, though they cannot speak for nodes that joined beyond a partition. | **Fixed:** [lead-09](bugs/bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md). |
 | known-56 | Where records are rarer than legs, `verify` can go on objecting to a job whose reads are right. | **Did not repeat** (1 run): a job without `record_every`, three of five nodes away, a Zarr chunk changed with its size and time kept, and the job finished. After they returned `verify` passed 3 of 3, and reads stayed equal through a drain. It was not confirmed that the leftovers' positions differed. |
 | guest-49 (rest, 2) | Under strict overcommit, or on a null from `malloc`, a busy machine's lack of memory is blamed on the physics and fails a sound job. | **Not tried.** |
 | guest-26 (rest) | A node whose clock is set while it is down misjudges the age of its note of a crash. | **Not tried.** |
-| known-57 | A job is still taken while a minority of etcd has no room; its expected failure was dropped and not mended. | **Not tried.** |
+| known-57 | A job is still taken while a minority of etcd has no room; its expected failure was dropped and not mended. | Repeated: such jobs killed the member. **Fixed in part:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md). They are still taken, since one full disk must not stop all jobs. |
 | known-58 | A lasting partition between a few nodes and most of the rest has healthy nodes called absent for some seconds, as may full links. | **Not tried.** |
 | known-59 | Wandering slowness, short pauses, or one node that loses a quarter of its packets hold up all the others. | **Not tried.** |
 | known-60 | With 4,790 kept jobs on crowded cores the lead changed 70 times, though all jobs ended. | **Not tried.** |
@@ -215,11 +215,11 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |
 | science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | **Not tried.** |
 | known-66 | The brief's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried.** |
-| known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Not tried.** |
-| known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Not tried.** |
-| known-69 | Only three of the six stalling seeds have a test, any nonzero exit satisfies it, and `make test` runs the same first few thousand seeds, of which none is passed over. | **Not tried.** |
-| known-70 | `test_connections_are_reset_with_data_in_them[synthetic]` gave up after two minutes under load on a fresh Debian 12, as long resets cost etcd its quorum; it was not changed. | **The cause is not confirmed.** Two copies on one crowded core passed. Four did not end in 9 minutes, as resets took over 20 s. With nft slowed by 0.45 s a call, 2 of 2 passed. With the kernel ending each cut after 2 s, 4 of 4 still failed on one core, so the test is unchanged. It passed in a run of all fault tests at a load of about 170 on 32 cores. |
-| known-71 | `test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again` failed in CI; commit 6d65fef3 mends two possible causes, by either of which the rig could pass a real crash as a kill. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
+| known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
+| known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
+| known-69 | Only three of the six stalling seeds have a test, any nonzero exit satisfies it, and `make test` runs the same first few thousand seeds, of which none is passed over. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
+| known-70 | `test_connections_are_reset_with_data_in_them[synthetic]` gave up after two minutes under load on a fresh Debian 12, as long resets cost etcd its quorum; it was not changed. | **Repeats, and is not fixed.** On three cores with two more clusters it passed 22 of 22. With twelve busy loops too it failed 4 of 5, and 3 of 3 with cuts ended after 2 s. A leg took 8 to 10 s there before any fault, and ten must fit in 120 s. |
+| known-71 | `test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again` failed in CI; commit 6d65fef3 mends two possible causes, by either of which the rig could pass a real crash as a kill. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. It also passed 22 runs on three crowded cores. |
 | durable-22 | Its old script gave no verdict. | **Not tried.** |
 | scale-01 | Its script never ran on 0.11.0, for want of 12 cores; on 0.8.0 it had 4 changes of coordinator and 73 living nodes called absent, against one and none on 0.5.0. | **Not tried.** |
 | known-72 | Six scripts of old bugs (ocean-12, ocean-13, python-08, durable-09, durable-15, guest-17) pass only with a changed set-up, four of them because the product now refuses their jobs. | **Not tried.** |
@@ -228,8 +228,8 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-75 | The tests of harmed members now take seed files that they demanded be refused, and a test of power loss needs `overcommit=true`; the reviews judge them as strict. | **Not tried.** |
 | known-76 | The promise check counts zones only for jobs begun 5 s after all disks were mended, and never takes slowness for a failure. | **Not tried.** |
 | known-77 | The promise check is run by hand, has no `move`, Parquet, grids of records or Python queries, and judges by `reference`, which shares the kernel and the readers. | **Not tried.** |
-| known-78 | `test_meshes` failed once, and which of two causes it was is not known. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
-| known-79 | The test of a store that answers 503 failed once, and now allows for a stall of etcd. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. |
+| known-78 | `test_meshes` failed once, and which of two causes it was is not known. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. It also passed 22 runs on three crowded cores. |
+| known-79 | The test of a store that answers 503 failed once, and now allows for a stall of etcd. | **Did not repeat.** The test passed in a run of all fault tests at a load of about 170 on 32 cores. It also passed 22 runs on three crowded cores. |
 | known-80 | Simulator seed `3000075070172` ran out of its processor time on 0.8.0, and passed alone. | **Not tried.** |
 | known-81 | Without root, the tests of namespaces, disks, other users and Slurm are skipped; so are 1,000 nodes under 24 cores and 60 GiB, and a refusal of seeds on a large free disk. | **Not tried.** |
 | known-82 | `make test` does not run the soaks, `large_clusters.py`, `odd_inputs.py` or `odd_jobs.py`, and the rig excuses a member of etcd that crashes while joining or on a harmed disk. | **Not tried.** |
