@@ -54,7 +54,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | query | dask's `chunks=` was never tried. | **Did not repeat** in five chunkings, and 273 reads under faults. It led to two other bugs. **Fixed:** [reader-01](bugs/bug-reader-01-dasks-processes-garble-a-datasets-wind.md), [reader-02](bugs/bug-reader-02-a-jobs-dataset-denies-its-nan.md). |
 | query | Queries over cut links, and after both copies are lost, were never tried. | **Did not repeat** in 15 cuts of nodes' ports. A coordinator that is cut off gave a bug. **Fixed:** [record-01](bugs/bug-record-01-a-cut-off-coordinator-hides-reachable-results.md). Lost copies were not tried. |
 | spec | `squeue` obeys `SQUEUE_*` and omits hidden partitions, so the Slurm script may miss a running holder. | **Fixed:** [warden-06](bugs/bug-warden-06-squeue-defaults-hide-the-holder.md). Hidden partitions were not tried. |
-| spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Not tried.** |
+| spec | A data folder is used unlocked after `ENOLCK` or `EIO`, and `spare.lock` cannot be locked on NFS. | **Did not repeat** for `flock` on 0.13.0: with either error the node exits 1. **Read only, not run:** `lock_against_other_machines` still goes on unlocked after either. `spare.lock` on NFS was not tried. |
 | spec | `regroup` and `load_burials` rely on files that they have not synced, and `sync_folder` fails on `EINVAL`. | **Not tried.** |
 | spec | No result of `curl_easy_setopt` is checked, so a libcurl before 7.75 would send the AWS secret as a password. | **Read only, not run.** `configure()` now sets the secret only if `CURLOPT_AWS_SIGV4` is accepted. |
 | spec | Weak ETags are taken for strong ones. | **Fixed:** [client-05](bugs/bug-client-05-a-weak-etag-pins-bytes.md). |
@@ -213,7 +213,7 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-64 | A C++ physics from g++ 13 or later, or from a newer glibc, may not load on the nodes, so its job pauses. | **Not tried.** |
 | known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). The rest was not tried. |
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | **Not tried.** |
-| science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | **Not tried.** |
+| science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | Repeats only if the export's child is killed too (1 run each on 0.13.0, `reference -o`, the exchange refused by strace). The earlier store then lay in the draft, as [the manual](../docs/exports.md) says, and the next export succeeded. If only the export was killed, OUT was put back. |
 | known-66 | The brief's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried.** |
 | known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
 | known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
@@ -235,3 +235,5 @@ Trials were made on 0.11.0, or on 0.12.0 as of 7efe912d. A bug's entry names its
 | known-82 | `make test` does not run the soaks, `large_clusters.py`, `odd_inputs.py` or `odd_jobs.py`, and the rig excuses a member of etcd that crashes while joining or on a harmed disk. | **Not tried.** |
 | known-83 | No test in `make test` guards faults at a memory bound, `--partial` exports under faults, most races of threads, faults under Python physics, or the systemd unit. | **Not tried.** |
 | known-84 | Neither a test nor the promise check is named for five promises on behaviour. | **Not tried.** |
+| trail | Going on from a job that 0.11.0 stored was never tried. | **It held** on 0.13.0 (1 run: double gyre, `rk4`, `from` an id). The digest was that of going on from the same job traced by 0.13.0. |
+| trail | The cluster may be called healthy when an older version's paused job loses every copy. | **Seen once** on 0.13.0: `healthy` stayed true with no warning, `stored_until` fell from 0.25 to 0, and `read` gave empty prefixes. P213 counts only done jobs' missing chunks, but P175 may cover these. It has no test. |
