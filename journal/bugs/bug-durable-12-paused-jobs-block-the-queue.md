@@ -9,7 +9,7 @@
 
 **Cause.** Paused jobs counted among the eight that are traced at once.
 
-**Fix.** A job that is paused for its own input or version does not count. Nodes keep eight such jobs, and any more take turns to look for their input. A job that has begun is not stopped for one that resumes.
+**Fix.** A job that is paused for its own input or version does not count. Nodes keep eight such jobs, and any more take turns to look for their input. A job that had begun was not stopped for one that resumed, until queue-03.
 
 **Cost.** Up to sixteen jobs may run for a while. With over eight paused, some notice 15 s or more later that their input is back, and trace their open legs again.
 

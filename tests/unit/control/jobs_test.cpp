@@ -74,6 +74,7 @@ TEST(Jobs, AMemberThatWaitsBeginsOnlyWhenAnotherHasEnded) {
     for (std::size_t node = 0; node < means.size(); ++node) {
       const std::size_t its = cluster.nodes[node].tracer->orders.size();
       orders += its;
+      EXPECT_NEAR(static_cast<double>(its), 5, 2);
       is_even &= its >= 4 && its <= 6;
       means[node] += static_cast<double>(its) / runs;
     }
