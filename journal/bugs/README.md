@@ -393,7 +393,7 @@ Worst class first. Each entry names its test in full.
 | [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed in part |
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
@@ -474,12 +474,12 @@ Worst class first. Each entry names its test in full.
 | [wind-30](bug-wind-30-a-quarter-of-healpix-passes-despite-its-nside.md) | a quarter of HEALPix passes despite its nside | wrong answer | `system/test_field_audit.py` | fixed |
 | [wind-32](bug-wind-32-a-refusals-advice-gives-a-wrong-answer.md) | a refusal's advice gives a wrong answer | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [wind-33](bug-wind-33-a-fill-value-blows-round-the-globe.md) | a fill value blows round the globe | wrong answer | `system/test_judged_values.py` | fixed |
-| [eleventh-02](bug-eleventh-02-a-spit-from-east-to-west-is-still-traced.md) | a spit from east to west is still traced | wrong answer | `bugs/eleventh-02-a-spit-from-east-to-west-is-still-traced.py` | open |
-| [eleventh-03](bug-eleventh-03-era5s-ground-and-others-are-missed.md) | ERA5's ground, and others, are missed | wrong answer | `bugs/eleventh-03-era5s-ground-and-others-are-missed.py` | open |
-| [eleventh-04](bug-eleventh-04-the-word-top-makes-altitudes-heights.md) | the word "top" makes altitudes heights | wrong answer | `bugs/eleventh-04-the-word-top-makes-altitudes-heights.py` | open |
+| [eleventh-02](bug-eleventh-02-a-spit-from-east-to-west-is-still-traced.md) | a spit from east to west is still traced | wrong answer | `system/test_faint_signs.py` | fixed |
+| [eleventh-03](bug-eleventh-03-era5s-ground-and-others-are-missed.md) | ERA5's ground, and others, are missed | wrong answer | `system/test_faint_signs.py` | fixed |
+| [eleventh-04](bug-eleventh-04-the-word-top-makes-altitudes-heights.md) | the word "top" makes altitudes heights | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-01](bug-intake-01-an-interpolated-marker-passes-for-a-jet.md) | an interpolated marker passes for a jet | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-03](bug-intake-03-heights-above-a-slope-are-still-traced.md) | an upward wind on heights above a slope is still traced | wrong answer | `system/test_faint_signs.py` | fixed |
-| [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_kinds_of_quantity.py` | fixed in part |
 | [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `bugs/left-04-kilograms-become-grams-in-plain-python.py` | open |
 | [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `bugs/left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.py` | open |
 | [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `bugs/left-06-a-union-hides-a-step-that-does-not-repeat.py` | open |
@@ -489,7 +489,7 @@ Worst class first. Each entry names its test in full.
 | [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `system/test_etcd_members.py` | fixed |
 | [sim-08](bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md) | the cluster was healthy for one pulse, with one copy of some seeds | wrong answer | `sim/stories/health_test.cpp` | fixed |
 | [steward-03](bug-steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.md) | the Slurm script exports the job of an edit that was undone | wrong answer | `system/test_slurm.py` | fixed |
-| [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `bugs/tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.py` | open |
+| [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
 | [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
 | [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `bugs/left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.py` | open |
@@ -525,7 +525,7 @@ Worst class first. Each entry names its test in full.
 | [rest-09](bug-rest-09-an-unrecognised-secret-is-stored-with-the-job.md) | a secret in a URL that is not recognised is stored with the job, on the nodes and in etcd | security | `system/test_credentials_stay.py` | fixed |
 | [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a URL's parameters | security | `system/test_credentials_stay.py` | fixed |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
-| [eleventh-01](bug-eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.md) | a space or an apostrophe lays a URL's parameters open | security | `bugs/eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.py` | open |
+| [eleventh-01](bug-eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.md) | a space or an apostrophe lays a URL's parameters open | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -817,7 +817,7 @@ Worst class first. Each entry names its test in full.
 | [custody-04](bug-custody-04-verify-promises-a-repair-that-cannot-be.md) | `verify` promises a repair that cannot be made | other promise | `system/test_storage.py` | fixed |
 | [custody-06](bug-custody-06-prefixes-are-refused-without-etcd.md) | without etcd, `--partial` refuses an unfinished job | other promise | `system/test_python_results.py` | fixed |
 | [eighth-02](bug-eighth-02-up-fills-a-tight-disk-after-a-linked-copy.md) | after a copy by hard links, `up` fills a tight disk and does not start | other promise | `system/test_etcd_members.py` | fixed |
-| [eleventh-05](bug-eleventh-05-a-packed-current-in-a-strait-is-refused.md) | a packed current in a strait is refused | other promise | `bugs/eleventh-05-a-packed-current-in-a-strait-is-refused.py` | open |
+| [eleventh-05](bug-eleventh-05-a-packed-current-in-a-strait-is-refused.md) | a packed current in a strait is refused | other promise | `system/test_faint_signs.py` | fixed |
 | [intake-02](bug-intake-02-sound-seeds-with-n-and-s-are-refused.md) | sound seeds with a column of N and S are refused | other promise | `system/test_seed_meanings.py` | fixed |
 | [left-09](bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md) | a cancellation dies with all of etcd's nodes | other promise | `bugs/left-09-a-cancellation-dies-with-all-of-etcds-nodes.py` | open |
 | [left-10](bug-left-10-read-of-an-unfinished-job-fails-without-etcd.md) | `read` of an unfinished job fails without etcd | other promise | `bugs/left-10-read-of-an-unfinished-job-fails-without-etcd.py` | open |
@@ -833,10 +833,11 @@ Worst class first. Each entry names its test in full.
 | [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md) | a job pauses if its seeds are only on the smaller side of a lasting partition | other promise | `sim/stories/submission_test.cpp` | open |
 | [steward-04](bug-steward-04-slurm-fails-a-job-with-from-if-a-machine-is-late.md) | under Slurm, a late machine fails the allocation of a job with `from` | other promise | `system/test_slurm.py` | fixed |
 | [steward-06](bug-steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.md) | the Slurm script cannot trace a job anew from the ends that it kept | other promise | `system/test_earlier_ends.py` | fixed |
-| [tenth-02](bug-tenth-02-sound-seeds-are-refused-as-totals.md) | sound seeds are refused as totals | other promise | `bugs/tenth-02-sound-seeds-are-refused-as-totals.py` | open |
-| [tenth-03](bug-tenth-03-going-on-fails-for-a-zero-that-cannot-be.md) | going on fails for a zero that cannot be | other promise | `bugs/tenth-03-going-on-fails-for-a-zero-that-cannot-be.py` | open |
-| [tenth-04](bug-tenth-04-a-converted-mass-that-grows-from-zero-is-refused.md) | a converted mass that grows from zero is refused | other promise | `bugs/tenth-04-a-converted-mass-that-grows-from-zero-is-refused.py` | open |
+| [tenth-02](bug-tenth-02-sound-seeds-are-refused-as-totals.md) | sound seeds are refused as totals | other promise | `system/test_seed_meanings.py` | fixed |
+| [tenth-03](bug-tenth-03-going-on-fails-for-a-zero-that-cannot-be.md) | going on fails for a zero that cannot be | other promise | `system/test_python_types.py` | fixed |
+| [tenth-04](bug-tenth-04-a-converted-mass-that-grows-from-zero-is-refused.md) | a converted mass that grows from zero is refused | other promise | `system/test_kinds_of_quantity.py` | fixed |
 | [twelfth-02](bug-twelfth-02-three-resets-make-verify-fail-a-sound-job.md) | three resets of a connection make `verify` fail a sound job | other promise | `unit/client/verifier_test.cpp` | fixed |
 | [twelfth-03](bug-twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.md) | beside a full zone, a node that is cut off keeps taking the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
 | [left-17](bug-left-17-eccodes-constant-with-a-decimal-scale-is-refused.md) | ecCodes' constant with a decimal scale is refused | other promise | `bugs/left-17-eccodes-constant-with-a-decimal-scale-is-refused.py` | open |
+| [eleventh-06](bug-eleventh-06-a-changing-redirect-multiplies-downloads.md) | a redirect to ever new paths multiplies downloads | other promise | `system/test_odd_answers.py` | fixed |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

@@ -1,5 +1,5 @@
 """A C++ physics works out two receptors from the id. If no probed particle belongs to the second, both footprints are divided by the
-whole release, and nothing warns. In the controls `class_is` is given, or the second receptor has the last particles.
+whole release, and nothing warns. In the control `class_is` is given. If the second has the last particles, the export asks for it.
 
 Promises: P66, P285.
 Cause: `submit` seeds up to seven particles to find one whose class differs from the first's, and else takes the classes for parts (rest-01).
@@ -34,6 +34,6 @@ def footprints(ten, **keys):
 
 
 judge(
-    {"the last ten": lambda: footprints(19), "with class_is": lambda: footprints(17, class_is="receptor")},
-    {"particles 170 to 179": lambda: footprints(17)},
+    {"with class_is": lambda: footprints(17, class_is="receptor")},
+    {"the last ten": lambda: footprints(19), "particles 170 to 179": lambda: footprints(17)},
 )
