@@ -2,7 +2,7 @@
 
 Seeds that `make test` does not run, and every failure among them.
 
-A sweep of all ranges ran 200,040 seeds, of which 15 failed: 84,870 seeds on 8d8b8b5c, 85,380 on b5e14e20, and 29,790 on 0203da6f or later. Another 7,000 from 7000000000400 and 3,000 from 6000000001000 were run apart, and 11 of those failed. A seed runs differently on another build.
+A sweep of all ranges ran 200,040 seeds, of which 15 failed: 84,870 seeds on 8d8b8b5c, 85,380 on b5e14e20, and 29,790 on 0203da6f or later. Another 7,000 from 7000000000400 and 3,000 from 6000000001000 were run apart, and 11 of those failed. The sweep then ran 78,220 more, on builds up to b363b3cd, and one failed. A seed runs differently on another build.
 
 | Seed | Build | How it failed | Cause |
 |---|---|---|---|
@@ -19,3 +19,4 @@ A sweep of all ranges ran 200,040 seeds, of which 15 failed: 84,870 seeds on 8d8
 | 7000000005701 | about 0203da6f | A job stayed paused | sim-11, **open**. Its `submit` was killed, so nothing withdrew it. |
 | 6000000003978 | 0203da6f | Acknowledged with seeds on too few drives | sim-09, of a job that had failed already. Fixed. |
 | 310860062 | 0203da6f | `verify` never passed | sim-11, **open**. Two nodes of 125 finished the job in their turn, and alone have its seeds. |
+| 7000311100021 | 2142d680 | `verify` never passed | sim-11, **open**. A done job's results and seeds lay on the side that lost the lead. |
