@@ -156,3 +156,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [Auditing the finished field](auditing-the-field.md)
 - [Python's types in compiled physics](python-types.md)
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
+- [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
