@@ -45,6 +45,6 @@ The commits were f18a6377 and c30b315a. So the figures include every other fix b
 | `co2` in C++, ns a step | 20.9, 25.6, 22.0 | 25.6, 24.4, 23.7 | 1.11 | 1.11 |
 | `co2` in Python, ns a step | 22.6, 24.7, 23.0 | 29.3, 28.2, 27.9 | **1.23** | 1.19 |
 
-Each median of c30b315a lies within the range of 86864e58's runs, so `docs/performance.md` keeps the first table. Those two commits were not timed in turn with each other.
+Each median of c30b315a lies within the range of 86864e58's runs. Those two commits were not timed in turn with each other.
 The grid's ratio is worse mostly because 0.11.0's median fell from 4.90 to 4.60 s. Over both tables' runs it is 1.69, and that of mixing is 1.53. The runs of RK4 no longer overlap, by 0.01 s.
 Every run passed its checks of the answers, and the small check job again had one digest in all six.
