@@ -493,7 +493,7 @@ Worst class first. Each entry names its test in full.
 | [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
 | [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
 | [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `bugs/left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.py` | open |
-| [fourteenth-01](bug-fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.md) | a flag is taken for a receptor if it matches the releases' numbers | wrong answer | `bugs/fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.py` | open |
+| [fourteenth-01](bug-fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.md) | a flag is taken for a receptor if it matches the releases' numbers | wrong answer | `system/test_footprint_classes.py` | fixed in part |
 | [fourteenth-02](bug-fourteenth-02-a-stations-elevation-makes-heights-altitudes.md) | a station's elevation makes heights altitudes | wrong answer | `bugs/fourteenth-02-a-stations-elevation-makes-heights-altitudes.py` | open |
 | [fourteenth-03](bug-fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.md) | lost values in neighbouring rows vouch for each other | wrong answer | `bugs/fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.py` | open |
 | [fourteenth-04](bug-fourteenth-04-a-grand-total-is-traced-as-a-seed.md) | a grand total is traced as a seed | wrong answer | `bugs/fourteenth-04-a-grand-total-is-traced-as-a-seed.py` | open |
@@ -531,7 +531,7 @@ Worst class first. Each entry names its test in full.
 | [sixth-09](bug-sixth-09-a-local-export-shows-a-urls-parameters.md) | a local export shows a URL's parameters | security | `system/test_credentials_stay.py` | fixed |
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [eleventh-01](bug-eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.md) | a space or an apostrophe lays a URL's parameters open | security | `system/test_credentials_stay.py` | fixed |
-| [fourteenth-06](bug-fourteenth-06-a-url-over-several-lines-is-stored-in-the-clear.md) | a URL over several lines is stored in the clear | security | `bugs/fourteenth-06-a-url-over-several-lines-is-stored-in-the-clear.py` | open |
+| [fourteenth-06](bug-fourteenth-06-a-url-over-several-lines-is-stored-in-the-clear.md) | a URL over several lines is stored in the clear | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -847,5 +847,5 @@ Worst class first. Each entry names its test in full.
 | [left-17](bug-left-17-eccodes-constant-with-a-decimal-scale-is-refused.md) | ecCodes' constant with a decimal scale is refused | other promise | `bugs/left-17-eccodes-constant-with-a-decimal-scale-is-refused.py` | open |
 | [eleventh-06](bug-eleventh-06-a-changing-redirect-multiplies-downloads.md) | a redirect to ever new paths multiplies downloads | other promise | `system/test_odd_answers.py` | fixed |
 | [fourteenth-07](bug-fourteenth-07-altitudes-counted-from-the-top-are-refused.md) | altitudes counted from the top are refused | other promise | `bugs/fourteenth-07-altitudes-counted-from-the-top-are-refused.py` | open |
-| [fourteenth-08](bug-fourteenth-08-a-jet-beside-missing-values-is-taken-for-a-spit.md) | a jet beside missing values is taken for a spit | other promise | `bugs/fourteenth-08-a-jet-beside-missing-values-is-taken-for-a-spit.py` | open |
+| [fourteenth-08](bug-fourteenth-08-a-jet-beside-missing-values-is-taken-for-a-spit.md) | a jet beside missing values is taken for a spit | other promise | `system/test_faint_signs.py` | fixed |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

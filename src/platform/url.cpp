@@ -108,7 +108,9 @@ std::size_t closing_quote(std::string_view text, std::size_t start) {
   std::string_view before = text.substr(0, start);
   while (before.ends_with('{')) before.remove_suffix(1);
   for (const std::string_view quote : Words{R"(""")", "'''", "\"", "'"}) {
-    if (!before.ends_with(quote)) continue;
+    // Triple quotes may stand on a line of their own.
+    const std::size_t end = quote.size() > 1 ? before.find_last_not_of(" \t\r\n\\") + 1 : before.size();
+    if (!before.substr(0, end).ends_with(quote)) continue;
     for (std::size_t at = start; at < text.size() && (text[at] != '\n' || quote.size() > 1); ++at) {
       if (text[at] == '\\' && quote[0] == '"')
         ++at;

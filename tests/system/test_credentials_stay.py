@@ -279,6 +279,15 @@ def test_a_urls_parameters_are_stored_only_sealed_and_outlive_a_move(job, server
         assert lost and pair.read(job_id) == trace(path)
 
 
+@pytest.mark.parametrize("opening", ["\n", "\\\n  "])
+def test_a_url_that_is_wrapped_in_triple_quotes_is_hidden(job, server, tmp_path, opening):
+    path = job(url := f"{server.url}/wind/w.nc?run=a")
+    path.write_text(path.read_text().replace(f'"{url}"', f'"""{opening}{url}\\\n  &k={WORD}"""'))
+    assert WORD in path.read_text()
+    tidewright("reference", path, "-o", tmp_path / "out.nc")
+    assert WORD not in str(xr.load_dataset(tmp_path / "out.nc").attrs)
+
+
 @pytest.mark.parametrize("first", ["run='a'", "run=my run"])
 def test_a_space_or_an_apostrophe_does_not_end_what_is_hidden(job, server, start_cluster, tmp_path, first):
     cluster = start_cluster(2)

@@ -180,6 +180,11 @@ def test_a_spit_from_east_to_west(bench):
     bench.refusal("no wind blows", data.interp(lon=np.arange(0.25, 60, 0.5), lat=np.arange(0.25, 40, 0.5)))
 
 
+def test_a_jet_that_runs_into_missing_values(bench):
+    jet = box(u=lambda d: (10 + 450 * np.exp(-(((d.lat - 30) / 1.4) ** 2))).where((d.lon <= 45) | (d.lat < 20)), v=0)
+    assert bench.end(jet) == blown_east(10)
+
+
 @pytest.mark.parametrize("length", [3, 8, 30, np.inf])
 def test_a_jet_from_east_to_west(bench, length):
     streak = box(u=lambda d: 10 + 450 * np.exp(-(((d.lon - 40) / length) ** 2) - ((d.lat - 30) / 1.4) ** 2), v=0)

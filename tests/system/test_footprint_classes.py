@@ -192,6 +192,24 @@ def test_a_class_that_cpp_works_out_may_be_a_receptor_if_the_particle_carries_it
     assert footprints(source, "land", 2, seeds, record_every="1h") == pytest.approx([0.8, 0.2])
 
 
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("late", [0.8, 0.2]),
+        pytest.param(
+            "home", [1, 1], marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="fourteenth-01")
+        ),
+    ],
+)
+def test_a_class_of_places_that_happens_to_equal_the_releases_numbers(tmp_path, name, expected):
+    (source := tmp_path / "mine.cpp").write_text(WORKED_OUT)
+    releases = [
+        {"name": "ship", "place": [50, 0, 500], "count": 4},
+        {"name": "mast", "place": [20, 0, 500], "count": 1},
+    ]
+    assert footprints(source, name, 2, releases=releases, record_every="10min") == pytest.approx(expected)
+
+
 def lifted(value, units):
     air = globe()
     air["sp"] = (0 * air.u.isel(level=0, drop=True) + 1e5).assign_attrs(units="Pa")

@@ -86,6 +86,7 @@ bool is_spit(float extreme, std::span<const float> values, Rows rows, const auto
   for (std::vector<std::ptrdiff_t> pending{peak}; !pending.empty();) {
     const std::ptrdiff_t n = pending.back(), i = n % length, j = n / length;
     pending.pop_back();
+    if (std::isnan(plane[n])) edges |= 16U;  // a jet may go on there
     if (is_seen[n] || !(plane[n] / extreme > 0) || is_weather(plane[n])) continue;
     is_seen[n] = true;
     crest[j] = std::max(crest[j], plane[n] / extreme);

@@ -95,7 +95,10 @@ void mark_worked_out_classes(job::Submission& submission,
     if (!is_in_doubt(grid) || !one || !other) continue;
     std::vector<std::string>& carried = job.physics.carried_columns;
     if (by_release ? std::islessgreater(*one, *other) : one == other) {
-      if (std::ranges::count(carried, grid.class_column) == 0) grid.class_is = job::Grid::ClassKind::part;
+      // The export asks nothing about classes that equal the releases' numbers.
+      const bool is_like_a_number = by_release && *one == 0 && *other == 1;
+      if (is_like_a_number || std::ranges::count(carried, grid.class_column) == 0)
+        grid.class_is = job::Grid::ClassKind::part;
     } else if (!by_release) {
       std::erase(carried, grid.class_column);  // it counts as a seed's own value
     }
