@@ -86,7 +86,8 @@ def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root
         shutil.rmtree(rig.data(node) / "etcd")
     link_only(rig, list(itertools.pairwise(rig.nodes)))
     rig.start(rig.nodes)
-    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum", 45)
+    # Any three neighbours may form it, so only the middle one is sure to be in it.
+    until(lambda: rig.etcd(2, "get", "anything"), "there is a quorum", 45)
 
 
 @pytest.mark.parametrize("megabytes", [0, 70], ids=["one file of log", "two"])
@@ -108,7 +109,11 @@ def test_five_in_a_row_come_back_though_the_second_has_a_full_disk(root, begin, 
     rig.disks[1].fill()
     link_only(rig, list(itertools.pairwise(rig.nodes)))
     rig.start(rig.nodes)
-    until(lambda: rig.count_in_logs("more to rejoin")[1] or rig.etcd(1, "get", "anything"), "there is a quorum")
+
+    def is_back():
+        return rig.count_in_logs("starts on its own disk")[1] and rig.etcd(2, "get", "anything")
+
+    until(lambda: rig.count_in_logs("more to rejoin")[1] or is_back(), "there is a quorum")
     assert not rig.count_in_logs("more to rejoin")[1]
     assert rig.count_in_logs("copy the files")[1]
 
