@@ -17,4 +17,4 @@ In a second, one member missed the moment at which the others began, and came 23
 
 **Cost.** Sightings and the messages that carry files have more fields. Such a start takes about 15 s.
 
-**Two tests changed.** Those of five members in a row asked the second for a quorum. Now that the last three copy the log at once, the fourth may lead, and the second does not reach it. That failed one run of three, with a quorum after 12 s. They now ask the middle member, which is in every quorum.
+**Two tests changed.** Those of five members in a row asked the second for a quorum. Now that the last three copy the log at once, the fourth may lead, and the second does not reach it. That failed one run of three, with a quorum after 12 s. They now ask the middle member, which is in every quorum. An independent check agreed, but found that the second could then stay down unnoticed. So it must also answer once the links are mended.

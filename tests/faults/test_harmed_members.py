@@ -88,6 +88,8 @@ def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root
     rig.start(rig.nodes)
     # Any three neighbours may form it, so only the middle one is sure to be in it.
     until(lambda: rig.etcd(2, "get", "anything"), "there is a quorum", 45)
+    rig.heal()
+    until(lambda: rig.etcd(1, "get", "anything"), "the second member is back")
 
 
 @pytest.mark.parametrize("megabytes", [0, 70], ids=["one file of log", "two"])
@@ -116,6 +118,10 @@ def test_five_in_a_row_come_back_though_the_second_has_a_full_disk(root, begin, 
     until(lambda: rig.count_in_logs("more to rejoin")[1] or is_back(), "there is a quorum")
     assert not rig.count_in_logs("more to rejoin")[1]
     assert rig.count_in_logs("copy the files")[1]
+    # A member serves nothing until it has reached the leader once.
+    rig.heal()
+    until(lambda: rig.etcd(1, "get", "anything"), "the second member is back")
+    assert not rig.count_in_logs("more to rejoin")[1]
 
 
 def test_five_in_a_row_come_back_though_the_second_is_a_learner(root, begin, tmp_path):
