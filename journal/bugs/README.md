@@ -848,4 +848,6 @@ Worst class first. Each entry names its test in full.
 | [eleventh-06](bug-eleventh-06-a-changing-redirect-multiplies-downloads.md) | a redirect to ever new paths multiplies downloads | other promise | `system/test_odd_answers.py` | fixed |
 | [fourteenth-07](bug-fourteenth-07-altitudes-counted-from-the-top-are-refused.md) | altitudes counted from the top are refused | other promise | `bugs/fourteenth-07-altitudes-counted-from-the-top-are-refused.py` | open |
 | [fourteenth-08](bug-fourteenth-08-a-jet-beside-missing-values-is-taken-for-a-spit.md) | a jet beside missing values is taken for a spit | other promise | `system/test_faint_signs.py` | fixed |
+| [suite-01](bug-suite-01-drain-gives-up-on-a-moments-absence.md) | `drain` gives up on a moment's absence, and leaves the node draining | other promise | `unit/control/who_stays_test.cpp` | fixed |
+| [suite-02](bug-suite-02-members-miss-the-relayed-copy.md) | members of etcd miss the relayed copy, and wait in turn | other promise | `unit/deploy/start_rule_test.cpp` | fixed |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

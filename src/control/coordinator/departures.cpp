@@ -22,15 +22,28 @@ Result<std::set<NodeId>> Departures::ids_of(const std::vector<std::string>& addr
 Result<> Departures::check_who_stays(const std::set<NodeId>& leaving) const {
   const membership::View& view = nodes_.view();
   std::set<DiskId> disks;
+  std::vector<NodeId> absent;
   for (NodeId node = 0; node < view.members.size(); ++node) {
-    if (view.alive(node) && roster_.coming_service(node) != Service::draining && !leaving.contains(node))
+    const Service service = roster_.coming_service(node);
+    if (service == Service::draining || leaving.contains(node)) continue;
+    if (view.alive(node))
       disks.insert(view.members[node].disk);
+    else if (service == Service::serving)
+      absent.push_back(node);
   }
+  const auto too_few = [&](std::size_t needed, const std::string& why) -> Result<> {
+    if (disks.size() + absent.size() < needed) return failure(why);
+    // A cut link or a new coordinator makes nodes absent for a moment, so the client asks again.
+    return unavailable(fmt::format("{}; node {} ({}) is absent, and would count if it came back", why,
+                                   absent.front(), view.members[absent.front()].address));
+  };
   if (disks.size() < 2)
-    return failure(fmt::format("results need two nodes, and {} would stay: add nodes first", disks.size()));
+    return too_few(2,
+                   fmt::format("results need two nodes, and {} would stay: add nodes first", disks.size()));
   for (const auto& [id, job] : supervisors_) {
     if (job.state() == JobState::deleted || job.outline().copies <= disks.size()) continue;
-    return failure(fmt::format("job {} asks for {} copies, and {} nodes would stay: add nodes, or delete it",
+    return too_few(job.outline().copies,
+                   fmt::format("job {} asks for {} copies, and {} nodes would stay: add nodes, or delete it",
                                job_id_text(id), job.outline().copies, disks.size()));
   }
   return {};

@@ -125,7 +125,8 @@ Sighting EtcdMember::sighting() {
           .greeting = running && !unread && data.owner.seat == 0 && data.log == LogEnd(),
           .set_aside = running ? set_aside_ : std::nullopt,
           .first_jobs = database.first_jobs,
-          .seats = running ? seats_ : std::vector<Seat>()};
+          .seats = running ? seats_ : std::vector<Seat>(),
+          .copies_from_afar = copies_from_afar_};
 }
 
 Database EtcdMember::database_in(const fs::path& data, LogEnd log, bool running) {
@@ -314,6 +315,7 @@ void EtcdMember::note_quorum(bool in_it) {
   in_quorum_ = in_it;
   if (!in_it) return;
   passes_ = 0;
+  copies_from_afar_ = false;
   seats_.clear();
 }
 

@@ -64,6 +64,7 @@ class EtcdMember {
   void note_seats(std::vector<Seat> seats) { seats_ = std::move(seats); }
 
   void make_way() { ++passes_; }
+  void note_copy_from_afar() { copies_from_afar_ = true; }
   void note_quorum(bool in_it);
 
   std::filesystem::path old_data() const { return process_.folder() / "data.old"; }
@@ -97,6 +98,7 @@ class EtcdMember {
   unsigned failed_starts_ = 0;  // counting one that has not voted yet
   std::uint32_t passes_ = 0;
   bool in_quorum_ = false;
+  bool copies_from_afar_ = false;
   std::vector<Seat> seats_;
   // As of its last change, and of whether the member ran.
   std::optional<std::pair<std::pair<std::filesystem::file_time_type, bool>, Database>> database_;

@@ -192,6 +192,9 @@ bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Si
   for (std::size_t i = 0; i < members.size(); ++i) {
     if (voters[i] && members[i].running && !has_greatest_log(members, i)) return false;
   }
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (i != member && members[i].copies_from_afar) return true;
+  }
   std::vector now(members.begin(), members.end());
   ++now[member].passes;
   return no_majority_can_start(now, before, voters);

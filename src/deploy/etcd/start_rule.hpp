@@ -46,11 +46,12 @@ struct Sighting {
   // If it was started blank, and has not caught up yet: the log that it had to offer before.
   std::optional<LogEnd> set_aside;
   std::optional<std::vector<std::string>> first_jobs;  // see Database
-  std::vector<Seat> seats;  // as a holder of the greatest log has told them, for those that reach none
+  std::vector<Seat> seats;        // as a holder of the greatest log has told them, for those that reach none
+  bool copies_from_afar = false;  // it has begun to, since it last saw a quorum
 
   void serialize(auto& archive) {
     archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, suspect,
-            resting, unread, greeting, set_aside, first_jobs, seats);
+            resting, unread, greeting, set_aside, first_jobs, seats, copies_from_afar);
   }
 };
 
@@ -93,7 +94,8 @@ std::vector<bool> voters_of(const std::vector<Seat>& seats, std::size_t members)
 std::optional<std::size_t> holder_with_seats(std::span<const Sighting> members);
 
 // For a member that reaches no holder. Whether it should copy the log by way of other nodes, since no voter
-// has reached one since `before`, when there was already a holder_with_seats().
+// has reached one since `before`, when there was already a holder_with_seats(). Once one member has found
+// that, all such follow it: when it runs again, they could no longer find it for themselves.
 bool should_copy_from_afar(std::span<const Sighting> members, std::span<const Sighting> before,
                            std::size_t member);
 

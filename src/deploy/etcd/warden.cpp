@@ -238,7 +238,7 @@ Result<> Warden::tend_without_quorum() {
   if (copies_from_afar(*members)) {
     const std::size_t source = *holder_with_seats(*members);
     outage_->out_of_reach = false;
-    wards_.front().make_way();  // so that the others begin at once too
+    wards_.front().note_copy_from_afar();
     return copy_greatest_log(wards_.front(), *members, (*members)[source].seats, surveyor_->way_to(source));
   }
 

@@ -136,6 +136,23 @@ TEST(StartRule, AnElectionIsAwaitedUntilAllThatCouldMakeAMajorityHaveMadeWay) {
   EXPECT_FALSE(no_majority_can_start(std::vector{holder, behind, twice, twice, twice}, {}, all_five));
 }
 
+TEST(StartRule, AllThatReachNoHolderFollowTheFirstThatCopiesFromAfar) {
+  const std::vector<Seat> seats{{1, 0}, {2, 1, true}, {3, 2}, {4, 3}, {5, 4}};
+  const Sighting holder{.running = true, .log = {2, 9}, .seats = seats};
+  const std::vector<Sighting> before{holder, {}, {}, {}, {}};
+  std::vector members = before;
+  EXPECT_FALSE(should_copy_from_afar(members, before, 4));
+  members[2].copies_from_afar = true;
+  EXPECT_TRUE(should_copy_from_afar(members, before, 4));
+  EXPECT_FALSE(should_copy_from_afar(members, before, 1)) << "a learner";
+  EXPECT_FALSE(should_copy_from_afar(members, before, 2)) << "its own failed try is no reason";
+
+  members[2] = members[3] = {.running = true, .log = holder.log, .copies_from_afar = true};
+  EXPECT_TRUE(should_copy_from_afar(members, before, 4));
+  members[2].in_quorum = true;
+  EXPECT_FALSE(should_copy_from_afar(members, before, 4));
+}
+
 TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
   std::vector<Sighting> members{
       {.running = true, .log = {2, 9}}, {.running = true, .log = {2, 5}}, {.log = {2, 8}}};
