@@ -120,6 +120,17 @@ def test_a_grid_that_was_turned_round_against_its_angle(bench):
     assert bench.end(turned, AT_SEA, wind=["u_eastward", "v_northward"]) == blown_east(0.5, AT_SEA)
 
 
+def test_wrfs_grid_that_was_turned_round_and_has_lost_its_angle(bench):
+    data = wrf().drop_vars("COSALPHA").assign_attrs(MAP_PROJ=1, STAND_LON=-98.0)
+    turned = reverse(data, "south_north", "west_east")
+    bench.refusal("STAND_LON show that its columns are reversed", turned, ON_MAP, wind=AT_10_M)
+    assert bench.end(data, ON_MAP, wind=AT_10_M) == blown_east(3, ON_MAP)
+    bench.end(turned, ON_MAP, wind=AT_10_M, wind_along="east and north")
+    # Beyond a pole, and on a rotated grid, x may well run west.
+    bench.end(turned.assign_attrs(MAP_PROJ=2, STAND_LON=58.0), ON_MAP, wind=AT_10_M)
+    bench.end(turned.assign_attrs(MAP_PROJ=6), ON_MAP, wind=AT_10_M)
+
+
 @pytest.mark.parametrize("lost", [["XC", "YC"], ["i", "i_g"]])
 def test_mitgcms_faces_cut_apart_from_its_centres(bench, lost):
     (xc, yc), (xg, yg), still = sheet(), sheet(-0.5, -0.5), np.zeros((2, 30, 40))

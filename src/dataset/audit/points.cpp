@@ -84,11 +84,36 @@ std::vector<PointDoubt> doubt_holes(const Points& points) {
   return doubts;
 }
 
+// On WRF's Lambert, polar and Mercator maps, x is turned from east by no more than the longitude differs from
+// STAND_LON.
+Result<> check_wrfs_map(const Points& points) {
+  if (!points.files.has("XLONG") || points.runs_backward) return {};
+  const Result<Array> file = points.files.header_of_wind();
+  TW_TRY(file);
+  const std::vector<double> map = file->numbers("MAP_PROJ"), meridian = file->numbers("STAND_LON");
+  if (map.size() != 1 || meridian.size() != 1 || !(map[0] >= 1 && map[0] <= 3)) return {};
+  const Sheet& sheet = points.sheet;
+  bool runs_west = false;
+  for (std::size_t j = 0; j < sheet.rows; j += sheet.rows / 32 + 1)
+    for (std::size_t i = 0; i + 1 < sheet.columns; i += sheet.columns / 32 + 1) {
+      const double from = sheet.at(i, j).x, to = sheet.at(i + 1, j).x;
+      if (!(std::abs(std::remainder(from - meridian[0], 360)) < 80)) continue;
+      if (std::remainder(to - from, 360) > 0) return {};
+      runs_west |= std::remainder(to - from, 360) < 0;
+    }
+  if (!runs_west) return {};
+  return points.wind.refuse(
+      "MAP_PROJ and STAND_LON show that its columns are reversed; put the files' columns and rows back in "
+      "the "
+      "model's own order");
+}
+
 // Reversing both rows and columns mirrors nothing, but turns the winds round. Models write the angle from
 // east to their x, or its cosine.
 Result<> check_angle(const Points& points) {
   const Sheet& sheet = points.sheet;
   if (!points.are_winds_along || !sheet.units.empty()) return {};
+  bool has_angle = false;
   for (const std::string name : {"COSALPHA", "AngleCS", "CS", "cos_rot", "angle", "ANGLE"}) {
     const std::optional<cf::Variable> witness = points.files.variable(name);
     if (!witness) continue;
@@ -99,6 +124,7 @@ Result<> check_angle(const Points& points) {
                       rows = std::min(plane->rows, sheet.rows);
     if (std::max(plane->columns, sheet.columns) > columns + 2 || std::max(plane->rows, sheet.rows) > rows + 2)
       continue;
+    has_angle = true;
     const double to_radians = cf::has_any_of(witness->units_of(witness->array()), {"deg"}) ? degree : 1;
     std::int64_t balance = 0;  // below 0 only if four points in five are against it
     for (std::size_t j = 0; j < rows; j += rows / 32 + 1)
@@ -117,7 +143,7 @@ Result<> check_angle(const Points& points) {
                       "model's own order",
                       name));
   }
-  return {};
+  return has_angle ? Result<>() : check_wrfs_map(points);
 }
 
 }  // namespace

@@ -60,6 +60,14 @@ Result<> SheetFiles::open(bool with_mesh) {
   return {};
 }
 
+Result<Array> SheetFiles::header_of_wind() const {
+  Buffered buffered(objects_);
+  const OpenContainer container = open_container(buffered, files_.back().format, files_.back().file,
+                                                 {.variables = {wind_.name}, .with_attributes = true});
+  TW_TRY(container);
+  return Array{.attributes = (*container)->attributes()};
+}
+
 bool SheetFiles::has(const std::string& name) const { return find(name).has_value(); }
 
 Result<SheetFiles::Found> SheetFiles::find(const std::string& name) const {

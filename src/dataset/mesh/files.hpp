@@ -29,6 +29,7 @@ class SheetFiles {
   bool has(const std::string& name) const;
   std::optional<cf::Variable> variable(const std::string& name) const;  // if it is there, and holds numbers
   std::vector<std::string> names() const;
+  Result<Array> header_of_wind() const;  // only the attributes of its whole file, which this opens again
   // At that `level` along the dimension `levels`, and the first place along any other. Empty if it is no
   // plane.
   Result<Plane> read_plane(const cf::Variable& variable, const Dimension* levels = nullptr,
