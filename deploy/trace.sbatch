@@ -10,7 +10,7 @@
 # If the job, its physics, its seeds or its wind have changed meanwhile, it is traced as a new job.
 #
 # A machine gets a node for every 8 cores.
-# With --threads, --field-memory or --particle-memory, it gets one node, just as you describe it.
+# With --threads, --field-memory or --particle-memory, it gets one node, just as you describe it. A lone machine gets two.
 #
 #   STATE            a folder that all the machines share, for the results, the cluster file and the logs
 #   TIDEWRIGHT_DATA  to keep the results on the machines' own disks instead. Only the same machines can then go on

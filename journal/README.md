@@ -125,6 +125,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Bounds that the fault tests could not find](missing-bounds.md)
 - [A node's defaults come from its machine](defaults-by-the-machine.md)
 - [The leads of 0.11.0, and what became of them](leads-of-0.11.0.md)
+- [Where the documents of 0.11.0 contradicted each other](contradictions-of-0.11.0.md)
 
 **Older figures, and what we read and tried first**
 - [The timers and recovery rules of 0.8.0](fine-print-of-0.8.0.md)

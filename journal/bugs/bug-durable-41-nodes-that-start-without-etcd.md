@@ -1,7 +1,7 @@
 # durable-41: nodes that start while etcd is down serve no results
 
 - Class: other promise
-- State: a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop). [`move`](../../docs/moving.md) ends it
+- State: open: a fix served deleted jobs, and was undone. [`move`](../../docs/moving.md) ends the pause
 - Test: `tests/system/test_deeds.py::test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down`, which is expected to fail
 - Found by: an independent tester of the clients
 

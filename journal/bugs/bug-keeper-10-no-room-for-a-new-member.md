@@ -1,7 +1,7 @@
 # keeper-10: a move gave etcd to disks that results had left too little room on
 
 - Class: other promise
-- State: fixed
+- State: fixed. What is left is [pages-01](bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md)
 - Test: `tests/system/test_moving_safely.py`, `test_a_node_spares_the_room_that_a_member_of_etcd_would_need`; `tests/faults/test_harmed_members.py`, `test_members_that_began_with_128_mib_free_take_jobs_and_rejoin`
 - Found by: an independent test (keeper)
 

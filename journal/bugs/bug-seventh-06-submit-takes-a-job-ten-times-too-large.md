@@ -1,7 +1,7 @@
 # seventh-06: `submit` may take a job that is ten times too large, with only a warning
 
 - Class: other promise
-- State: fixed
+- State: fixed. What is left is [pages-02](bug-pages-02-tracks-that-pack-well-only-late-are-refused.md)
 - Test: `tests/system/test_admission.py`, `test_a_few_long_tracks_that_are_far_too_large_are_refused`
 - Found by: an independent test (seventh)
 

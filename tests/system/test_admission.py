@@ -156,7 +156,7 @@ TIDEWRIGHT_PHYSICS(Settling)
 """
 
 
-@pytest.mark.xfail(raises=OverflowError, reason="seventh-06")
+@pytest.mark.xfail(raises=OverflowError, reason="pages-02")
 def test_long_tracks_that_pack_well_only_late_are_taken(start_cluster, tmp_path):
     time = {"end": 600.0, "step": 0.01, "record_every": 0.01}
     job = write_job(

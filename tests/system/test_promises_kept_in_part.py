@@ -1,0 +1,99 @@
+"""Each of these is a known issue. It demands what a promise says."""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import closed_forms
+import pytest
+import test_files_cluster
+import test_stores
+from harness import GatedJob, tidewright, until, write_job
+from other_formats import exact_winds
+from test_doubtful_winds import over_hills
+from test_guest import workers_of
+from wind_files import write
+
+bench, held_job = closed_forms.bench, test_files_cluster.held_job
+server, winds = test_stores.server, test_stores.winds
+
+
+class BrokenPromise(Exception):
+    """Any other failure is the test's own."""
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=reason)
+
+
+def must_not_come(condition, what):
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        if condition():
+            raise BrokenPromise(what)
+        time.sleep(0.1)
+
+
+@known_issue("pages-03")
+def test_a_deleted_job_stays_deleted_without_etcd_and_the_nodes_that_noted_it(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_id = cluster.trace(write_job(tmp_path))
+    cluster.up(nodes=4)
+    for node in (0, 1):
+        os.kill(cluster.pid(node), signal.SIGKILL)
+    until(lambda: cluster("delete", job_id, expect=None).returncode != 1, "the others have noted the deletion")
+    cluster("read", job_id, expect=2)
+    cluster.down()
+    for disk in [*cluster.folder.glob("etcd/*"), *(cluster.node_folder(node) / "data" for node in (2, 3))]:
+        shutil.rmtree(disk)
+    cluster.up()
+    must_not_come(lambda: cluster("read", job_id, expect=None).stdout, "the deleted job is served")
+
+
+@known_issue("pages-04")
+def test_a_large_file_is_read_from_a_server_that_ignores_ranges(winds, server):
+    os.truncate(write(server.root / "large.nc", exact_winds(), format="NETCDF3_64BIT_OFFSET"), 65 << 20)
+    line = ["reference", winds[1], *test_stores.at(f"{server.url}/large.nc")]
+    assert winds[2].digest in tidewright(*line).stderr
+    server.fault = lambda: "whole"
+    if "ignores ranges" in (told := tidewright(*line, expect=None).stderr):
+        raise BrokenPromise(told)
+    assert winds[2].digest in told
+
+
+@known_issue("pages-05")
+def test_a_restored_file_that_gets_its_time_late_only_pauses_the_job(held_job):
+    cluster, job_id, reference, away, last = held_job
+    shutil.copyfile(away, last)
+    must_not_come(lambda: "last.nc has changed" in cluster.status(job_id)["reason"], "the job has failed")
+    shutil.copystat(away, last)
+    assert cluster.wait(job_id)["digest"] == reference.digest
+
+
+def shared_files(pid):
+    maps = map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines())
+    return {line[4] for line in maps if line[1] == "r--s" and line[5:6] == ["/memfd:tidewright"]}
+
+
+@known_issue("pages-07")
+def test_a_worker_cannot_read_another_jobs_wind(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    for name in ("first", "second"):
+        GatedJob(tmp_path, name).start(cluster)
+
+    def a_cache_is_shared():
+        caches = [file for worker in workers_of(cluster) for file in shared_files(worker)]
+        return len(set(caches)) < len(caches)
+
+    must_not_come(a_cache_is_shared, "two jobs' workers can read one cache of wind")
+
+
+@known_issue("pages-09")
+def test_a_slope_that_is_only_described(bench):
+    bench.refusal("slopes by", over_hills("orog"), (10, 0, 500))
+    data = over_hills("topo")
+    data.topo.attrs["long_name"] = "topography"
+    if bench.run(data, (10, 0, 500), None).returncode == 0:
+        raise BrokenPromise("the upward speed is traced as the rate of the height above the ground")
