@@ -25,4 +25,4 @@ A node is not safe to stop while a job lacks chunks or seeds, and one of its own
 **Cost.** About 60 bytes for each line, two or three lines for each file, never removed; and one sync every 5 s while there are new lines. A list of 32 MiB is closed, and then any file counts as missed. One more key in etcd, `roster/disks`, written when a disk is new.
 A replaced disk cannot be told from an unmounted one, so its node waits too, until the job is whole or deleted, or the node is forgotten.
 
-**What leaves no sign.** A file that was already gone when a folder of 0.12.0 or before was first opened. A whole folder that is missing when etcd is founded anew. A file that goes during a power cut within 5 s of its making.
+**What leaves no sign.** A file that was already gone when a folder of 0.12.0 or before was first opened. A whole folder that is missing when etcd is founded anew. A file that goes during a power cut within 5 s of its making. Since [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md), a node that has restarted needs none.

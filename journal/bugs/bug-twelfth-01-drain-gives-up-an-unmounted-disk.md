@@ -16,4 +16,4 @@ With neither, `drain` waits, and the job is whole once the disk is back. Before 
 
 **Fix.** The fix of custody-03 is undone: every drain waits while a done job lacks chunks, with or without a sign. So it now does while a paused job lacks seeds.
 
-**Cost.** custody-03 is open again. A cancelled or failed job always lacks chunks, so its files still need a sign.
+**Cost.** custody-03 was open again, and a cancelled or failed job's files still needed a sign (left-18). Their entries tell what followed.

@@ -38,6 +38,7 @@ struct JobRecord {
   bool dropped = false;
   std::uint64_t definition_bytes = 0;  // 0.4.0 did not count them
   std::uint64_t seed_bytes = 0;        // nor did 0.5.0 count these
+  bool restored = false;               // from the deeds, so the registry may have been without it for a while
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -49,6 +50,7 @@ struct JobRecord {
     visit(100, dropped);
     visit(101, definition_bytes);
     visit(110, seed_bytes);
+    visit(111, restored);
   }
 };
 

@@ -168,7 +168,6 @@ void Shelf::take(const std::string& name, Findings findings, platform::Duration 
   doubt = {
       platform_.clock.now() + doubled * std::max<platform::Duration>(rest_min, rest_for_each_scan * took),
       doubt.scans + 1};
-  doubt.was_read = !findings.unreadable;
 }
 
 // The chunk's sync may have failed, and then no later sync saves it. Only writing it again does.

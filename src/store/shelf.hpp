@@ -33,7 +33,7 @@ class Shelf {
   bool is_synced(ChunkKey key) const { return inventory_.find(key) != nullptr || doubted_.contains(key); }
   // Whether a file of the job has come or been changed, and is yet to be scanned.
   bool has_unseen_file(JobId job) const;
-  // The ids of the files that may hold chunks which could not be read, and are sound.
+  // The ids of the files that may hold chunks which could not be read. Damage too may be only in the reading.
   std::set<JobId> unread() const;
   // How many of the job's chunks have been dropped since the last call.
   std::uint32_t take_losses(JobId job);
@@ -83,7 +83,6 @@ class Shelf {
     platform::Instant due;
     std::uint32_t scans = 0;
     bool is_unseen = false;
-    bool was_read = false;  // all of it, so that what it did not give is damaged
   };
 
   void offer(Findings::Chunks listed);

@@ -89,7 +89,6 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
   doubted_.erase(key);
   const platform::Instant due = platform_.clock.now() + rest_min;
   Doubt& doubt = doubts_.try_emplace(place.file, Doubt{due}).first->second;
-  doubt.was_read = false;
   doubt.due = std::min(doubt.due, due);
   suspect_();
   changed_();
@@ -109,8 +108,7 @@ void Shelf::note_editions(const Log::Listing& listing) {
 
 std::set<JobId> Shelf::unread() const {
   std::set<JobId> ids;
-  for (const auto& [name, doubt] : doubts_)
-    if (!doubt.was_read) ids.insert(job_named_by(name).value());
+  for (const auto& [name, doubt] : doubts_) ids.insert(job_named_by(name).value());
   return ids;
 }
 

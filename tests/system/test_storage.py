@@ -132,8 +132,8 @@ def test_verify_promises_no_repair_that_cannot_be_made(start_cluster, tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="custody-03")
-def test_a_job_that_is_beyond_repair_holds_up_no_drain_of_a_bystander():
-    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*OfOtherNodesHoldUpNoDrain"]
+def test_a_job_that_is_beyond_repair_holds_up_no_drain_of_a_restarted_bystander():
+    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*NorThatOfABystanderThatHasRestarted"]
     ran = subprocess.run(
         [Path(BINARY).with_name("control_test"), *options], capture_output=True, text=True, check=False
     )

@@ -241,7 +241,12 @@ void Coordinator::follow_roster() {
     for (const auto& [id, job] : supervisors_) end = std::max(end, job.place() + 1);
     return end;
   };
+  // A record that is damaged has no place just now, and a successor may read it.
+  const std::function end_of_all_places = [&] {
+    return book_.damaged().empty() ? end_of_places() : ~std::uint64_t{0};
+  };
   for (NodeId node = 0; node < members.size(); ++node) {
+    if (nodes_->view().alive(node)) roster_.note_process(node, members[node].incarnation, end_of_all_places);
     if (members[node].service == membership::Service::forgotten)
       roster_.note_disk(node, 0, end_of_places);
     else if (nodes_->view().alive(node) && members[node].disk != 0)
@@ -293,7 +298,8 @@ void Coordinator::take_stock() {
   for (auto& [id, supervisor] : supervisors_) {
     if (supervisor.take_stock(census)) pulse_soon();
     if (book_.is_busy(id)) continue;
-    const auto ending = supervisor.ending(census);
+    auto ending = supervisor.ending(census);
+    if (!ending) ending = supervisor.unrecorded_share();
     if (!ending) continue;
     if (ending->state != JobState::done) {
       book_.end(*ending, [](Result<>) {});

@@ -112,10 +112,12 @@ std::string Departures::why_it_may_hide(NodeId node, const Supervisor& job) cons
     return because(lacks_chunks, "had another data folder", "start it on that one");
   if (lacks_chunks && job.catalog().has_disputed_copy(node))
     return because(true, "has results that differ from another node's", "start the nodes that are away");
-  // A node that runs on an old copy of its folder gives no sign.
-  const bool awaits_chunks = lacks_chunks && job.state() == JobState::repairing;
-  if (awaits_chunks || (lacks_seeds && job.state() == JobState::paused))
-    return because(awaits_chunks, "may have files that it cannot see", "bring them back");
+  // One that started on an old copy of its folder gives no sign. Only a process older than the job would.
+  const bool would_know =
+      !job.was_restored() &&
+      roster_.has_run_since_before(node, census.view.members[node].incarnation, job.place());
+  if ((lacks_chunks || lacks_seeds) && !would_know)
+    return because(lacks_chunks, "may have files that it cannot see", "bring them back");
   return "";
 }
 

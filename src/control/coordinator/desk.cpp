@@ -113,6 +113,7 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
     return reply(ticket, Error{Error::Kind::failure, text});
   }
   JobStatus status = supervisors_.at(id).status();
+  status.share_done = std::max(status.share_done, book_.find(id)->status.share_done);
   status.state = JobState::cancelled;
   status.reason = "a client cancelled it";
   book_.end(status, [this, ticket, id](Result<> written) {

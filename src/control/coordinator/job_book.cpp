@@ -331,9 +331,10 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
 }
 
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {
-  if (definition == nullptr) return write_with_outcomes(kept, std::move(done));
   const JobId id = kept.record.status.id;
   KeptRecord whole = kept;
+  whole.record.restored = true;
+  if (definition == nullptr) return write_with_outcomes(whole, std::move(done));
   whole.record.uploading = find(id) == nullptr || was_dropped(id);
   write_definition(whole, std::move(definition), 0, std::move(done));
 }

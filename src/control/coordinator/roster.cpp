@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t nodes_max = 16384;
 const std::string serials_key = keys::roster + "/serials";  // written with keys::services
 const std::string disks_key = keys::roster + "/disks";
+const std::string starts_key = keys::roster + "/starts";
 const std::string awaited = "awaited";  // in the place of their addresses, which nobody knows
 
 }  // namespace
@@ -86,10 +87,23 @@ bool Roster::had_another_disk(NodeId node, std::uint64_t place) const {
   return node < disks_.size() && place < disks_[node].first_place;
 }
 
+void Roster::note_process(NodeId node, std::uint64_t incarnation,
+                          const std::function<std::uint64_t()>& end_of_places) {
+  if (node >= starts_.size()) starts_.resize(node + 1);
+  if (starts_[node].incarnation == incarnation) return;
+  starts_[node] = {incarnation, end_of_places()};
+  have_disks_changed_ = true;
+}
+
+bool Roster::has_run_since_before(NodeId node, std::uint64_t incarnation, std::uint64_t place) const {
+  return node < starts_.size() && starts_[node].incarnation == incarnation &&
+         place >= starts_[node].first_place;
+}
+
 void Roster::write_disks() {
   if (!have_disks_changed_ || std::exchange(writing_disks_, true)) return;
   have_disks_changed_ = false;
-  tenure_.commit({.put = {{disks_key, wire::encode(disks_)}}},
+  tenure_.commit({.put = {{disks_key, wire::encode(disks_)}, {starts_key, wire::encode(starts_)}}},
                  [this](const Result<Tenure::Revision>& revision) {
                    writing_disks_ = false;
                    have_disks_changed_ |= !revision;
@@ -143,6 +157,8 @@ void Roster::load() {
         serials_ = wire::decode<Serials>(entry.value).value_or(serials_);
       } else if (entry.key == disks_key && disks_.empty()) {
         disks_ = wire::decode<std::vector<Disks>>(entry.value).value_or(disks_);
+      } else if (entry.key == starts_key && starts_.empty()) {
+        starts_ = wire::decode<std::vector<Start>>(entry.value).value_or(starts_);
       }
     }
     for (const auto& [address, service] : services_) serials_.try_emplace(address, 1);  // 0.11.0 wrote none

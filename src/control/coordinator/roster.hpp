@@ -40,6 +40,10 @@ class Roster {
   // files on the last, which may only be unmounted. `end_of_places` gives a place after all of theirs.
   void note_disk(NodeId node, DiskId disk, const std::function<std::uint64_t()>& end_of_places);
   bool had_another_disk(NodeId node, std::uint64_t place) const;  // since the job in that place was taken
+  // The process that a node is now. One that is older than a job knows of every file that it has had of it.
+  void note_process(NodeId node, std::uint64_t incarnation,
+                    const std::function<std::uint64_t()>& end_of_places);
+  bool has_run_since_before(NodeId node, std::uint64_t incarnation, std::uint64_t place) const;
 
  private:
   struct Disks {
@@ -47,6 +51,12 @@ class Roster {
     std::uint64_t first_place = 0;  // of the jobs that have known no other at this address
 
     void serialize(auto& archive) { archive(last, first_place); }
+  };
+  struct Start {
+    std::uint64_t incarnation = 0;
+    std::uint64_t first_place = 0;  // of the jobs that were taken after it
+
+    void serialize(auto& archive) { archive(incarnation, first_place); }
   };
   using Services = std::map<std::string, membership::Service>;  // by address
   using Serials = std::map<std::string, std::uint64_t>;
@@ -81,7 +91,8 @@ class Roster {
   Duration poll_at_{};
   std::size_t newcomers_ = 0;
   Duration first_came_at_{}, last_came_at_{};
-  std::vector<Disks> disks_;  // by NodeId
+  std::vector<Disks> disks_;   // by NodeId
+  std::vector<Start> starts_;  // likewise, and written with those
   bool have_disks_changed_ = false, writing_disks_ = false;
 };
 

@@ -39,6 +39,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
     : recorded_(record.status),
       outline_(record.outline),
       place_(record.place),
+      was_restored_(record.restored),
       clock_(clock),
       log_(log),
       submitted_at_(clock.now() - age),
@@ -61,6 +62,8 @@ void Supervisor::note_done() {
 }
 
 void Supervisor::set_record(const JobRecord& record) {
+  was_restored_ |= record.restored;
+  if (is_stranded()) recorded_.share_done = record.status.share_done;
   if (record.status.state == recorded_.state) return;
   recorded_ = record.status;
   state_ = recorded_.state;
@@ -148,7 +151,7 @@ bool Supervisor::take_stock(const Census& census) {
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 &&
                (*recorded_.digest != digest() || (recorded_.sums && recorded_.sums != sums()));
   }
-  if (!is_open()) legs_kept_ = std::max(legs_kept_, catalog_.totals().legs_traced);
+  if (!is_open() || is_stranded()) legs_kept_ = std::max(legs_kept_, catalog_.totals().legs_traced);
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
     return traced_ && owes_pulse(census);
@@ -440,18 +443,26 @@ JobStatus Supervisor::status() const {
   return status;
 }
 
+std::uint64_t Supervisor::legs_recorded() const {
+  return static_cast<std::uint64_t>(std::llround(recorded_.share_done * static_cast<double>(legs_in_all())));
+}
+
+std::optional<JobStatus> Supervisor::unrecorded_share() const {
+  if (!is_stranded() || !is_counted_ || legs_kept_ <= legs_recorded()) return std::nullopt;
+  JobStatus status = recorded_;
+  status.share_done = static_cast<double>(legs_kept_) / static_cast<double>(legs_in_all());
+  return status;
+}
+
 // What an open job lacks is traced. One that was stopped had what its record says, and each leg before any
 // other.
 std::uint64_t Supervisor::legs_missing() const {
   const std::uint64_t held = catalog_.totals().legs_traced;
-  const std::uint64_t all = std::uint64_t{outline_.shards()} * outline_.legs();
-  if (is_open()) return 0;
-  if (recorded_.state == JobState::done) return all - held;
+  if (is_open() && !is_stranded()) return 0;
+  if (recorded_.state == JobState::done) return legs_in_all() - held;
   std::uint64_t reached = 0;
   for (const auto& [legs, reach] : catalog_.totals().by_reached) reached += legs * reach.shards;
-  const auto recorded =
-      static_cast<std::uint64_t>(std::llround(recorded_.share_done * static_cast<double>(all)));
-  return std::max({recorded, reached, legs_kept_, held}) - held;
+  return std::max({legs_recorded(), reached, legs_kept_, held}) - held;
 }
 
 bool Supervisor::lacks_third_place(const Census& census) const {

@@ -50,12 +50,14 @@ class Supervisor {
   bool take_stock(const Census& census);
   // The final status to be recorded, if the job has ended.
   std::optional<JobStatus> ending(const Census& census) const;
+  // The status to be recorded, if a job that another version began has stored more than its record says.
+  std::optional<JobStatus> unrecorded_share() const;
 
   bool is_open() const { return recorded_.state == JobState::queued; }
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
-  std::uint64_t legs_missing() const;  // of a job that has ended
+  std::uint64_t legs_missing() const;  // that will not be traced as a matter of course
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
@@ -83,6 +85,7 @@ class Supervisor {
   bool has_any_started() const { return !nodes_.empty(); }
   bool have_all_started(const membership::View& view) const;  // that are alive
   std::uint64_t place() const { return place_; }
+  bool was_restored() const { return was_restored_; }
   const job::Job& outline() const { return outline_; }
 
   void reconcile(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
@@ -104,6 +107,10 @@ class Supervisor {
     bool has_given_up = false;  // until the job is started afresh
   };
   void note_done();
+  // It is open, and so what it lacks would be traced, if only this version could.
+  bool is_stranded() const { return is_open() && outline_.engine != TIDEWRIGHT_VERSION; }
+  std::uint64_t legs_in_all() const { return std::uint64_t{outline_.shards()} * outline_.legs(); }
+  std::uint64_t legs_recorded() const;
   bool lacks_third_place(const Census& census) const;
   void retire(NodeId node);
   void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
@@ -133,6 +140,7 @@ class Supervisor {
   JobStatus recorded_;
   const job::Job outline_;
   const std::uint64_t place_;
+  bool was_restored_;
   platform::Clock& clock_;
   spdlog::logger& log_;
   platform::Instant submitted_at_;
@@ -166,7 +174,7 @@ class Supervisor {
   std::optional<Duration> hindered_since_;  // its repair, but for short breaks
   Duration hindered_at_{};
   bool is_beyond_repair_ = false;
-  std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped
+  std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped, or stranded
   // What Catalog::is_spread() last said of the living spread, and at which version of the view.
   mutable std::optional<std::pair<bool, std::uint64_t>> is_spread_;
   std::string loss_;

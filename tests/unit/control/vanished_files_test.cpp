@@ -1,3 +1,4 @@
+#include "base/stored.hpp"
 #include "unit/control/losses.hpp"
 
 namespace tidewright::control {
@@ -152,21 +153,92 @@ TEST(VanishedFiles, OfADoneJobHoldUpADrainThoughTheNodeRunsOnAnOldCopyOfItsFolde
   EXPECT_NE(drain(cluster, 1).find("lacks chunks"), std::string::npos);
 }
 
-// custody-03, which is open. test_storage.py expects it to fail.
-TEST(VanishedFiles, DISABLED_OfOtherNodesHoldUpNoDrain) {
+TEST(VanishedFiles, OfACancelledJobHoldUpADrainThoughTheyLeftNoSign) {
+  for (const bool loses_registry : {false, true}) {
+    Cluster cluster(3);
+    cluster.world.run_for(10s);
+    const Backup empty = cluster.world.registry.backup();
+    std::vector<sim::Drive::Files> old;
+    for (const Cluster::Node& node : cluster.nodes) old.push_back(node.machine->drive.files());
+    cancel_a_job(cluster);
+    cut_power(cluster);
+    if (loses_registry) cluster.world.registry.go_back_to(empty);
+    for (std::size_t node = 0; node < old.size(); ++node) {
+      for (const auto& [name, file] : cluster.nodes[node].machine->drive.files())
+        if (name.ends_with(".job")) old[node][name] = file;
+      cluster.nodes[node].machine->drive.replace_with(old[node]);
+    }
+    start_the_stopped(cluster);
+    cluster.world.run_for(20s);
+    EXPECT_NE(drain(cluster, 1).find("lacks chunks"), std::string::npos);
+  }
+}
+
+TEST(VanishedFiles, OfAnOlderVersionsPausedJobAreMissed) {
+  Cluster cluster(3);
+  cluster.submit(1, 6, 100);
+  cluster.world.run_for(3s);
+  cut_power(cluster);
+  Backup backup = cluster.world.registry.backup();
+  Bytes& value = backup.entries.at(keys::record(1)).value;
+  JobRecord record = stored::decode<JobRecord>(value).value();
+  record.outline.engine = "0.11.0";
+  value = stored::encode(record);
+  cluster.world.registry.go_back_to(backup);
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  ASSERT_EQ(cluster.status(1).state, JobState::paused);
+  EXPECT_EQ(cluster.status(1).shortage, Shortage());
+  cut_power(cluster);
+  for (Cluster::Node& node : cluster.nodes) remove_files(node, ".chunks");
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_GT(cluster.status(1).shortage.value().missing, 0U);
+  cluster.ask(ask::Cancel{1});
+  cut_power(cluster);
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_NE(drain(cluster, 1).find("lacks chunks"), std::string::npos);
+}
+
+TEST(VanishedFiles, ThatReadAsDamagedHoldUpTheirNodesDrain) {
+  Cluster cluster(3);
+  cancel_a_job(cluster);
+  for (Cluster::Node& node : cluster.nodes) {
+    sim::Drive::Files files = node.machine->drive.files();
+    for (auto& [name, file] : files)
+      if (name.ends_with(".chunks")) file.bytes.assign(file.bytes.size() + 1, std::byte{0x55});
+    node.machine->drive.replace_with(files);
+  }
+  cluster.world.run_for(2min);
+  EXPECT_NE(drain(cluster, 1).find("cannot read some files"), std::string::npos);
+}
+
+void expect_bystander_to_be_safe(bool restarts_itself) {
   Cluster cluster(6);
   cluster.submit(1, 1, legs);
   cluster.world.run_for(20s);
   std::size_t bystander = 0;
   for (std::size_t node = 0; node < cluster.nodes.size(); ++node) {
     cluster.nodes[node].tracer->skew = 1;
-    if (cluster.nodes[node].store->holdings().empty()) bystander = node;
+    if (cluster.nodes[node].store->holdings().empty() && node != cluster.view().coordinator) bystander = node;
     remove_files(cluster.nodes[node], ".chunks");
   }
   cluster.world.run_for(2min);
   ASSERT_TRUE(cluster.status(1).shortage.value().is_beyond_repair);
   EXPECT_EQ(drain(cluster, bystander), "");
+  const std::size_t restarted = restarts_itself ? bystander : cluster.view().coordinator;
+  cluster.nodes[restarted].machine->kill();
+  cluster.start(restarted);
+  cluster.nodes[restarted].tracer->skew = 1;
+  cluster.world.run_for(1min);
+  EXPECT_EQ(drain(cluster, bystander), "");
 }
+
+TEST(VanishedFiles, OfOtherNodesHoldUpNoDrain) { expect_bystander_to_be_safe(false); }
+
+// What is left of custody-03. test_storage.py expects it to fail.
+TEST(VanishedFiles, DISABLED_NorThatOfABystanderThatHasRestarted) { expect_bystander_to_be_safe(true); }
 
 }  // namespace
 }  // namespace tidewright::control
