@@ -11,6 +11,6 @@
 
 **Fix.** Before any member starts, under `up` or a node, each of its files that has other links is replaced with a copy. Without room for that it does not start.
 
-**Limit.** Links that are made while etcd runs go on sharing its writes until it next starts. So run `down` before you link the folder of `up`. Other clusters' back-ups do not use etcd's files.
+**Limit.** Links that are made while etcd runs go on sharing its writes until it next starts. `up` now sets such a copy's etcd aside ([left-13](bug-left-13-links-to-a-running-cluster-share-its-deletions.md)). Other clusters' back-ups do not use etcd's files.
 
 **Cost.** Such a start copies at least 61 MiB for each member.

@@ -108,7 +108,7 @@ Result<> run_node(NodeOptions options) {
   TW_TRY(address);
   if (cluster->credentials.read_only)
     return bad_input(options.cluster_file + " can only read; a node needs the cluster's own file");
-  if (address->host == "0.0.0.0" || address->host == "::") {
+  if (address->is_wildcard()) {
     return bad_input("--listen is also how the others reach this node; give this machine's name or address");
   }
   if (options.settings.host.empty()) options.settings.host = address->host;

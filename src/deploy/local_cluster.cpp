@@ -16,6 +16,7 @@
 #include "deploy/local_settings.hpp"
 #include "deploy/move.hpp"
 #include "deploy/ports.hpp"
+#include "deploy/run_mark.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -207,7 +208,7 @@ Result<> check_one_version(const fs::path& folder, const LocalSettings& settings
 
 // The folder may have been open to others once, or be from another version.
 Result<> check_contents(const fs::path& folder) {
-  for (const char* name : {"cluster.toml", "settings.toml", "up.log", seed_folder_name})
+  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "up.mark", seed_folder_name})
     TW_TRY(check_private(folder / name));
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));
@@ -273,22 +274,16 @@ Result<bool> end_homeless(const fs::path& folder) {
   return !homeless.empty();
 }
 
-// etcd's files may have been copied after a deletion too, so the jobs are restored from their deeds.
-Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const Process::Census& census) {
+bool is_any_running(const fs::path& folder, const Process::Census& census) {
   for (const char* kind : {"nodes", "etcd"}) {
     for (Process& process : processes_in(folder / kind, census))
-      if (process.running())
-        return bad_input(folder.string() + " is up, and so is no back-up: leave out --backup");
+      if (process.running()) return true;
   }
-  for (const Process& member : processes_in(folder / "etcd")) {
-    if (fs::exists(member.data() / "member") && !fs::exists(member.data() / "label"))
-      return bad_input(folder.string() +
-                       " is of Tidewright 0.4.0, whose jobs are only in etcd: leave out --backup");
-  }
-  std::vector<fs::path> data_folders;
-  for (const Process& node : processes_in(folder / "nodes"))
-    if (fs::exists(node.data())) data_folders.push_back(node.data());
-  TW_TRY(keep_done_jobs(data_folders, cluster.id()));
+  return false;
+}
+
+// Then it is founded anew, and the jobs are restored from their deeds.
+Result<> set_etcd_aside(const fs::path& folder) {
   if (!fs::exists(folder / "etcd")) return {};
   fs::path aside = folder / "etcd";
   while (fs::exists(fs::symlink_status(aside))) aside += ".before";
@@ -297,12 +292,47 @@ Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const P
   return platform::sync_folder(folder);
 }
 
+bool has_etcd_of_0_4_0(const fs::path& folder) {
+  return std::ranges::any_of(processes_in(folder / "etcd"), [](const Process& member) {
+    return fs::exists(member.data() / "member") && !fs::exists(member.data() / "label");
+  });
+}
+
+// Its nodes' notes are as they were at the linking, but its etcd has the original's later deletions.
+Result<> open_if_linked(const fs::path& folder, const Process::Census& census) {
+  const Result<bool> is_linked = was_linked_while_up(folder);
+  TW_TRY(is_linked);
+  if (!*is_linked || !fs::exists(folder / "etcd") || is_any_running(folder, census) ||
+      has_etcd_of_0_4_0(folder))
+    return {};
+  fmt::print(stderr,
+             "tidewright: {} was copied with hard links while its cluster was up, so its jobs are restored "
+             "from the nodes' folders; you may remove etcd.before\n",
+             folder.string());
+  return set_etcd_aside(folder);
+}
+
+// etcd's files may have been copied after a deletion too.
+Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const Process::Census& census) {
+  if (is_any_running(folder, census))
+    return bad_input(folder.string() + " is up, and so is no back-up: leave out --backup");
+  if (has_etcd_of_0_4_0(folder))
+    return bad_input(folder.string() +
+                     " is of Tidewright 0.4.0, whose jobs are only in etcd: leave out --backup");
+  std::vector<fs::path> data_folders;
+  for (const Process& node : processes_in(folder / "nodes"))
+    if (fs::exists(node.data())) data_folders.push_back(node.data());
+  TW_TRY(keep_done_jobs(data_folders, cluster.id()));
+  return set_etcd_aside(folder);
+}
+
 Result<> end_all(const fs::path& folder) {
   const Process::Census census = Process::take_census();
   auto nodes = processes_in(folder / "nodes", census), etcd = processes_in(folder / "etcd", census);
   const Result<> nodes_ended = Process::end(nodes, SIGTERM);
   // etcd loses nothing by it. Asked politely, its members spend seconds handing leadership to each other.
   TW_TRY(Process::end(etcd, SIGKILL));
+  mark_as_down(folder);
   return nodes_ended;
 }
 
@@ -329,7 +359,8 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
   TW_TRY(check_no_twin(folder, *cluster, *settings, census));
   TW_TRY(check_one_version(folder, *settings, census));
-  if (options.is_backup) TW_TRY(open_backup(folder, *cluster, census));
+  TW_TRY(options.is_backup ? open_backup(folder, *cluster, census) : open_if_linked(folder, census));
+  TW_TRY(mark_as_up(folder));
   Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
   if (etcd || etcd.error().kind == Error::Kind::unavailable)
     etcd = check_awake(processes_in(folder / "etcd", census)).and_then([&] { return etcd; });

@@ -149,6 +149,18 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
       "--backup");
 }
 
+// What an earlier move from this FILE.before wrote. Nodes may have run with it, and marked their folders.
+std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, const ClusterFile& old) {
+  std::optional<std::pair<fs::path, ClusterFile>> last;
+  while (file.extension() == ".before") {
+    const Result<ClusterFile> later =
+        check_private(file.replace_extension()).and_then([&] { return ClusterFile::load(file); });
+    if (later && later->id() == old.id() && later->generation > (last ? last->second : old).generation)
+      last = {file, *later};
+  }
+  return last;
+}
+
 Result<> keep_and_name_done_jobs(store::IdleFolders folders, store::ClusterId cluster) {
   const Result<std::set<JobId>> kept = store::keep_done_jobs(folders, cluster);
   TW_TRY(kept);
@@ -251,6 +263,12 @@ Result<> move_cluster(const Move& move) {
   if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
+  if (const auto successor = successor_of(file, *old)) {
+    const auto& [its_file, later] = *successor;
+    if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
+    if (move.data.empty()) next->deleted = client::known_deletions(its_file, later);
+    next->generation = later.generation + 1;
+  }
   if (::access(file.parent_path().c_str(), W_OK) != 0)
     return bad_input(platform::system_failure("write in", file.parent_path()).value().message +
                      "; `move` replaces the cluster file, so copy that to a folder of your own");

@@ -91,6 +91,28 @@ def test_a_job_that_is_deleted_in_a_linked_copy_of_the_folder_stays_in_the_other
     assert cluster.read(job_id) == records
 
 
+@pytest.mark.parametrize("copying", ["mv", "cp -a"])
+def test_links_to_a_running_cluster_do_not_share_its_later_deletions(start_cluster, job, copying):
+    cluster = start_cluster(2)
+    records = cluster.read(job_id := cluster.trace(job))
+    cluster("delete", earlier := cluster.trace(job))
+    other = cluster.folder.with_name(f"{cluster.folder.name}-linked")
+    subprocess.run(["cp", "-al", cluster.folder, other], check=True)
+    cluster("delete", job_id)
+    if copying == "mv":  # without `down`, which leaves a sign of its own
+        for pid in all_pids(cluster).values():
+            os.kill(pid, signal.SIGKILL)
+    else:
+        cluster.down()
+    shutil.rmtree(cluster.folder)
+    subprocess.run([*copying.split(), other, cluster.folder], check=True)
+    cluster.up().wait(job_id)
+    assert cluster.read(job_id) == records
+    cluster("status", earlier, expect=2)
+    cluster.down()
+    assert len(list(cluster.up().folder.glob("etcd*"))) == 2
+
+
 def test_a_folder_that_was_moved_while_it_ran_is_left_alone(start_cluster, job):
     cluster = start_cluster(2)
     job_id, pids = cluster.trace(job), all_pids(cluster)

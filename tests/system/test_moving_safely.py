@@ -1,5 +1,6 @@
 """`move` looks before it acts, drains outlive it, and a back-up and its cluster cannot harm each other."""
 
+import errno
 import os
 import shutil
 import subprocess
@@ -127,6 +128,35 @@ def test_a_backup_of_hard_links_does_not_share_its_clusters_locks(tmp_path, node
     backup.deal("--backup")
     backup.start().wait(job)
     assert backup.read(job) == live.read(job)
+
+
+def test_a_lock_that_fails_is_not_taken_for_one_that_is_free(tmp_path, nodes):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "nfs.so", ROOT / "tests/system/nfs.c"], check=True)
+    cluster = nodes().init()
+    (cluster.root / "0").mkdir()
+    line = ["move", "--etcd", cluster.addresses[0], "--nodes", 2, "--data", cluster.root]
+    on_nfs = {"LD_PRELOAD": str(tmp_path / "nfs.so")}
+    assert "cannot lock" in cluster(*line, env=on_nfs | {"NFS_LOCK_ERROR": str(errno.EIO)}, expect=1).stderr
+    cluster(*line, env=on_nfs | {"NFS_LOCK_ERROR": str(errno.ENOSYS)})  # a file system without locks
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "[::]", "[0::0]"])
+def test_a_cluster_is_not_given_an_address_that_no_node_can_have(tmp_path, nodes, host):
+    cluster = nodes().init()
+    assert "name or address" in cluster("move", "--etcd", f"{host}:7400", "--nodes", 2, expect=2).stderr
+    tidewright("init", "--cluster", tmp_path / "new.toml", "--etcd", f"{host}:7400", expect=2)
+    assert not (tmp_path / "new.toml").exists()
+
+
+def test_a_move_from_the_file_before_the_last_gives_one_that_nodes_take(tmp_path, nodes):
+    cluster = nodes().init()
+    cluster.move()
+    job = cluster.start().trace(write_job(tmp_path))
+    cluster.file = cluster.file.with_suffix(".toml.before")
+    assert "is running" in cluster.move(expect=1).stderr
+    cluster.kill()
+    cluster.move()
+    cluster.start().wait(job)
 
 
 def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):

@@ -148,6 +148,9 @@ Result<std::vector<ClusterFile::EtcdMember>> etcd_beside(const std::vector<std::
   for (const std::string& node : nodes) {
     const auto address = platform::Address::parse(node);
     TW_TRY(address);
+    if (address->is_wildcard())
+      return bad_input(
+          fmt::format("--etcd {}: others dial this, so give the machine's name or address", node));
     if (address->port > 0xffff - warden_port_offset) {
       return bad_input(fmt::format("--etcd {}: etcd needs ports up to {} higher; choose a lower one", node,
                                    warden_port_offset));

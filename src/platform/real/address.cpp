@@ -35,6 +35,11 @@ std::string Address::text() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
+bool Address::is_wildcard() const {
+  const auto endpoint = numeric_endpoint(*this);
+  return endpoint && endpoint->address().is_unspecified();
+}
+
 Result<Address> listening_address(const Address& address) {
   if (numeric_endpoint(address)) return address;
   boost::asio::io_context io;

@@ -15,6 +15,7 @@ struct Address {
 
   static Result<Address> parse(std::string_view text);
   std::string text() const;
+  bool is_wildcard() const;  // such as 0.0.0.0, by which no other machine reaches this one
 };
 
 // The numeric address to listen on, so as to be reached as `address`. It may wait for a name server.

@@ -317,7 +317,7 @@ class FolderDisk final : public Disk {
 }  // namespace
 
 // On these a folder's lock binds only its own machine, and a file's binds all. One that cannot lock files, or
-// has no room for another, is used without.
+// has no room for another, is used without. After any other error another machine may well have the lock.
 Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
   constexpr std::array<std::uint32_t, 7> shared_kinds{0x6969 /* NFS */,
                                                       0xff534d42 /* CIFS */,
@@ -329,15 +329,21 @@ Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
   const auto on_this_machine = lock_folder(folder, lock_patience);  // before anything in it is touched
   TW_TRY(on_this_machine);
   struct statfs status {};
-  if (::statfs(folder.c_str(), &status) != 0 ||
-      std::ranges::count(shared_kinds, std::uint32_t(status.f_type)) == 0)
-    return Descriptor(-1);
+  const auto cannot_tell = [&](std::string_view action, const fs::path& path) {
+    return unavailable(system_failure(action, path).value().message + "; another machine may be using " +
+                       folder.string());
+  };
+  if (::statfs(folder.c_str(), &status) != 0 && errno != ENOSYS) return cannot_tell("examine", folder);
+  if (std::ranges::count(shared_kinds, std::uint32_t(status.f_type)) == 0) return Descriptor(-1);
   const fs::path path = folder / "lock";
   Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file && errno != ENOSPC && errno != EDQUOT && errno != EROFS) return cannot_tell("open", path);
   struct flock lock {};
   lock.l_type = F_WRLCK;
   const auto deadline = std::chrono::steady_clock::now() + lock_patience;
-  while (file && ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
+  while (file && ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) {
+    if (errno == ENOLCK || errno == ENOSYS || errno == EOPNOTSUPP || errno == EINVAL) break;
+    if (errno != EAGAIN && errno != EACCES && errno != EINTR) return cannot_tell("lock", path);
     if (std::chrono::steady_clock::now() > deadline) {
       return unavailable("another machine is using " + folder.string() + "; if that has crashed, remove " +
                          path.string());
