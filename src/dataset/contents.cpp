@@ -60,6 +60,11 @@ Result<> add_samples(platform::Objects& objects, field::File& file, std::size_t 
   const bool is_whole = file.object.bytes <= platform::whole_samples_bytes_max / files;
   for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
     if (object.needs_sample()) TW_TRY(platform::add_sample(objects, object, is_whole));
+  // Behind a redirect, only the samples may tell two sets of files apart.
+  for (const platform::Object& part : file.joined)
+    if (part.sample && platform::is_url(part.path))
+      file.object.stamp = static_cast<std::int64_t>(XXH3_64bits_withSeed(
+          &*part.sample, sizeof *part.sample, static_cast<std::uint64_t>(file.object.stamp)));
   return {};
 }
 

@@ -107,6 +107,47 @@ def test_a_redirect_may_move_on_to_a_mirror_but_not_to_the_next_run(cluster, ser
         assert last_place(cluster.read(job)) == at_speed(10)
 
 
+@pytest.mark.parametrize("name", ["w.nc", "w.zarr"])
+def test_a_size_and_a_time_do_not_vouch_for_a_file_behind_a_redirect(cluster, server, tmp_path, name):
+    for u in (10, 30):
+        write_zarr(tmp_path / f"{u}/w.zarr", flat(u), compressors=None)
+        flat(u).to_netcdf(tmp_path / f"{u}/w.nc", format="NETCDF3_64BIT")
+    stamps = {"ETag": '"601a714e-3abc"', "Last_Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}
+
+    def submit(for_submit, for_nodes, folder):
+        def latest(request):
+            if request.path.startswith(folder):
+                u = for_nodes if "Authorization" in request.headers else for_submit
+                return request.reply(302, Location=request.path.replace(folder, f"/{u}/"))
+            return (path := tmp_path / request.path[1:]).is_file() and answer(request, path, **stamps)
+
+        server.intercept = latest
+        return cluster.submit(job_for(tmp_path, f"{server.url}{folder}{name}"))
+
+    assert "has changed" in cluster("wait", submit(10, 30, "/moving/"), expect=1).stderr
+    for u in (10, 30):  # nor may a cache mistake them
+        cluster.wait(job := submit(u, u, "/latest/"))
+        assert last_place(cluster.read(job)) == at_speed(u)
+
+
+def test_each_read_behind_a_redirect_is_compared(cluster, server, tmp_path):
+    """Each request goes to a new place. The first that read the whole file find it true, and others find an edit."""
+    for name in "true", "edited":
+        (data := flat(points=256)).u[1, 25, 26] += name == "edited"
+        data.to_netcdf(tmp_path / f"{name}.nc", format="NETCDF3_64BIT")
+    tickets, all_of_it = itertools.count(), f"bytes=0-{(tmp_path / 'true.nc').stat().st_size - 1}"
+
+    def door(request):
+        if request.path == "/w.nc":
+            return request.reply(302, Location=f"/{next(tickets)}/w.nc")
+        is_true = "Authorization" not in request.headers or request.headers.get("Range") == all_of_it
+        stamps = {"ETag": '"1"', "Last_Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}
+        return answer(request, tmp_path / ("true.nc" if is_true else "edited.nc"), **stamps)
+
+    server.intercept = door
+    assert "has changed" in cluster("wait", cluster.submit(job_for(tmp_path, f"{server.url}/w.nc")), expect=1).stderr
+
+
 @pytest.mark.parametrize("later", [10, 30])
 def test_a_weak_etag_does_not_vouch_for_bytes(cluster, server, tmp_path, later):
     for u in (10, 30):

@@ -257,6 +257,7 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
       if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
       pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
                          : hash_of(0, 0, pin.hash_);
+      if (is_web && object && object->sample) pin.hash_ = hash_of(*object->sample, 0, pin.hash_);
     }
   }
   // Old nested stores do not say that they are, and would be all fill values.

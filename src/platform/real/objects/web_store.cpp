@@ -177,11 +177,24 @@ bool may_be_count(const std::string& etag) {
   return std::ranges::count_if(etag, [](unsigned char c) { return std::isxdigit(c) != 0 && c != '0'; }) < 6;
 }
 
-// Then only its bytes tell a mirror's copy from another file.
+// The same URL by another scheme is no other place.
+bool is_redirected(const HttpResponse& response, const std::string& path) {
+  const auto place_of = [](const std::string& url) { return percent_decoded(url.substr(url.find("://"))); };
+  return !is_in_bucket(path) && is_url(response.final_url) && place_of(response.final_url) != place_of(path);
+}
+
+// Then not even its size and time hint that it is a mirror's copy.
 bool is_count_behind_redirect(const HttpResponse& response, const std::string& path) {
   const auto place_of = [](const std::string& url) { return percent_decoded(url.substr(0, url.find('?'))); };
   const std::string etag = response.header("etag");
   return stamp_of(etag) != 0 && may_be_count(etag) && place_of(response.final_url) != place_of(path);
+}
+
+// Tells apart the copies behind a redirect. A signed link has other parameters each time.
+std::uint32_t copy_in(const HttpResponse& response, std::uint32_t edition) {
+  const std::string& url = response.final_url;
+  const std::string place = check_for_secrets(url) ? url : url.substr(0, url.find('?'));
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(place.data(), place.size(), edition));
 }
 
 // An ETag tells apart only the states of one URL, and some servers just count those. So the time, and where a
@@ -197,6 +210,8 @@ Object object_in(const HttpResponse& response, const std::string& path, bool is_
     object.edition |= Object::by_count;
   else if (!may_be_count(etag) && claim.time != 0)
     place.clear();  // mirrors that agree on both have one edition
+  // Any ETag may be made of a size and a time, so only the bytes tell a mirror's copy from another file.
+  if (is_redirected(response, path)) object.edition |= Object::by_count;
   object.set_edition(object.stamp == 0 ? std::random_device()()
                                        : static_cast<std::uint32_t>(
                                              XXH3_64bits_withSeed(place.data(), place.size(), claim.time)));
@@ -334,6 +349,32 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
+  const auto unchecked = [&](std::uint64_t at, std::span<std::byte> piece) {
+    return fetch(object, at, piece, nullptr);
+  };
+  const bool is_whole = object.sample && object.is_sample_whole == true;
+  if (const auto sums = is_whole ? block_sums_.find(object) : nullptr)
+    return BlockSums::read(*sums, object, offset, to, unchecked);
+
+  std::set<std::uint32_t> strangers;
+  TW_TRY(fetch(object, offset, to, object.sample ? &strangers : nullptr));
+  const auto at_hand = [&](std::uint64_t at, std::span<std::byte> piece) -> Result<> {
+    if (at < offset || at + piece.size() > offset + to.size()) return unchecked(at, piece);
+    std::copy_n(to.data() + (at - offset), piece.size(), piece.data());
+    return {};
+  };
+  if (is_whole && !strangers.empty()) {
+    if (to.size() == object.bytes) return check_sample(object, at_hand);
+    const auto sums = block_sums_.learn(object, unchecked);
+    TW_TRY(sums);
+    return BlockSums::read(**sums, object, offset, to, unchecked);
+  }
+  for (const std::uint32_t copy : strangers) TW_TRY(samples_.check(object, copy, at_hand));
+  return {};
+}
+
+Result<> WebStore::fetch(const Object& object, std::uint64_t offset, std::span<std::byte> to,
+                         std::set<std::uint32_t>* strangers) {
   int signs_of_change = 0, overlong_bodies = 0;
   for (Tries tries(object.path, throttles_); !to.empty();) {
     Result<HttpRequest> request = request_for(object.path);
@@ -364,19 +405,22 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     };
     const auto response = attempt(object.path, *request, take, tries);
     TW_TRY(response);
-    if (object.sample && position && *position) {
+    if (strangers && position && *position) {
       const Object found = object_in(*response, object.path, !keeps_name(*request, *response));
-      const Object unsampled{object.path, object.bytes, object.stamp, object.edition};
-      TW_TRY(samples_.check(
-          object, found.edition,
-          [&](std::uint64_t at, std::span<std::byte> piece) { return read(unsampled, at, piece); },
-          Claim(*response).time));
+      if (is_redirected(*response, object.path))
+        strangers->insert(copy_in(*response, found.edition));
+      else if (found.edition != object.edition)
+        strangers->insert(found.edition);
       if (found.edition != object.edition && object.is_sample_whole == false &&
-          is_count_behind_redirect(*response, object.path))
+          is_count_behind_redirect(*response, object.path)) {
+        TW_TRY(samples_.check(object, found.edition, [&](std::uint64_t at, std::span<std::byte> piece) {
+          return fetch(object, at, piece, nullptr);
+        }));
         return unavailable(
             object.path +
             " cannot be read: it now leads to a copy that `submit` did not see, whose ETag is a mere count, "
             "and which is too large to compare; name the file behind the redirect, and submit again");
+      }
     }
     if (is_overlong) {
       std::tie(offset, to) = asked;

@@ -3,6 +3,7 @@
 // the range.
 #pragma once
 
+#include "platform/real/objects/block_sums.hpp"
 #include "platform/real/objects/clouds/aws.hpp"
 #include "platform/real/objects/clouds/google.hpp"
 #include "platform/real/objects/restorations.hpp"
@@ -32,6 +33,9 @@ class WebStore final : public Objects {
   // Notes in `tries` why it failed, if the status or the transfer says that it did.
   Result<HttpResponse> attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                Tries& tries);
+  // Compares no bytes with the sample, but notes each copy that gave some and may not be the pinned one.
+  Result<> fetch(const Object& object, std::uint64_t offset, std::span<std::byte> to,
+                 std::set<std::uint32_t>* strangers);
   // It asks again until the text `will_do`, which is told whether a redirect led to another name.
   // `bad_input` if a web server has no such text to give, or a bucket denies it to sound credentials.
   Result<std::string> get_text(const std::string& path, const std::string& query,
@@ -45,6 +49,7 @@ class WebStore final : public Objects {
   Aws aws_{http_};
   Google google_{http_};
   Samples samples_;
+  BlockSums block_sums_;
   Restorations restorations_;
   Throttles& throttles_ = http_.throttles();
 };
