@@ -121,6 +121,43 @@ std::size_t closing_quote(std::string_view text, std::size_t start) {
   return text.npos;
 }
 
+// Nothing shows where a URL ends in a comment, so its parameters may reach to the end of the line.
+std::string without_secrets_to_its_end(std::string comment) {
+  const auto url = std::min(boost::ifind_first(comment, "http://").begin(),
+                            boost::ifind_first(comment, "https://").begin());
+  if (url == comment.end()) return comment;
+  const std::size_t start = comment.find("://", url - comment.begin()) + 3;
+  const std::size_t sign = comment.find_first_of("?#;", start);
+  if (sign != comment.npos &&
+      (comment.find('=', sign) != comment.npos || comment.find("...", sign) != comment.npos))
+    comment.replace(sign + 1, comment.npos, "...");
+  const std::size_t login = comment.rfind('@', comment.find('/', start));
+  if (login != comment.npos && login > start &&
+      comment.find(':', start) < std::min(login, comment.find(' ', start)))
+    comment.erase(start, login + 1 - start);
+  return comment;
+}
+
+// Those of TOML.
+std::string without_secrets_in_comments(std::string text) {
+  for (std::size_t at = 0; (at = text.find_first_of("#\"'", at)) != text.npos;) {
+    const std::size_t line_end = std::min(text.find_first_of("\r\n", at), text.size());
+    if (text[at] == '#') {
+      const std::string comment = without_secrets_to_its_end(text.substr(at, line_end - at));
+      text.replace(at, line_end - at, comment);
+      at += comment.size();
+      continue;
+    }
+    const char mark = text[at];
+    const std::string quote(text.compare(at, 3, std::string(3, mark)) == 0 ? 3 : 1, mark);
+    const std::size_t limit = quote.size() > 1 ? text.size() : line_end;
+    for (at += quote.size(); at < limit && text.compare(at, quote.size(), quote) != 0; ++at)
+      if (text[at] == '\\' && mark == '"') ++at;
+    at = quote.size() > 1 ? text.find_first_not_of(mark, at) : at + 1;
+  }
+  return text;
+}
+
 }  // namespace
 
 Url::Url(std::string_view text) {
@@ -182,7 +219,7 @@ std::string without_secrets(std::string text) {
     text.replace(start, end - start, url);
     if (is_quoted) quote = start + url.size();
   }
-  return text;
+  return text.find("://") == text.npos ? text : without_secrets_in_comments(std::move(text));
 }
 
 std::string as_one_word(std::string url) {

@@ -4,6 +4,7 @@ import base64
 import ssl
 import subprocess
 import time
+import tomllib
 
 import archives
 import pytest
@@ -286,6 +287,17 @@ def test_a_url_that_is_wrapped_in_triple_quotes_is_hidden(job, server, tmp_path,
     assert WORD in path.read_text()
     tidewright("reference", path, "-o", tmp_path / "out.nc")
     assert WORD not in str(xr.load_dataset(tmp_path / "out.nc").attrs)
+
+
+def test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line(job, server, tmp_path):
+    path = job(url := f"{server.url}/wind/w.nc?run=a")
+    others = [f"{url} b&k={WORD}", f"{url}&k=my {WORD}", f"'{url}'b'&k={WORD}'", f"http://host/a b.nc?k={WORD}"]
+    others.append(f"HTTPS://me:my {WORD}@host/w.nc")
+    path.write_text("".join(f"# It's from {each}\n" for each in others) + path.read_text() + f"#{others[0]}")
+    tidewright("reference", path, "-o", tmp_path / "out.nc")
+    text = xr.load_dataset(tmp_path / "out.nc").tidewright_job
+    assert WORD not in text
+    assert tomllib.loads(text)["time"] == tomllib.loads(path.read_text())["time"]
 
 
 @pytest.mark.parametrize("first", ["run='a'", "run=my run"])
