@@ -135,6 +135,16 @@ bool Heading::is_vague() const {
   return std::ranges::all_of(words_, is_bare) || std::ranges::any_of(words_, has_a_hint);
 }
 
+bool Heading::may_name_a_side_or_a_flag() const {
+  return has_any(
+      "bank riverbank shore coast slope flank face facing exposure margin edge wall boundary border transect "
+      "line "
+      "section leg arm branch inlet outlet gate entrance lane runway bound heading region zone area district "
+      "basin "
+      "ufer hang rive cote versant orilla costa ladera riva sponda oever kust "
+      "active activo activa ativo ativa attivo attiva valid valido valida");
+}
+
 bool Heading::names_a_label() const {
   return has_any(
       "name site station id label code type kind class group size species sector wind wd aspect "

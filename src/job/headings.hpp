@@ -30,12 +30,12 @@ class Heading {
   bool is_vague() const;
   // Whose values may be any letters, such as names or wind directions.
   bool names_a_label() const;
+  bool may_name_a_side_or_a_flag() const;  // N and S, or E and W, are then a bank's, or Spanish yes and no
   // `words` are between blanks.
   bool has_any(std::string_view words) const;
-
- private:
   bool has_only(std::string_view words) const;
 
+ private:
   std::vector<std::string> words_;  // in lower case
 };
 

@@ -16,6 +16,12 @@ constexpr auto sum_words = std::to_array<std::string_view>(
 constexpr auto mean_words =
     std::to_array<std::string_view>({"total", "totals", "mean", "average", "avg", "mittelwert", "moyenne"});
 
+// With only these, a label names nothing but a summary.
+constexpr std::string_view summary_words =
+    "total totals subtotal sub sum all summe gesamt somme suma mean average avg mittelwert moyenne grand "
+    "overall "
+    "general of the in row rows";
+
 }  // namespace
 
 std::set<Totals::Label> Totals::labels_of(const Table* table, std::span<const std::string_view> words) {
@@ -24,9 +30,31 @@ std::set<Totals::Label> Totals::labels_of(const Table* table, std::span<const st
     if (table->is_used(column)) continue;
     const Heading cell(table->cell(column));
     for (const std::string_view word : words)
-      if (cell.has_any(word)) labels.emplace(column, word, table->cell(column).size() == word.size());
+      if (cell.has_any(word))
+        labels.emplace(column, word, cell.has_only(summary_words) ? table->cell(column) : "");
   }
   return labels;
+}
+
+// "Total refinery" may be followed by "Total depot". But among other names, "Total emissions" is a summary's.
+bool Totals::has_a_label_of_its_own(const Table* table) const {
+  return std::ranges::any_of(labels_of(table, sum_words), [&](const Label& label) {
+    const std::size_t column = std::get<0>(label);
+    return have_plain_labels_.contains(column) &&
+           !cells_.contains({column, std::string(table->cell(column))});
+  });
+}
+
+void Totals::note_labels(const Table& table) {
+  const std::set<Label> labels = labels_of(&table, sum_words);
+  for (std::size_t column = 0; column < table.names().size(); ++column) {
+    if (std::ranges::any_of(labels, [&](const Label& label) { return std::get<0>(label) == column; }))
+      cells_.emplace(column, table.cell(column));
+    else
+      have_plain_labels_.insert(column);
+  }
+  of_seeds_.insert(labels.begin(), labels.end());
+  of_seeds_.merge(labels_of(&table, mean_words));
 }
 
 bool Totals::is_summary(const field::Vec& place, const Table* table) {
@@ -40,14 +68,11 @@ bool Totals::is_summary(const field::Vec& place, const Table* table) {
     return !std::ranges::includes(of_seeds_, labels_of(table, words));
   };
   const auto is_far = [&](int a) { return std::abs(place[a]) > 3 * largest_[a] + 100 * rounding; };
-  if (has_sums_over(1) &&
-      (has_new_label(sum_words) || (rows_ >= unlabelled_rows_min && (is_far(0) || is_far(1)))))
+  if (has_sums_over(1) && (has_new_label(sum_words) || has_a_label_of_its_own(table) ||
+                           (rows_ >= unlabelled_rows_min && (is_far(0) || is_far(1)))))
     return true;
   if (has_sums_over(rows_) && has_new_label(mean_words)) return true;
-  if (rows_ < labels_noted_max) {
-    of_seeds_.merge(labels_of(table, sum_words));
-    of_seeds_.merge(labels_of(table, mean_words));
-  }
+  if (table && rows_ < labels_noted_max) note_labels(*table);
   for (int a = 0; a < 3; ++a) {
     if (rows_ == 0) first_[a] = place[a];
     varies_[a] = varies_[a] || place[a] != first_[a];

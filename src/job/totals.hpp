@@ -16,13 +16,18 @@ class Totals {
   bool is_summary(const field::Vec& place, const Table* table);
 
  private:
-  using Label = std::tuple<std::size_t, std::string_view, bool>;  // a column, a word, whether it is alone
+  // A column, a word, and the whole cell if that names nothing but a summary.
+  using Label = std::tuple<std::size_t, std::string_view, std::string>;
   static std::set<Label> labels_of(const Table* table, std::span<const std::string_view> words);
+  bool has_a_label_of_its_own(const Table* table) const;
+  void note_labels(const Table& table);
 
   double rows_ = 0;
   std::array<double, 3> sums_{}, largest_{}, first_{};
   std::array<bool, 3> varies_{};
   std::set<Label> of_seeds_;
+  std::set<std::pair<std::size_t, std::string>> cells_;  // those with a word for a sum, by column
+  std::set<std::size_t> have_plain_labels_;              // columns in which some seed has no such word
 };
 
 }  // namespace tidewright::job

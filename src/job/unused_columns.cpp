@@ -52,6 +52,13 @@ bool asks_for(const Physics& physics, const std::string& name) {
          !physics.parameters.contains(name);
 }
 
+bool may_reach(const field::Description& field, int a, double degrees) {
+  const field::Axis& axis = field.axes[a];
+  const auto has = [&](double point) { return point >= axis.points.front() && point <= axis.points.back(); };
+  return field.mesh || axis.period > 0 || has(degrees) || (a == 0 && has(degrees + 360)) ||
+         (a == 1 && field.axes[0].period > 0 && axis.points.front() < 0);
+}
+
 }  // namespace
 
 UnusedColumns::UnusedColumns(const Section& particles, const Table& table, const SeedColumns& columns,
@@ -174,21 +181,27 @@ void UnusedColumns::note_hemisphere(Watched& watched, std::string_view text) con
   for (int a = 0; a < 2; ++a) {
     watched.has_only_hemispheres[a] &= is(sides[a][0]) || is(sides[a][1]);
     watched.has_east_or_north[a] |= is(sides[a][0]);
-    if (is(sides[a][1]) && watched.west_or_south[a].text.empty())
-      watched.west_or_south[a] = {std::string(text), table_.line()};
+    if (!is(sides[a][1])) continue;
+    if (watched.west_or_south[a].text.empty()) watched.west_or_south[a] = {std::string(text), table_.line()};
+    const std::optional<std::size_t> place = columns_.place[a];
+    const std::optional<double> degrees = place ? number_in(table_.cell(*place)) : std::nullopt;
+    watched.could_be_signed[a] |= !degrees || may_reach(job_.field, a, -*degrees);
   }
 }
 
 // A lone W or S may mean anything, unless its heading agrees, its opposite is there too under a vague one, it
-// follows the degrees, or the other axis has such a column.
+// follows the degrees, or the other axis has such a column. Under an unknown word, both letters may be
+// hemispheres if the wind reaches there.
 bool UnusedColumns::gives_hemispheres(const Watched& watched, int axis) const {
   // Only between the two, since Python moves unused columns to the end.
   const bool follows_degrees =
       columns_.place[axis] == watched.column - 1 && columns_.place[1 - axis] > watched.column;
   return watched.has_only_hemispheres[axis] &&
          (watched.heading.may_name_a_hemisphere() ||
-          (watched.has_east_or_north[axis] && watched.heading.is_vague()) || follows_degrees ||
-          std::ranges::any_of(watched_, [&](const Watched& other) {
+          (watched.has_east_or_north[axis] &&
+           (watched.heading.is_vague() ||
+            (watched.could_be_signed[axis] && !watched.heading.may_name_a_side_or_a_flag()))) ||
+          follows_degrees || std::ranges::any_of(watched_, [&](const Watched& other) {
             return !other.last.empty() && other.has_only_hemispheres[1 - axis];
           }));
 }
@@ -226,9 +239,11 @@ void UnusedColumns::finish(const std::function<bool(double)>& are_multiples_of) 
           !seen.text.empty() && !is_signed_[a] && gives_hemispheres(watched, a))
         table_.refuse(
             seen.line,
-            fmt::format("the column `{}` holds '{}', like a hemisphere, but no {} is negative; give "
-                        "those their signs, or remove it",
-                        name, seen.text, a == 0 ? "longitude" : "latitude"));
+            fmt::format(
+                "the column `{}` holds '{}', like a hemisphere, but no {} is negative; give "
+                "those their signs, or remove it{}",
+                name, seen.text, a == 0 ? "longitude" : "latitude",
+                watched.heading.names_a_hemisphere() ? "" : ". If it means something else, call it `label`"));
     }
   }
 }

@@ -38,6 +38,7 @@ class UnusedColumns {
     bool has_zero = false, has_later = false, has_odd_hours = false;
     std::array<Sighting, 2> west_or_south;
     std::array<bool, 2> has_east_or_north{};
+    std::array<bool, 2> could_be_signed{};  // the wind reaches some seed's place in the west or south
     std::array<bool, 2> has_only_hemispheres = {true, true};
   };
 

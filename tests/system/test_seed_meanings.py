@@ -62,6 +62,11 @@ REFUSED = {
     "lon,a,lat,b,z\n10,E,20,S,500": "hemisphere",
     "lon,lat,side,z\n10,20,S,500": "hemisphere",
     "lon,lat,z,emisfero\n10,20,500,S\n11,20,500,N": "hemisphere",
+    "lon,lat,z,lado\n10,20,500,W\n11,20,500,E": "hemisphere",
+    **{
+        f"lon,lat,z,site\n4,11,500,Total refinery\n7,13,500,{second}\n11,24,500,{last}": "total"
+        for second, last in [("Total depot", "Grand Total"), ("farm", "Total:"), ("farm", "Total emissions")]
+    },
     "lon,lat,z,q\n10,20,500,W\n11,20,500,E": "hemisphere",
     **{
         f"lon,lat,z,{name}\n10,20,500,W": "hemisphere"
@@ -134,6 +139,12 @@ def test_ordinary_columns_change_nothing(either, headings, cells, time):
 def test_heights_are_no_hours_and_places_may_add_up(either, heading, cells):
     rows = "".join(f"{10 * n},{n},500,{cell}\n" for n, cell in enumerate(cells, 1))
     assert either(f"lon,lat,z,{heading}\n{rows}") == [(10 * n, n, 500, START) for n in (1, 2, 3)]
+
+
+def test_an_unknown_word_is_no_hemisphere_where_the_wind_has_only_one(either):
+    rows, places = "\n40,41,500,W\n40,41,500,E\n", [(40, 41, 500, START)] * 2
+    assert either("lon,lat,z,lado" + rows, globe().sel(lon=slice(0, 100))) == places
+    assert either("lon,lat,z,label" + rows) == places
 
 
 def test_banks_and_coasts_are_no_hemispheres(either):
