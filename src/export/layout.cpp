@@ -68,6 +68,10 @@ Attributes vertical_attributes(const field::Description& field) {
                            {"axis", "Z"}};
   if (const auto datum = field.vertical.datum())
     attributes.emplace_back("standard_name", datum == field::Datum::sea ? "altitude" : "height");
+  // So a job that goes on from it has the same doubt.
+  if (field.vertical.datum() == field::Datum::either)
+    attributes.emplace_back(
+        "comment", "The wind's files leave open whether this is above the ground or above sea level");
   if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
   return attributes;
 }

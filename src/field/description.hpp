@@ -53,9 +53,11 @@ enum class Fill : std::uint8_t {
   dry,    // for a scalar: the other corners of the cell are used
 };
 
-// What a height is counted from.
-enum class Datum : std::uint8_t { ground, sea };
-constexpr const char* name_of(Datum datum) { return datum == Datum::sea ? "the sea" : "the ground"; }
+// What a height is counted from. `either`: its file speaks of both, so whatever depends on it is refused.
+enum class Datum : std::uint8_t { ground, sea, either };
+constexpr const char* name_of(Datum datum) {
+  return datum == Datum::sea ? "the sea" : datum == Datum::ground ? "the ground" : "the sea or the ground";
+}
 
 struct Variable {
   std::string name;

@@ -39,7 +39,7 @@ std::string why_not_cape(const field::Variable& variable, const field::Descripti
 }
 
 std::string why_not_above_ground(const field::Variable& variable) {
-  if (variable.datum != field::Datum::sea) return {};
+  if (variable.datum.value_or(field::Datum::ground) == field::Datum::ground) return {};
   return fmt::format(
       "\"{:.200}\" is said to be above the sea, but must be above the ground; subtract the "
       "ground's height, and correct its standard_name and long_name",

@@ -80,6 +80,9 @@ void check_datum(const Section& particles, const std::string& name, field::Datum
       array.attributes[attribute].text = attribute_of(particles, each, attribute);
     const field::Datum theirs = dataset::cf::datum_of(array).value_or(ours);
     if (theirs == ours) continue;
+    if (ours == field::Datum::either)
+      throw Mistake{fmt::format("`{}` says that it is counted from {}, but the levels may be from either; {}",
+                                name, name_of(theirs), dataset::cf::how_to_say_the_datum)};
     throw Mistake{fmt::format(
         "`{}` says that it is counted from {}, but must be from {}; {} the ground's height, and remove its "
         "standard_name and long_name",

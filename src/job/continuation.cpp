@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "dataset/cf/datum.hpp"
 #include "dataset/cf/units.hpp"
 #include "job/buried.hpp"
 #include "job/carried_rows.hpp"
@@ -118,6 +119,14 @@ void match_datum(const Origin& earlier, const LastRecords& last, field::Descript
   if (!theirs || theirs == ours) return;
   if (field.axes[2].points.size() == 1)
     field.vertical.datum_of_labels = theirs;  // it serves any z, and leaves that as it is
+  else if (ours == field::Datum::either)
+    earlier.refuse(fmt::format("its z is counted from {}, but the field's may be from either; {}",
+                               name_of(*theirs), dataset::cf::how_to_say_the_datum));
+  else if (ours && theirs == field::Datum::either)
+    earlier.refuse(fmt::format(
+        R"(its z may be counted from the sea or the ground, but the field's is from {}; if its own is too, give an )"
+        R"(export's z the long_name "height above {}", and go on from that)",
+        name_of(*ours), ours == field::Datum::sea ? "sea level" : "ground"));
   else if (ours)
     earlier.refuse(fmt::format(
         R"(its z is counted from {}, but the field's from {}; use winds of the same kind, or {} the ground's )"

@@ -366,7 +366,7 @@ std::vector<std::string_view> field_keys() {
           "longest_interval", "pair_members",  "w_positive",
           "level_one",        "z_positive",    "shared_levels",
           "healpix_order",    "level_heights", "ground_height",
-          "uneven_axes"};
+          "uneven_axes",      "z_above"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -103,6 +103,7 @@ void read_levels(const Section& field, dataset::Request& request) {
   if (request.levels_as_labelled && !request.level_one.empty())
     field.refuse("level_one", "is for hybrid levels; remove it, or field.levels");
   request.z_positive = one_of(field, "z_positive", "up", "down");
+  request.z_above = one_of(field, "z_above", "sea", "ground");
   request.shared_levels = field.flag("shared_levels");
   if (field.has("surface_pressure")) request.surface_pressure = field.text("surface_pressure", "\"sp\"");
   if (field.has("ground_height")) request.ground_height = field.text("ground_height", "\"orog\"");

@@ -13,6 +13,7 @@ import zarr
 from closed_forms import EAST, HOURS, NORTH, SPEED, blown_east, box
 from harness import until
 from plain_winds import end_of, flat, grib_message, job_for, refusal, write_grib
+from python_fields import QUIET
 from test_doubtful_winds import over_hills
 from test_grib_codes import with_octets
 from test_harmless_signs import means_with_an_instantaneous_scalar
@@ -167,6 +168,61 @@ def test_so_it_does_in_zarr(bench):
 @pytest.mark.parametrize("comment", ["above mean sea level, from bottom to top", "top to bottom, above sea level"])
 def test_the_order_of_altitudes_does_not_make_them_heights(bench, comment):
     assert bench.end(over_hills(comment=comment), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "counted from the top, in metres above sea level",
+        "height of each layer's top above sea level",
+        "Above sea level. Values under the ground are extrapolated",
+    ],
+)
+def test_a_plain_comment_makes_heights_altitudes(bench, comment):
+    assert bench.end(over_hills(comment=comment), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
+
+
+@pytest.mark.parametrize(
+    "said",
+    [
+        {"comment": "Site: Lindenberg; elevation: 98 m above sea level"},
+        {"comment": "add the orography to get the height above sea level"},
+        {"description": "the mast stands 120 m above sea level"},
+    ],
+)
+def test_any_other_mention_of_the_sea_is_left_to_the_job(bench, said):
+    data, seed = over_hills(**said), (10, 0, 500)
+    sea, ground = bench.refusal("leave open", data, seed)
+    assert bench.end(data, seed, **sea) == blown_east(10, (10, 0, 1364))
+    bench.refusal("measured from the ground", data, seed, **ground)
+    assert bench.end(data.drop_vars("orog"), seed) == blown_east(10, (10, 0, 1364))
+    bench.refusal("leave out", box(), **sea)
+
+
+def test_a_doubtful_datum_goes_on_only_as_itself(bench):
+    def traced(said, **keys):
+        wind = bench.save(over_hills(**said).drop_vars("orog"))
+        start = "2020-01-01T01" if "continue_from" in keys else "2020-01-01"
+        return tw.trace("rk4", wind, start=start, runtime="1h", step="10min", **QUIET, **keys)
+
+    doubtful, altitudes = {"comment": "98 m above sea level is the site"}, {"standard_name": "altitude"}
+    first, sure = (traced(said, x=10, y=0, z=500) for said in (doubtful, altitudes))
+    assert traced(doubtful, continue_from=first).z[0, -1] == pytest.approx(572, abs=0.1)
+    assert traced(doubtful, continue_from=sure, z_above="sea").z[0, -1] == pytest.approx(572, abs=0.1)
+    for said, earlier, remedy in (doubtful, sure, "z_above"), (altitudes, first, "long_name"), ({}, first, "long_name"):
+        with pytest.raises(tw.BadInput, match=remedy):
+            traced(said, continue_from=earlier)
+    first.z.attrs["long_name"] = "height above sea level"
+    assert traced(altitudes, continue_from=first).z[0, -1] == pytest.approx(572, abs=0.1)
+
+
+@pytest.mark.parametrize("holes", [[(0, 0), (0, 1)], [(0, 0), (1, 1)], [(0, 0), (1, 0)], [(0, n) for n in range(12)]])
+def test_lost_values_do_not_vouch_for_each_other(bench, holes):
+    data = box(u=lambda d: 2 + 36 * (d.lat / 40) ** 8, v=lambda d: d.lon / 1e6)
+    for east, north in holes:
+        data.u.loc[{"lon": 11 + east, "lat": 2 + north}] = np.nan
+    data.u.encoding["_FillValue"] = 1e20
+    bench.refusal("so far from its neighbours", bench.tool("ncpdq", data), (10, 2))
 
 
 def test_a_packed_current_in_a_strait_may_pass_the_middle_of_its_range(bench):

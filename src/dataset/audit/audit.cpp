@@ -169,6 +169,10 @@ Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
     if (!ground || name_as_ground(ground->array()) != name) continue;
     const Result<double> relief = relief_of(it, *ground);
     TW_TRY(relief);
+    if (*relief > level_metres && it.wind().axes[2].datum == field::Datum::either)
+      return it.surveys[2]->refuse(fmt::format(
+          R"(the attributes of "{}" leave open whether it is measured from the sea, or from the ground, which slopes by "{}"; {})",
+          it.wind().axes[2].name, name, cf::how_to_say_the_datum));
     if (*relief > level_metres)
       return it.surveys[2]->refuse(fmt::format(
           R"("{0}" is measured from the ground, which slopes by "{1}", so an upward speed is not its rate; add "{0}" )"
@@ -176,6 +180,11 @@ Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
           it.wind().axes[2].name, name));
   }
   return {};
+}
+
+Result<> check_datum_is_used(const Finished& it) {
+  if (it.request.z_above.empty() || (it.wind().axes[2].datum && !it.field.vertical.heights)) return {};
+  return it.wind().refuse("its levels are not labelled with heights; leave out [field] z_above");
 }
 
 // Over a slope, an upward speed is not the rate at which the height above the ground changes.
@@ -188,11 +197,7 @@ Result<> check_slopes(const Finished& it) {
   TW_TRY(files.open());
   const auto level = files.variable(axis.name);
   if (!level || axis.datum == field::Datum::sea) return {};
-  const Array& said = level->array();
-  const std::string of_sea = cf::description_with(said, {" sea level", " msl ", " amsl ", " asl "});
-  if ((!axis.datum && !is_from_the_ground(said)) ||
-      (!of_sea.empty() && !cf::places_something_else(said.text(of_sea))))
-    return {};
+  if (!axis.datum && !is_from_the_ground(level->array())) return {};
   TW_TRY(check_ground_is_level(it, files));
   for (const auto& [name, path] : it.grounds) {
     const Survey ground{.path = path, .name = name};
@@ -357,7 +362,7 @@ Result<> audit(platform::Objects& objects, const Request& request, Surveys surve
                const field::Description& field, const Grounds& grounds) {
   for (const auto check :
        {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels, check_lowest_half_level,
-        check_full_levels, check_slopes, check_ground_on_rings, check_land})
+        check_full_levels, check_datum_is_used, check_slopes, check_ground_on_rings, check_land})
     TW_TRY(check({objects, request, surveys, field, grounds}));
   return {};
 }

@@ -8,8 +8,9 @@ namespace tidewright::dataset::cf {
 // Nothing, if it does not say.
 std::optional<field::Datum> datum_of(const Array& array);
 
-// Whether the sea's level is named only for something else, as in "the model top is 20 km above sea level".
-bool places_something_else(const std::string& description);
+// For levels whose datum is `either`.
+inline constexpr std::string_view how_to_say_the_datum =
+    R"(if the levels are altitudes, set [field] z_above = "sea"; if heights above the ground, set [field] z_above = "ground")";
 
 // Of the variable and of its levels, once those are read.
 void read_datums(const Variable& variable, Survey& found);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
+#include "dataset/cf/datum.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -183,7 +184,13 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
     if (a == 2 && ours.positive != theirs.positive && !conversion(ours.units, "Pa") && same_units)
       return other.refuse(fmt::format("\"{}\" is positive {}, but {} in {}; correct its `positive`",
                                       theirs.name, theirs.positive, ours.positive, first.path));
-    if (ours.datum && theirs.datum && ours.datum != theirs.datum && ours.points.size() > 1)
+    const bool datums_differ =
+        ours.datum && theirs.datum && ours.datum != theirs.datum && ours.points.size() > 1;
+    if (datums_differ && (ours.datum == field::Datum::either || theirs.datum == field::Datum::either))
+      return other.refuse(fmt::format(R"("{}" is counted from {}, but from {} in {}; {})", theirs.name,
+                                      name_of(*theirs.datum), name_of(*ours.datum), first.path,
+                                      how_to_say_the_datum));
+    if (datums_differ)
       return other.refuse(
           fmt::format("\"{}\" is counted from {}, but from {} in {}; supply both on the same levels, or "
                       "correct its standard_name",

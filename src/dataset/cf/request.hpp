@@ -37,6 +37,7 @@ struct Request {
   HalfLevels half_levels;                     // if not empty, overrules the files
   std::string level_one;                      // of numbered levels: "top", "ground", or empty
   std::string z_positive;                     // "up" or "down" overrules the files
+  std::string z_above;                        // "sea" or "ground" overrules the files
   bool shared_levels = false;                 // the field may lose levels that only a scalar lacks
   std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
   std::vector<std::string> level_heights;     // variables, whose sum is the height of each point

@@ -18,26 +18,40 @@ bool is_round(double number, double slack) {
   return std::abs(std::remainder(number, unit)) <= slack * std::abs(number);
 }
 
-// Whether the mark is found far from the four codes beside it, which are alike, in a field that is smooth.
-// A current in a strait is so too, but goes on in the next row.
+// Whether a short run of marks is found far from the four codes beside it, which are alike, in a field that
+// is smooth. A current in a strait is so too, but goes on in the rows beyond the marks.
 template <class Raw>
 bool sticks_out(std::int64_t mark, const std::byte* raw, std::size_t count, std::size_t row_length) {
+  constexpr std::size_t width_max = 3, rows_max = 16;  // more marks than these stand out by their number
   const auto code = [&](std::size_t i) {
     return static_cast<std::int64_t>(load<Raw>(raw + i * sizeof(Raw)));
   };
-  const auto goes_on = [&](std::size_t i, std::int64_t leap) {
-    for (const std::size_t next : {i - row_length, i + row_length})
-      for (const std::size_t n : {next - 1, next, next + 1})
-        if (n < count && n != i && 2 * std::abs(code(n) - code(i - 1)) > leap) return true;
-    return false;
+  const auto goes_on = [&](std::size_t i, std::size_t width, std::int64_t leap) {
+    int open_ends = 0;
+    for (const std::size_t step : {-row_length, row_length}) {
+      std::optional<std::size_t> at = i;
+      for (std::size_t rows = 0; at; ++rows) {
+        if (rows == rows_max) return true;
+        const std::size_t next = *std::exchange(at, std::nullopt) + step;
+        open_ends += next >= count && rows > 0 ? 1 : 0;
+        for (std::size_t n = next - 1; n != next + width + 1; ++n) {
+          if (n >= count || (n >= i && n < i + width)) continue;
+          if (code(n) != mark && 2 * std::abs(code(n) - code(i - 1)) > leap) return true;
+          if (code(n) == mark && !at) at = n;
+        }
+      }
+    }
+    return open_ends == 2;
   };
   std::int64_t leap = 0, differences = 0;
   for (std::size_t i = 2; i + 2 < count; ++i) {
     differences += std::abs(code(i) - code(i - 1));
-    if (code(i) != mark) continue;
-    const auto [low, high] = std::minmax({code(i - 2), code(i - 1), code(i + 1), code(i + 2)});
+    if (code(i) != mark || code(i - 1) == mark) continue;
+    std::size_t end = i + 1;
+    while (end < i + width_max && end + 2 < count && code(end) == mark) ++end;
+    const auto [low, high] = std::minmax({code(i - 2), code(i - 1), code(end), code(end + 1)});
     if (const std::int64_t its = std::max(mark - high, low - mark);
-        its > 8 * (high - low + 4) && !goes_on(i, its))
+        its > 8 * (high - low + 4) && !goes_on(i, end - i, its))
       leap = std::max(leap, its);
   }
   return leap > 20 * differences / static_cast<std::int64_t>(count);
