@@ -67,6 +67,7 @@ Result<> export_job(const Options& options) {
   TW_TRY(results);
   if (exports::GridRequest grid = options.grid; !grid.grid.empty()) {
     grid.out = options.out;
+    if (results->complete()) TW_TRY(check_spares_its_seeds(*results, options.out));
     return options.grid_file ? export_grid_of_records(*results, *options.grid_file, grid)
                              : export_grid(*results, grid);
   }
@@ -75,6 +76,7 @@ Result<> export_job(const Options& options) {
   Result<job::Selection> selection = selection_in(wanted, results->job());
   TW_TRY(selection);
   TW_TRY(check_done(*results, options.partial, "export"));
+  TW_TRY(check_spares_its_seeds(*results, options.out));
   std::optional<std::string> condition;
   if (options.where) {
     TW_TRY(keep_where(*options.where, *results, options.partial, *selection).map([&](std::string source) {

@@ -119,6 +119,7 @@ Result<> scan(const Options& options) {
   const Result<job::Selection> selection = selection_in(options.selection, job);
   TW_TRY(selection);
   TW_TRY(check_done(*results, options.partial, "scan"));
+  if (!options.out.empty()) TW_TRY(check_spares_its_seeds(*results, options.out));
   const Result<Compiled> test = compiled(options.condition, *results);
   TW_TRY(test);
   const job::TrackSource matches = results->matching(

@@ -1,9 +1,9 @@
 #include "export/unnamed_inputs.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <cmath>
+#include <cstring>
 #include <fstream>
 
 #include "export/earlier_export.hpp"
@@ -108,13 +108,14 @@ class Search {
 
 }  // namespace
 
-std::string mark_of_seeds(const job::Job& job) {
-  const ByteView bytes = std::as_bytes(std::span(job.sampled_seeds));
-  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
+bool may_have_unnamed_inputs(const job::Job& job) {
+  return job.has_unnamed_inputs || (!job.engine.empty() && strverscmp(job.engine.c_str(), "0.13.0") < 0);
 }
 
+std::string mark_of_seeds(const job::Job& job) { return fmt::format("{:016x}", job.seeds_hash); }
+
 Result<> check_is_no_unnamed_input(const fs::path& path, const job::Job& job) {
-  if (!job.has_unnamed_inputs || !holds_data(path)) return {};
+  if (!may_have_unnamed_inputs(job) || !holds_data(path)) return {};
   EarlierExport earlier;
   Search search(job);
   const auto may_hold_seeds = [&] {

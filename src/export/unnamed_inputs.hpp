@@ -9,6 +9,9 @@
 
 namespace tidewright::exports {
 
+// Jobs of 0.12.0 and before do not say.
+bool may_have_unnamed_inputs(const job::Job& job);
+
 // For the attribute tidewright_seeds, by which a second run knows its earlier output.
 std::string mark_of_seeds(const job::Job& job);
 

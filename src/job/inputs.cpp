@@ -1,6 +1,7 @@
 #include "job/inputs.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <cmath>
 #include <set>
@@ -87,6 +88,19 @@ std::vector<field::Vec> sample_of_seeds(const Submission& submission) {
     if (x[0] == x[1] && y[0] == y[1]) places.push_back({x[0], y[0], z[0]});
   }
   return places;
+}
+
+std::uint64_t hash_of_seeds(const Submission& submission) {
+  constexpr std::uint64_t rows_at_once = 4096;
+  const Seeding& seeding = submission.job.seeding;
+  std::uint64_t hash = 0;
+  const auto add = [&](const auto& place) { hash = XXH3_64bits_withSeed(&place, sizeof place, hash); };
+  const std::uint64_t rows = seeding.continued > 0 ? seeding.continued : submission.seeds.size();
+  for (std::uint64_t first = 0; first < rows; first += rows_at_once)
+    for (const Seed& seed : submission.rows_of({first, std::min(first + rows_at_once, rows)}))
+      add(seed.position);
+  for (const Release& release : seeding.releases) add(release.region);
+  return hash;
 }
 
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {

@@ -110,6 +110,7 @@ struct Physics {
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
   std::vector<std::string> carried_columns;  // see physics/seeds/footprint_classes.hpp
+  std::vector<std::string> placed_columns;   // those of them that follow a release's place
   Bytes trial;                   // one step of a user's physics, as the client took it: see physics/probe.hpp
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
@@ -132,6 +133,7 @@ struct Physics {
     visit(11, program);
     visit(12, keywords);
     visit(140, carried_columns);
+    visit(141, placed_columns);
   }
 };
 
@@ -212,6 +214,7 @@ struct Job {
   std::vector<std::string> inputs;        // the local files that it names, beside its wind and physics
   bool has_unnamed_inputs = false;        // arrays or numbers, which may have come from any file
   std::vector<field::Vec> sampled_seeds;  // if so, a few of its seeds: see export/unnamed_inputs.hpp
+  std::uint64_t seeds_hash = 0;           // and a hash of where they all are
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -279,6 +282,7 @@ struct Job {
     visit(124, inputs);
     visit(140, has_unnamed_inputs);
     visit(141, sampled_seeds);
+    visit(142, seeds_hash);
   }
 };
 

@@ -331,7 +331,10 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.plan = plan_in(tuning, job.field);
   job.inputs = inputs_in(root, file);
   job.has_unnamed_inputs = root.flag("unnamed_inputs");
-  if (job.has_unnamed_inputs) job.sampled_seeds = sample_of_seeds(submission);
+  if (job.has_unnamed_inputs) {
+    job.sampled_seeds = sample_of_seeds(submission);
+    job.seeds_hash = hash_of_seeds(submission);
+  }
   return submission;
 }
 

@@ -2,6 +2,7 @@
 
 import golden
 import pytest
+import xarray as xr
 
 
 @pytest.mark.parametrize("kept", [*sorted(path.name for path in golden.ARCHIVES.glob("*.tar.xz")), "this build"])
@@ -17,3 +18,13 @@ def test_an_old_cluster_is_read(start_cluster, tmp_path, kept):
         cluster("verify", job_id)
         cluster("export", job_id, "-o", tmp_path / f"{job_id}.zarr")
     assert golden.told(cluster) == told
+
+
+def test_an_old_jobs_export_spares_what_its_arrays_may_have_come_from(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_id = next(iter(golden.restore(golden.ARCHIVES / "0.7.0.tar.xz", cluster, tmp_path)))
+    cluster.wait(job_id)
+    xr.Dataset({"lon": ("seed", [1.5, 2.5])}).to_netcdf(seeds := tmp_path / "seeds.nc")
+    assert "own input" in cluster("export", job_id, "-o", seeds, expect=2).stderr
+    for _ in range(2):
+        cluster("export", job_id, "-o", tmp_path / "out.nc")

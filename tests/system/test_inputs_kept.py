@@ -183,3 +183,21 @@ def test_a_result_is_replaced_by_any_run_but_one_that_starts_from_it(tmp_path, c
     for victim in (whole, last):
         with pytest.raises(tw.BadInput, match="own input"):
             onward.export(victim)
+
+
+@pytest.mark.parametrize("ending", [".nc", ".parquet"])
+def test_a_later_export_seeks_all_the_seeds(tmp_path, cluster, ending):
+    def traced(seeds, **particles):
+        time = {"start": 0, "end": 1, "step": 0.25, "record_every": 0.5}
+        job = {"field": GYRE, "time": time, "physics": {"name": "rk4"}, "particles": particles}
+        return tw.Cluster(cluster.file).submit(job, seeds=seeds).wait(progress=False)
+
+    seeds = places(1000)
+    first, out = traced(seeds), tmp_path / f"a{ending}"
+    first.export(out)
+    last = first.dataset().isel(obs=-1)
+    ends = np.column_stack([last.x, last.y])
+    seeds[500] = ends[500]  # no sampled row has changed
+    for onward in (traced(seeds), traced(seeds, release=[0, 0.5]), traced(ends[1:].round(4))):
+        assert "lead to this job's seeds" in refused(out, "export", onward.id, "--cluster", cluster.file, "-o", out)
+    traced(places(1000, seed=1), release=[0, 0.5]).export(out)
