@@ -143,6 +143,7 @@ void Receptors::end_member() {
 job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const {
   using Kind = job::Grid::ClassKind;
   const std::string& name = grid_.class_column;
+  if (std::ranges::count(job_.physics.placed_columns, name) > 0) return Kind::unstated;
   const std::optional<bool> varies = may_vary(job_.physics, name);
   if (varies == false || (are_the_releases_ && name == "source" && (!varies || has_every_step_)))
     return Kind::receptor;

@@ -162,7 +162,13 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
     };
     TW_TRY(check_carry_over(submission, first_record));
-    TW_TRY(check_released_mass(submission.job, first_released));
+    const auto at_its_heaviest = [&](const job::Submission& of) -> Result<Findings> {
+      if (!is_native(physics)) return failure("its keywords have names, and tell enough");
+      const Trajectory first = of.job.seeding.continued;
+      const worker::ProbeRecord request{.trajectory = first, .row = row_of(of, first), .peak_of = "mass"};
+      return ask_worker(of.job, confinement, request, source, false).and_then(findings_in);
+    };
+    TW_TRY(check_released_mass(submission.job, first_released, at_its_heaviest));
   }
   TW_TRY(job::complete_grids(submission.job));
   for (const auto& [name, value] : physics.parameters) {

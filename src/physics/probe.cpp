@@ -7,6 +7,14 @@
 
 namespace tidewright::physics {
 
+std::optional<double> Findings::recorded(const std::string& name) const {
+  for (std::size_t at = 0; const job::Column& column : columns) {
+    if (column.name == name && at + column.bytes() <= record.size()) return column.number_at(&record[at]);
+    at += column.bytes();
+  }
+  return std::nullopt;
+}
+
 Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row) {
   one_.size = 1;
   const Result<job::ParticleHeader> particle =
@@ -18,9 +26,13 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
   set_lane(one_.position, 0, particle->position);
   // A built-in record reads the field only for a height.
   if (!job_.physics.builtin.empty() && !job_.field.vertical.has_uneven_walls()) return {};
+  return focus();
+}
+
+Result<> Probe::focus() {
   const job::Windows windows(job_);
-  return runner_.focus_on(provider_, one_.member, bricks_.containing(particle->position),
-                          windows.snapshots(windows.containing(particle->step)));
+  return runner_.focus_on(provider_, one_.member, bricks_.containing(lane_of(one_.position, 0)),
+                          windows.snapshots(windows.containing(one_.step[0])));
 }
 
 Result<> Probe::move_to(const OtherParticle& other) {
@@ -38,6 +50,37 @@ Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::S
   runner_.forgive_indices();
   TW_TRY(seed(trajectory, row));
   if (in_place_of) TW_TRY(move_to(*in_place_of).and_then([&] { return take_step(); }));
+  return findings();
+}
+
+Result<Findings> Probe::peak(Trajectory trajectory, const std::optional<job::Seed>& row,
+                             const std::string& column) {
+  constexpr std::uint32_t steps_max = 256, windows_max = 24;  // each window has snapshots to read
+  const job::Windows windows(job_);
+  Result<Findings> best = record(trajectory, row);
+  const std::uint32_t first_window = windows.containing(one_.step[0]);
+  for (std::uint32_t taken = 0; best && !has_ended_ && taken < steps_max; ++taken) {
+    if (!take_step() || !goes_on()) break;
+    if (Result<Findings> now = findings(); now && now->recorded(column) > best->recorded(column))
+      best = std::move(now);
+    has_ended_ = one_.stopped[0] || one_.step[0] == job_.timeline.steps ||
+                 windows.containing(one_.step[0]) >= first_window + windows_max;
+  }
+  return best;
+}
+
+// After a step: whether the particle is still in the air, and in focus again.
+bool Probe::goes_on() {
+  if (has_left_) return false;
+  if (job_.field.vertical.has_uneven_walls()) {
+    const Result<field::Sampler::Grounded> grounded = runner_.meet_ground(one_, 1);
+    if (!grounded || (grounded->left | grounded->missing) != 0) return false;
+  }
+  runner_.let_go();
+  return focus().has_value();
+}
+
+Result<Findings> Probe::findings() {
   const Result<ByteView> record = runner_.record(one_, 1);
   TW_TRY(record);
   const std::set<std::string>& asked = runner_.parameters_asked();
@@ -57,7 +100,7 @@ Result<> Probe::take_step() {
   Vec position = lane_of(one_.position, 0);
   if (!is_finite(position)) return failure("a NaN has no fixed bits");
   if (*missing == 0) {
-    field::Edges(bricks_).settle(position);
+    has_left_ = !field::Edges(bricks_).settle(position);
     set_lane(one_.position, 0, position);
     one_.time[0] = job_.timeline.time_at(++one_.step[0]);
   }

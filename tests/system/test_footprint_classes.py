@@ -192,22 +192,26 @@ def test_a_class_that_cpp_works_out_may_be_a_receptor_if_the_particle_carries_it
     assert footprints(source, "land", 2, seeds, record_every="1h") == pytest.approx([0.8, 0.2])
 
 
-@pytest.mark.parametrize(
-    ("name", "expected"),
-    [
-        ("late", [0.8, 0.2]),
-        pytest.param(
-            "home", [1, 1], marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="fourteenth-01")
-        ),
-    ],
-)
-def test_a_class_of_places_that_happens_to_equal_the_releases_numbers(tmp_path, name, expected):
+@pytest.mark.parametrize(("name", "kind", "expected"), [("late", "part", [0.8, 0.2]), ("home", "receptor", [1, 1])])
+def test_a_class_of_places_that_happens_to_equal_the_releases_numbers(tmp_path, name, kind, expected):
     (source := tmp_path / "mine.cpp").write_text(WORKED_OUT)
     releases = [
         {"name": "ship", "place": [50, 0, 500], "count": 4},
         {"name": "mast", "place": [20, 0, 500], "count": 1},
     ]
-    assert footprints(source, name, 2, releases=releases, record_every="10min") == pytest.approx(expected)
+    run = {"releases": releases, "record_every": "10min"}
+    with pytest.raises(tw.BadInput, match="class_is"):  # the two have the same records, and pass the same trials
+        footprints(source, name, 2, **run)
+    assert footprints(source, name, 2, class_is=kind, **run) == pytest.approx(expected)
+    assert footprints(source, "land", 2, **run) == pytest.approx([0.8, 0.2])
+
+
+def test_a_receptor_whose_particles_are_not_tried_needs_a_word_too(tmp_path):
+    (source := tmp_path / "mine.cpp").write_text(WORKED_OUT.replace("p.id / 4", "int(p.id == 15)"))
+    seeds = {"lon": [50.0] * 20, "lat": 0, "z": 500}
+    with pytest.raises(tw.BadInput, match="class_is"):
+        footprints(source, "tower", 2, seeds)
+    assert footprints(source, "land", 2, seeds) == pytest.approx([1, 0])
 
 
 def lifted(value, units):

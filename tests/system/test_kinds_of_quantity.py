@@ -78,7 +78,7 @@ def test_a_share_of_a_mass_is_no_conversion(units, ratio):
         first_mass(units, 0.5)
 
 
-@pytest.mark.parametrize(("kind", "units"), [("python", "g"), ("python", "mol"), ("float", "g")])
+@pytest.mark.parametrize(("kind", "units"), [("python", "g"), ("python", "mol"), ("plain", "g"), ("float", "g")])
 def test_a_mass_that_is_switched_on_later_must_be_converted_too(tmp_path, kind, units):
     @tw.physics(age=0.0, mass=(1.0, units))
     def physics(p, field, dt):
@@ -102,10 +102,11 @@ def test_a_mass_that_is_switched_on_later_must_be_converted_too(tmp_path, kind, 
         void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
           out("mass", p.state.age > 0 ? p.state.mass : 0, "g");
         }"""
-    source = physics if kind == "python" else cpp(tmp_path, in_cpp)
-    assert trace(source, calm(), releases=STACK, parameters={"factor": 1000.0}).mass[0, -1] == 2000
+    source = cpp(tmp_path, in_cpp) if kind == "float" else physics
+    run = {"releases": STACK, "plain": kind == "plain"}
+    assert trace(source, calm(), parameters={"factor": 1000.0}, **run).mass[0, -1] == 2000
     with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
-        trace(source, calm(), releases=STACK, parameters={"factor": 1.0})
+        trace(source, calm(), parameters={"factor": 1.0}, **run)
 
 
 GROWING = """struct State { double given, rate, mass; };
@@ -124,10 +125,38 @@ def test_a_converted_mass_may_be_kept_as_a_rate_or_a_share(tmp_path):
         assert float(result.mass[0, -1]) == pytest.approx(2000 * share)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="intake-04")
 def test_a_rate_must_be_converted_too(tmp_path):
     with pytest.raises(tw.BadInput, match='is in "kg"'):
         trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": 1 / 3600})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="intake-04")
+def test_and_a_share(tmp_path):
+    with pytest.raises(tw.BadInput, match='is in "kg"'):
+        trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": 0.02 / 3600})
+
+
+def test_and_a_mass_beside_its_threshold(tmp_path):
+    physics = cpp(
+        tmp_path,
+        """struct State { double mass, least, age; };
+        double factor;
+        explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
+        void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
+          p.state = {factor * start.number("mass"), 0.01 * factor * start.number("mass"), 0};
+        }
+        void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const {
+          p.state.age += dt;
+          p.state.mass *= 0.99;
+        }
+        void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+          out("mass", p.state.age > 7200 && p.state.mass > p.state.least ? p.state.mass : 0.0, "g");
+        }""",
+    )
+    result = trace(physics, calm(), releases=STACK, parameters={"factor": 1000})
+    assert float(result.mass[0, -1]) == pytest.approx(2000 * 0.99**144)
+    with pytest.raises(tw.BadInput, match='is in "kg"'):
+        trace(physics, calm(), releases=STACK, parameters={"factor": 1})
 
 
 def test_nor_are_they_in_cpp(tmp_path):

@@ -6,6 +6,7 @@ the physics, and answers its questions meanwhile: src/physics/program/conversati
 
 import contextlib
 import json
+import numbers
 import operator
 import struct
 from collections.abc import Iterable, Mapping
@@ -70,7 +71,11 @@ class Conversation:
                 self._run(function, *([_float_of(order["dt"])] if routine == "step" else []))
         self._names |= brought
         self._states.append({name: self._names[name] for name in physics.keywords()})
-        return {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
+        answer = {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
+        if isinstance(mass := self._names.get("mass"), numbers.Real):
+            with contextlib.suppress(OverflowError):
+                answer["mass"] = bits_of(float(mass))
+        return answer
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]

@@ -52,7 +52,7 @@ void Conversation::run(Context& context, int lanes) const {
   TW_CHECK(lanes == 1);
   detail::Bunch& bunch = *context.bunch;
   const int lane = context.first;
-  Word& state = static_cast<Word*>(bunch.states)[lane];
+  Word* state = static_cast<Word*>(bunch.states) + lane * state_words;
   const std::array place = {&bunch.position[0][lane], &bunch.position[1][lane], &bunch.position[2][lane],
                             &bunch.time[lane]};
   Json order = {
@@ -60,7 +60,7 @@ void Conversation::run(Context& context, int lanes) const {
       {"id", bunch.id[lane]},
       {"member", bunch.member},
       {"dt", bits_of(dt_)},
-      {"state", state},
+      {"state", state[0]},
       {"goes_on", context.goes_on},
       {"starting", Json::object()}};
   for (const double* part : place) order["place"].push_back(bits_of(*part));
@@ -81,7 +81,8 @@ void Conversation::run(Context& context, int lanes) const {
   }
   for (std::size_t i = 0; i < (context.routine == Routine::seed ? 4 : 3); ++i)
     *place[i] = real_in(reply.at("place").at(i));
-  state = reply.at("state").get<Word>();
+  state[0] = reply.at("state").get<Word>();
+  state[mass_word] = reply.value("mass", Word{0});
 }
 
 }  // namespace tidewright::physics::program

@@ -240,7 +240,7 @@ Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, fiel
     }));
   }
   loaded->entry = job.physics.converses
-                      ? Instance<Conversation>::entry_of(*loaded, 1)
+                      ? Instance<Conversation>::entry_of(*loaded, Conversation::state_words)
                       : Instance<Machine>::entry_of(*loaded, loaded->program.keywords.size());
   return std::shared_ptr<const detail::Entry>(loaded, &loaded->entry);
 }

@@ -20,13 +20,7 @@ job::Seed with_other_values(const std::vector<job::Seed>& seeds) {
 }
 
 std::optional<double> recorded(const Result<Findings>& found, const std::string& name) {
-  if (!found) return std::nullopt;
-  for (std::size_t at = 0; const job::Column& column : found->columns) {
-    if (column.name == name && at + column.bytes() <= found->record.size())
-      return column.number_at(&found->record[at]);
-    at += column.bytes();
-  }
-  return std::nullopt;
+  return found ? found->recorded(name) : std::nullopt;
 }
 
 }  // namespace
@@ -60,6 +54,7 @@ std::vector<std::string> carried_columns(
       return true;
     });
   }
+  carried.insert(carried.end(), open.begin(), open.end());  // any other particle may be another receptor
   if (carried.empty()) return {};
   // The first particle's own step may lead into that class.
   const Result<Findings> stepped = probe(0, 0);
@@ -95,10 +90,10 @@ void mark_worked_out_classes(job::Submission& submission,
     if (!is_in_doubt(grid) || !one || !other) continue;
     std::vector<std::string>& carried = job.physics.carried_columns;
     if (by_release ? std::islessgreater(*one, *other) : one == other) {
-      // The export asks nothing about classes that equal the releases' numbers.
-      const bool is_like_a_number = by_release && *one == 0 && *other == 1;
-      if (is_like_a_number || std::ranges::count(carried, grid.class_column) == 0)
+      if (std::ranges::count(carried, grid.class_column) == 0)
         grid.class_is = job::Grid::ClassKind::part;
+      else if (by_release)
+        job.physics.placed_columns.push_back(grid.class_column);
     } else if (!by_release) {
       std::erase(carried, grid.class_column);  // it counts as a seed's own value
     }

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "job/unit_spellings.hpp"
+#include "physics/program/conversation.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -29,6 +30,8 @@ std::optional<double> per_kilogram(const std::string& units) {
   return std::nullopt;
 }
 
+bool is_same(double mass, double given) { return std::abs(mass / given - 1) < 1e-6; }
+
 // A seed may also scale the mass a little, so what counts is which reading the record is nearer to.
 bool is_converted(double given, double recorded, std::optional<double> ratio) {
   const double change = std::log(recorded / given);
@@ -41,8 +44,9 @@ std::vector<double> masses_kept(const job::Physics& physics, const Findings& fou
                                 double given, bool shows_a_mass) {
   const std::size_t end = std::min(found.state.size(), heavier.state.size());
   if (const auto keyword = std::ranges::find(physics.keywords, "mass"); keyword != physics.keywords.end()) {
-    const std::size_t at = sizeof(double) * (keyword - physics.keywords.begin());
-    if (physics.converses || at + sizeof(double) > end) return {};  // plain Python keeps its own State
+    const std::size_t at = sizeof(double) * (physics.converses ? program::Conversation::mass_word
+                                                               : keyword - physics.keywords.begin());
+    if (at + sizeof(double) > end) return {};
     const auto mass = load<double>(&found.state[at]);
     return std::islessgreater(load<double>(&heavier.state[at]), mass) ? std::vector{mass}
                                                                       : std::vector<double>();
@@ -58,14 +62,27 @@ std::vector<double> masses_kept(const job::Physics& physics, const Findings& fou
   gather(0.0);
   gather(0.0F);
   // A number without a name may be a rate or a share, in any units, unless it is the release's very own.
-  const auto is_as_given = [&](double mass) { return std::abs(mass / given - 1) < 1e-6; };
+  const auto is_as_given = [&](double mass) { return is_same(mass, given); };
   return std::ranges::all_of(masses, is_as_given) ? masses : std::vector<double>();
+}
+
+// Whether the greatest mass that later steps record is the release's very number, or is read from where the
+// seed has put that.
+bool shows_the_kilograms(const Findings& first, const Findings& peak, double recorded, double given) {
+  const auto is_read_as = [&]<class Real>(Real) {
+    for (std::size_t at = 0; at + sizeof(Real) <= std::min(first.state.size(), peak.state.size());
+         at += sizeof(Real)) {
+      if (is_same(load<Real>(&first.state[at]), given) && is_same(load<Real>(&peak.state[at]), recorded))
+        return true;
+    }
+    return false;
+  };
+  return is_same(recorded, given) || is_read_as(0.0) || is_read_as(0.0F);
 }
 
 }  // namespace
 
-Result<> check_released_mass(const job::Job& job,
-                             const std::function<Result<Findings>(const job::Submission&)>& probe) {
+Result<> check_released_mass(const job::Job& job, const ProbeFirst& probe, const ProbeFirst& probe_peak) {
   const job::Physics& physics = job.physics;
   const job::Seeding& seeding = job.seeding;
   const auto column = std::ranges::find(physics.columns, "mass", &job::Column::name);
@@ -98,8 +115,17 @@ Result<> check_released_mass(const job::Job& job,
     // A record that does not follow the release is of the physics' own mass, or is switched on later.
     if (!follows) {
       const std::vector<double> kept = masses_kept(physics, *found, *heavier, given, recorded > 0);
-      if (kept.empty() ||
-          std::ranges::any_of(kept, [&](double mass) { return is_converted(given, mass, ratio); }))
+      const auto shows_them_later = [&](const Findings& first, double times) {
+        trial.job.seeding.releases[0].mass = times * seeding.releases[0].mass;
+        const Result<Findings> peak = probe_peak(trial);
+        if (!peak || peak->record.size() != job.record_bytes()) return false;
+        const double most = column->number_at(&peak->record[offset]);
+        return !is_converted(times * given, most, ratio) &&
+               shows_the_kilograms(first, *peak, most, times * given);
+      };
+      if (kept.empty()
+              ? recorded != 0 || !shows_them_later(*found, 1) || !shows_them_later(*heavier, 2)
+              : std::ranges::any_of(kept, [&](double mass) { return is_converted(given, mass, ratio); }))
         return {};
     }
   }

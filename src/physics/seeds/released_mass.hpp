@@ -5,8 +5,10 @@
 
 namespace tidewright::physics {
 
-// Once the columns are known. `probe` is for the first particle of a submission's releases.
-Result<> check_released_mass(const job::Job& job,
-                             const std::function<Result<Findings>(const job::Submission&)>& probe);
+// For the first particle of a submission's releases.
+using ProbeFirst = std::function<Result<Findings>(const job::Submission&)>;
+
+// Once the columns are known. `probe` records it at its release, and `probe_peak` as Probe::peak() of `mass`.
+Result<> check_released_mass(const job::Job& job, const ProbeFirst& probe, const ProbeFirst& probe_peak);
 
 }  // namespace tidewright::physics

@@ -214,8 +214,9 @@ class Server {
 
   Result<Done> operator()(const ProbeRecord& probe) {
     Loans loans(owner_, stage_.bricks);
-    return Probe(job_, stage_.bricks, runner_, loans)
-        .record(probe.trajectory, probe.row, probe.in_place_of)
+    Probe prober(job_, stage_.bricks, runner_, loans);
+    return (probe.peak_of.empty() ? prober.record(probe.trajectory, probe.row, probe.in_place_of)
+                                  : prober.peak(probe.trajectory, probe.row, probe.peak_of))
         .map([](const Findings& found) { return Done{.findings = wire::encode(found)}; });
   }
 
