@@ -21,6 +21,18 @@ def test_even_what_is_not_recorded_is_compared(cluster, tmp_path, unrecorded):
     assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
 
 
+def test_a_union_is_compared_by_what_later_steps_make_of_it(tmp_path):
+    step = "static long calls = 0; p.state.x += p.state.next; if (p.time > 0.1) p.state.next = ++calls"
+    job = write_mine(tmp_path, step, SHORT, state="union { double next; long count; }")
+    assert "step() is not deterministic" in tidewright("reference", job, expect=1).stderr
+
+
+def test_but_what_is_unused_of_a_union_may_differ(cluster, tmp_path):
+    step = "static int litter = 0; p.state.x += p.state.both[0]++; p.state.both[1] = ++litter"
+    job = write_mine(tmp_path, step, SHORT, state="union { int both[2]; double other; }")
+    assert cluster.read(cluster.trace(job)) == Reference(job).csv
+
+
 KEEPS_ITS_PLACE = """#include <cassert>
 #include <cstring>
 #include <optional>

@@ -16,6 +16,7 @@ namespace {
 
 constexpr int check_gap_max = 1024;  // a repeat costs some 20 steps of a batch
 constexpr int steps_ahead_max = 256;
+constexpr int twin_steps_max = 64;
 constexpr std::string_view differs =
     "is not deterministic: the results differ between runs. Use tw::Random, and keep all that changes in "
     "State";
@@ -399,14 +400,30 @@ Result<> Runner::check_missing(const Bunch& bunch, LaneMask missing) {
   return {};
 }
 
+bool Runner::differs_in_unknown_bytes(const Bunch& bunch, int lane) const {
+  const std::size_t size = entry_.state_size;
+  return size > 0 && entry_.compared && std::count(entry_.compared, entry_.compared + size, true) == 0 &&
+         std::memcmp(bunch.state(lane), alone_.state(0), size) != 0;
+}
+
+// Only later steps tell whether such bytes mean anything, so the repeated step's State takes those too.
+void Runner::keep_twin(const Bunch& bunch, int lane, int steps_left) {
+  if (steps_left == 0 || !differs_in_unknown_bytes(bunch, lane)) return;
+  twin_ = {bunch.member, bunch.id[lane], bunch.step[lane] + 1, steps_left,
+           Bytes(alone_.state(0), alone_.state(1))};
+}
+
+std::optional<int> Runner::lane_of_twin(const Bunch& bunch) const {
+  for (int lane = 0; twin_ && twin_->member == bunch.member && lane < bunch.size; ++lane)
+    if (bunch.id[lane] == twin_->id && bunch.step[lane] == twin_->step) return lane;
+  return std::nullopt;
+}
+
 // For a lane whose step alone_ has repeated. Bytes that may be padding can differ harmlessly, but what is
 // recorded of them cannot. record() may rely on its particle, so the step's end first meets the walls.
 bool Runner::same_record(const Bunch& bunch, int lane) {
   const std::size_t size = entry_.state_size;
-  const bool has_unknown_layout =
-      entry_.compared && std::count(entry_.compared, entry_.compared + size, true) == 0;
-  if (size == 0 || !has_unknown_layout || std::memcmp(bunch.state(lane), alone_.state(0), size) == 0)
-    return true;
+  if (!differs_in_unknown_bytes(bunch, lane)) return true;
   if (!is_finite(lane_of(alone_.position, 0))) return true;
   alone_.time[0] = job_.timeline.time_at(++alone_.step[0]);
   if (job_.field.vertical.has_uneven_walls()) {
@@ -430,9 +447,10 @@ bool Runner::same_record(const Bunch& bunch, int lane) {
   return true;
 }
 
-Result<> Runner::check_step(Bunch& bunch, int lane) {
+Result<> Runner::check_step(Bunch& bunch, int lane, int twin_steps) {
   const Result<bool> is_missing = step_alone(bunch, lane);
   TW_TRY(is_missing);
+  keep_twin(bunch, lane, twin_steps);
   if (!*is_missing && same_outcome(bunch, lane, alone_, 0) && same_record(bunch, lane)) return {};
   const std::string_view hint =
       entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
@@ -462,7 +480,8 @@ Result<> Runner::check_neighbours(Bunch& bunch, LaneMask missing) {
 Result<LaneMask> Runner::step(Bunch& bunch) {
   const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
   const bool is_ahead = look_ahead(bunch);
-  if (checks || is_ahead || takes_turns(bunch) || entry_.takes_batches ||
+  const std::optional<int> twins_lane = lane_of_twin(bunch);
+  if (checks || twins_lane || is_ahead || takes_turns(bunch) || entry_.takes_batches ||
       precautions_.one_at_a_time) {  // the step may be taken again
     copy_lanes(bunch.position, before_.position);
     if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
@@ -474,7 +493,12 @@ Result<LaneMask> Runner::step(Bunch& bunch) {
     TW_TRY(check_neighbours(bunch, *missing));
   if (checks) {
     const auto lane = static_cast<int>(steps_checked_++ * 37 % bunch.size);
-    if ((*missing >> lane & 1) == 0) TW_TRY(check_step(bunch, lane));
+    if ((*missing >> lane & 1) == 0) TW_TRY(check_step(bunch, lane, twins_lane ? 0 : twin_steps_max));
+  }
+  if (twins_lane && (*missing >> *twins_lane & 1) == 0) {
+    const Twin twin = *std::exchange(twin_, std::nullopt);
+    std::ranges::copy(twin.state, before_.state(*twins_lane));
+    TW_TRY(check_step(bunch, *twins_lane, twin.steps_left - 1));
   }
   for (LaneMask rest = *missing; rest != 0; rest &= rest - 1)
     bunch.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));

@@ -83,6 +83,15 @@ class Runner {
     int gap_ = 0, left_ = 0;
   };
 
+  // The State that a repeated step has left, where it differs in bytes that may be padding.
+  struct Twin {
+    std::uint32_t member = 0;
+    std::uint64_t id = 0;
+    Step step = 0;  // the particle's next
+    int steps_left = 0;
+    Bytes state;
+  };
+
   void announce(Function function, const Bunch& bunch, int lane);
   std::optional<Trouble> call(auto&& code);
   Error error_of(const Trouble& trouble, const Bunch& bunch) const;
@@ -95,7 +104,10 @@ class Runner {
   Result<bool> step_alone(const Bunch& bunch, int lane);
   Result<LaneMask> step_each_alone(Bunch& bunch);
   Result<LaneMask> step_together(Bunch& bunch, bool is_ahead);
-  Result<> check_step(Bunch& bunch, int lane);
+  Result<> check_step(Bunch& bunch, int lane, int twin_steps = 0);
+  bool differs_in_unknown_bytes(const Bunch& bunch, int lane) const;
+  void keep_twin(const Bunch& bunch, int lane, int steps_left);
+  std::optional<int> lane_of_twin(const Bunch& bunch) const;
   Result<> check_neighbours(Bunch& bunch, LaneMask missing);
   Result<> check_missing(const Bunch& bunch, LaneMask missing);
   bool same_outcome(const Bunch& bunch, int lane, const Bunch& other, int its_lane);
@@ -128,6 +140,7 @@ class Runner {
   alignas(64) Vecs ahead_{};           // for Entry::step_ahead,
   int steps_ahead_ = 0;                // which takes so many more steps before the physics is watched again
   Bytes first_records_;
+  std::optional<Twin> twin_;
   Schedule seed_checks_, step_checks_, record_checks_, pick_checks_;
   unsigned steps_checked_ = 0;
 };
