@@ -63,7 +63,9 @@ class LockedFolder final : public store::IdleFolder {
   LockedFolder(fs::path path, Locks locks) : path_(std::move(path)), locks_(std::move(locks)) {}
 
   std::string name() const override { return path_; }
+  // Other copies are removed for what these two show, and a killed node or a `cp` may have left it unsynced.
   Result<std::vector<platform::Disk::File>> list() const override {
+    TW_TRY(platform::sync_folder(path_));
     std::vector<platform::Disk::File> files;
     for (const fs::directory_entry& entry : fs::directory_iterator(path_))
       if (entry.is_regular_file()) files.push_back({entry.path().filename(), entry.file_size()});
@@ -72,6 +74,8 @@ class LockedFolder final : public store::IdleFolder {
   Result<Bytes> read(const std::string& file) const override {
     const Result<std::string> text = platform::read_text(path_ / file);
     TW_TRY(text);
+    const platform::Descriptor same(::open((path_ / file).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!same || ::fsync(same.get()) != 0) return platform::system_failure("sync", path_ / file);
     const ByteView bytes = std::as_bytes(std::span(*text));
     return Bytes(bytes.begin(), bytes.end());
   }

@@ -162,12 +162,21 @@ void Papers::load_burials() {
   };
   if (burials_listed_size_ == 0 && burials_size_.value_or(0) == 0) return take({});
   busy_ = true;
-  read_file(platform_.disk, burials_name, [this, take](const Salvage& got) {
+  const auto on_read = [this, take](const Salvage& got) {
     // What cannot be read is noted again, but a file of which nothing can be read does not grow for ever.
     if (got.whole || !got.bytes.empty() || burials_listed_size_ < 2 * sector_bytes) take(got.bytes);
     if (!got.whole && burials_listed_size_ > 0)
       burials_size_.reset();  // so the next listing has it read again
     finish();
+  };
+  if (std::exchange(has_synced_burials_, true)) return read_file(platform_.disk, burials_name, on_read);
+  // An earlier process may have been killed between its write and its sync.
+  platform_.disk.sync(burials_name, [this, on_read](const Result<>& synced) {
+    burials_unsure_ |= !synced;
+    read_file(platform_.disk, burials_name, [this, on_read, is_synced = bool(synced)](const Salvage& got) {
+      if (!is_synced) unrecorded_.merge(burials_in(got.bytes, cluster_));
+      on_read(got);
+    });
   });
 }
 

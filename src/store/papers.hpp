@@ -68,7 +68,7 @@ class Papers {
   std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
   std::optional<std::uint64_t> burials_size_;
   std::uint64_t burials_listed_size_ = 0;
-  bool burials_unread_ = false, burials_due_ = false;
+  bool burials_unread_ = false, burials_due_ = false, has_synced_burials_ = false;
   bool burials_unsure_ = false;  // the last write failed, so what can be read may yet not be durable
 };
 

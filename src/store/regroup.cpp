@@ -159,6 +159,21 @@ std::vector<std::string> namesakes(const Listed& listed, const std::string& name
   return {listed.names.lower_bound(stem), listed.names.lower_bound(stem + '\x7f')};
 }
 
+// The papers of the folders that leave are removed, so each must have come to one that stays.
+Result<> check_papers_are_kept(std::span<Listed> all, std::size_t staying) {
+  if (staying == all.size()) return {};
+  const std::span<Listed> keepers = all.first(std::min(staying, folders_with_every_deed));
+  for (const std::string& name : all.front().unreadable) {
+    if (!std::ranges::all_of(keepers, [&](const Listed& each) { return each.unreadable.contains(name); }))
+      continue;
+    return failure(
+        fmt::format("cannot read {}/{}, nor its like in the next folders that stay: mend that file, "
+                    "or remove it",
+                    all.front().folder->name(), name));
+  }
+  return {};
+}
+
 // One for each folder that leaves.
 std::vector<Listed*> choose_takers(std::span<Listed> all, std::size_t staying) {
   std::vector<Listed*> takers;
@@ -264,6 +279,7 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster) {
   // The deeds go first, since seeds without one pass for an upload that was given up.
   const std::vector<Listed*> takers = choose_takers(all, staying.size());
   for (const JobId job : jobs) TW_TRY(spread_deed(job, all, staying.size(), cluster));
+  TW_TRY(check_papers_are_kept(all, staying.size()));
   for (std::size_t index = 0; index < takers.size(); ++index)
     TW_TRY(empty_into(all[staying.size() + index], *takers[index]));
   return {};

@@ -119,5 +119,19 @@ TEST_F(Doubt, ADeedWhoseSyncFailedCountsOnlyOnceWrittenAgain) {
   EXPECT_EQ(deed_file_in(durable, sample::id, 0).deed.bytes(), deed.bytes());
 }
 
+TEST_F(Doubt, ANoteOfADeletionThatWasNeverSyncedDoesNotCountAfterARestart) {
+  cluster.drive(1).sync_failure_chance = 1;
+  cluster[1].bury(sample::id);
+  cluster.world.run_for(1s);
+  cluster.machine(1).kill();
+  cluster.start(1);
+  ASSERT_TRUE(cluster[1].buried().contains(sample::id));
+  EXPECT_FALSE(cluster[1].has_noted_burials());
+
+  cluster.drive(1).sync_failure_chance = 0;
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster[1].has_noted_burials(); }, 1min));
+  EXPECT_TRUE(burials_in(cluster.drive(1).files().at(burials_name).durable(), 0).contains(sample::id));
+}
+
 }  // namespace
 }  // namespace tidewright::store
