@@ -12,7 +12,7 @@
 # A machine gets a node for every 8 cores.
 # With --threads, --field-memory or --particle-memory, it gets one node, just as you describe it. A lone machine gets two.
 #
-#   STATE            a folder that all the machines share, for the results, the cluster file and the logs
+#   STATE            a folder of your own that all the machines share, for the results, the cluster file and the logs
 #   TIDEWRIGHT_DATA  to keep the results on the machines' own disks instead. Only the same machines can then go on
 #   TIDEWRIGHT_PORT  the first node's port; the others count up from it (default 7400)
 #   TIDEWRIGHT       the program (default tidewright, on PATH)
@@ -20,7 +20,15 @@ set -euo pipefail
 STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
 export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright}
-(umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data")
+(umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data" "$STATE/submitted")
+
+# The nodes get only a copy of the cluster file, so they cannot tell whose keys it holds.
+for path in "$STATE"/{,logs,allocations,data,submitted,earlier,job,machines,cluster.toml}; do
+  if [[ -e $path || -L $path ]] && [[ -n $(find "$path" -maxdepth 0 ! -uid "$(id -u)" ! -uid 0) ]]; then
+    echo "$path belongs to another user, who could then read and change your jobs. Give a STATE of your own." >&2
+    exit 2
+  fi
+done
 
 # Allocations take turns, and each turn is a link to Slurm's id. Making one needs no lock on any file system.
 turn=0
@@ -175,7 +183,6 @@ await_nodes 2
 
 # STATE/submitted has the id of each job under its fingerprint, and STATE/job the id of this one.
 # STATE/earlier has the ends of the jobs that `from` has named, since a fingerprint covers those.
-mkdir -p "$STATE/submitted"
 # While nodes are late, the cluster may not have those jobs yet.
 until present=$(ready || true) && fingerprint=$("$TIDEWRIGHT" fingerprint "$job" --keep-ends "$STATE/earlier"); do
   status=$?

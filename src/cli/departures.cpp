@@ -37,7 +37,8 @@ Result<Addresses> chosen(const Options& options, const membership::View& view) {
           fmt::format("there is no node '{}': give an address or a number from `tidewright status`", name));
   }
   const auto is_in_zone = [&](NodeId, const Member& member) {
-    return !member.zone.empty() && member.zone == options.zone && member.service != Service::forgotten;
+    return (member.zone.empty() ? member.host : member.zone) == options.zone &&
+           member.service != Service::forgotten;
   };
   if (options.zone && !add(is_in_zone))
     return bad_input(

@@ -117,7 +117,7 @@ std::string table_of_nodes(const ClusterStatus& cluster) {
     const membership::Member& member = cluster.view.members[node];
     const control::NodeStatus& status = cluster.nodes[node];
     Row& row = rows.emplace_back(Row{std::to_string(node), member.address});
-    if (any_zone) row.push_back(member.zone.empty() ? "-" : member.zone);
+    if (any_zone) row.push_back(member.zone.empty() ? member.host : member.zone);
     row.emplace_back(cluster.view.alive(node) && is_draining(member) ? name_of(member.service)
                                                                      : name_of(member.standing));
     if (!cluster.view.alive(node) || !status.ready) continue;
@@ -214,7 +214,7 @@ std::string as_json(const ClusterStatus& cluster) {
     Json entry{{"id", node},
                {"address", member.address},
                {"host", member.host},
-               {"zone", member.zone},
+               {"zone", member.zone.empty() ? member.host : member.zone},
                {"draining", is_draining(member)},
                {"standing", name_of(member.standing)},
                {"ready", status.ready && cluster.view.alive(node)},

@@ -446,3 +446,29 @@ def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):
     job = write_helped(tmp_path, "", step, "#include <complex>", lacks="tw::NoSeed, tw::NoRecord")
     other = tidewright("reference", job, env={"LD_PRELOAD": str(tmp_path / "other.so")})
     assert other.stdout == tidewright("reference", job).stdout
+
+
+# The name of a version that no library has makes this g++ pass for a later one.
+LATER = """
+#include <charconv>
+#include <cstdio>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Later {
+  void step(tw::Particle<>& p, const tw::Field&, double, tw::Random&) const {
+    if (p.time < 0) std::puts("GLIBCXX_3.4.999");
+  }
+  void record(const tw::Particle<>& p, const tw::Field&, tw::Recorder& out) const {
+    char text[32];
+    long double back = 0;
+    std::from_chars(text, std::to_chars(text, text + 32, p.time + 0.5).ptr, back);
+    out("back", double(back));
+  }
+};
+TIDEWRIGHT_PHYSICS(Later)
+"""
+
+
+def test_a_later_compilers_own_library_may_turn_numbers_into_text(cluster, tmp_path):
+    job = write_job(tmp_path, code=LATER, particles={"count": 1})
+    assert cluster.read(cluster.trace(job)).endswith(",2.5\n")

@@ -319,3 +319,14 @@ def test_the_nodes_stay_until_the_end_of_their_job_is_confirmed(slurm, tmp_path,
     Cluster(state)(command, job_id)
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
     shutil.rmtree(state)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to give a file away")
+@pytest.mark.parametrize("part", ["", "cluster.toml", "allocations"])
+def test_a_state_of_another_user_is_refused(tmp_path, part):
+    (tmp_path / "allocations").mkdir()
+    (tmp_path / "cluster.toml").touch()
+    os.chown(tmp_path / part, 65534, 65534)
+    line = ["bash", ROOT / "deploy/trace.sbatch", tmp_path, "job.toml", "out.nc"]
+    ended = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode == 2 and "belongs to another user" in ended.stderr, ended.stderr

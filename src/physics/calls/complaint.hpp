@@ -32,7 +32,8 @@ class Complaint {
 
 // Parts of messages. The second follows the first if the machine may be to blame.
 constexpr std::string_view ran_out_of_memory = "ran out of memory (std::bad_alloc); look for a leak";
-constexpr std::string_view under_a_limit = "`ulimit -d` or `-v` may leave it less than its 2 GiB here";
+constexpr std::string_view under_a_limit =
+    "`ulimit -d`, `-v` or strict overcommit may leave it less than its 2 GiB here";
 
 // In a handler: what a physics did by throwing that.
 std::string describe_exception();

@@ -350,6 +350,8 @@ struct Run {
         arguments.push_back(fmt::format("-Wl,--defsym={}=1", sharing_nothing));
       if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
       std::ranges::copy(linking_options(), std::back_inserter(arguments));
+      // For libstdc++ alone: the link before this one has shown that the physics needs none of it.
+      if (with_own_libstdcxx) arguments.emplace_back("-lm");
       return arguments;
     };
     return make("physics.so", arguments_for).map(joined);

@@ -100,6 +100,21 @@ std::size_t bytes_in_use(Size size) {
   return pages * sysconf(_SC_PAGESIZE);
 }
 
+// What the machine will still grant to all its processes together. Only strict overcommit sets a bound.
+std::size_t bytes_left_to_commit() {
+  constexpr int strict = 2;
+  int mode = 0;
+  std::ifstream("/proc/sys/vm/overcommit_memory") >> mode;
+  if (mode != strict) return SIZE_MAX;
+  std::size_t limit_kib = 0, used_kib = 0;
+  std::ifstream sizes("/proc/meminfo");
+  for (std::string word; sizes >> word;) {
+    if (word == "CommitLimit:") sizes >> limit_kib;
+    if (word == "Committed_AS:") sizes >> used_kib;
+  }
+  return (limit_kib - std::min(limit_kib, used_kib)) * KiB;
+}
+
 // A seccomp program. The first rule for a call decides.
 class Filter {
  public:
@@ -155,7 +170,8 @@ bool is_memory_limited() {
   getrlimit(RLIMIT_DATA, &data);
   getrlimit(RLIMIT_AS, &mapped);
   return data.rlim_max < bytes_in_use(Size::data) + memory_bytes_max ||
-         mapped.rlim_cur < bytes_in_use(Size::mapped) + memory_bytes_max;
+         mapped.rlim_cur < bytes_in_use(Size::mapped) + memory_bytes_max ||
+         bytes_left_to_commit() < memory_bytes_max;
 }
 
 void report_faults_to(Progress& given) {

@@ -49,7 +49,8 @@ Result<Address> listening_address(const Address& address) {
   if (error) return unavailable(fmt::format("cannot find the host '{}': {}", address.host, error.message()));
   const auto ip = preferred_endpoint(found).address();
   // Debian resolves a machine's own name to 127.0.1.1, which is not what the others will dial.
-  if (ip.is_loopback() && address.host != "localhost") return Address{"0.0.0.0", address.port};
+  if (ip.is_loopback() && address.host != "localhost")
+    return Address{ip.is_v6() ? "::" : "0.0.0.0", address.port};
   return Address{ip.to_string(), address.port};
 }
 

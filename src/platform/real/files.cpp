@@ -57,8 +57,10 @@ bool only_strangers_hold(int folder) {
 }
 
 Descriptor open_spare_lock(int folder, bool creates) {
-  Descriptor file(::openat(folder, spare_lock,
-                           O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC | (creates ? O_CREAT : 0), 0600));
+  const int flags = O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC | (creates ? O_CREAT : 0);
+  // NFS gives an exclusive lock only of a file that is open for writing.
+  Descriptor file(::openat(folder, spare_lock, O_RDWR | flags, 0600));
+  if (!file) file = Descriptor(::openat(folder, spare_lock, O_RDONLY | flags, 0600));
   struct stat own {
   }, folders{};
   if (::fstat(file.get(), &own) != 0 || ::fstat(folder, &folders) != 0) return Descriptor();
