@@ -1,0 +1,12 @@
+# leads-11: a coordinator on a very slow link refuses a seed file
+
+- Class: other promise
+- State: open
+- Test: `tests/bugs/leads-11-a-coordinator-on-a-slow-link-refuses-seeds.py`
+- Found by: a trial of [the leads of 0.11.0](../leads-of-0.11.0.md)
+
+**How it showed.** Only the coordinator's link was held to 1 Mbit/s. `submit` of 100,000 seeds exited 1 after a minute, and called the other three nodes' disks too slow (P13, P19). Nothing was lost.
+
+**Cause.** By reading: all seeds pass through the coordinator, and `Courier::tick` gives a delivery about 3 s. A piece of 512 KiB needs over 4. The time allowed grows only with deliveries that end within it.
+
+**Why it is open.** No fix was tried. That rule decides when every slow disk is passed over, and a change needs a long run of the simulator.
