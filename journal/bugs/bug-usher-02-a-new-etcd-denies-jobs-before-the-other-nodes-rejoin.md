@@ -1,0 +1,12 @@
+# usher-02: a new etcd denies jobs until the other nodes have rejoined
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py`
+- Found by: an independent test (usher)
+
+**How it showed.** etcd's three machines came back on empty disks, ten seconds before the other nodes. Until one of those had joined, `status ID` said "there is no job" of a done job and exited 2, a running `wait` exited 2, and the cluster was healthy with no jobs. That is against P144, P27, P43 and P175. The jobs then returned.
+
+It also showed once in about forty trials in which the other nodes never stopped, and were reachable throughout. That lasted 3 s, and ended a `wait`. A node that has been led looks for a new etcd only every 3 s, and 250 ms more for each place in line.
+
+**Cause.** `Coordinator::look_around` (src/control/coordinator/coordinator.cpp) stops gathering 1.5 s after the last join, also in an etcd that has only just been founded. Only a move makes it await anyone ([ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md)). An empty etcd cannot tell its first start from a later one, so no wait closes this for nodes that are very late. A client that has already seen the job can tell.
