@@ -18,8 +18,9 @@ Result<std::string> report(const Options& options) {
   TW_TRY(client);
   const auto format = [&](const auto& status) { return options.json ? as_json(status) : as_text(status); };
   if (options.id) return (*client)->status(*id).map(format);
-  const auto cluster = (*client)->cluster_status();
+  auto cluster = (*client)->cluster_status();
   TW_TRY(cluster);
+  (*client)->refresh_standings(*cluster);
   return options.prometheus ? as_metrics(*cluster) : format(*cluster);
 }
 

@@ -186,6 +186,17 @@ Result<control::ClusterStatus> Client::cluster_status() {
   return cluster;
 }
 
+void Client::refresh_standings(control::ClusterStatus& cluster) {
+  if (cluster.view.coordinator != no_node || enquirer_->is_crowded()) return;
+  std::vector<std::string> addresses;
+  for (const membership::Member& member : cluster.view.members)
+    if (member.service != membership::Service::forgotten) addresses.push_back(member.address);
+  const std::set<std::string> answering = enquirer_->those_that_answer(addresses);
+  for (membership::Member& member : cluster.view.members)
+    member.standing =
+        answering.contains(member.address) ? membership::Standing::present : membership::Standing::absent;
+}
+
 // A node remembers that a job was done, but only a coordinator keeps count of its copies.
 void Client::recount(std::span<JobStatus> jobs, std::vector<std::string> addresses) {
   const std::string why = why_orphaned(*enquirer_);

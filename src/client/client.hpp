@@ -27,6 +27,8 @@ class Client {
   // An unknown id is bad input.
   Result<control::JobStatus> status(JobId id);
   Result<control::ClusterStatus> cluster_status();
+  // Without a coordinator, its standings are the last that one gave. This makes them tell who answers now.
+  void refresh_standings(control::ClusterStatus& cluster);
   Result<job::Job> definition(JobId id);
   // Of a job that has been done: what its shards came to, as store::Outcomes reads it.
   Result<Bytes> outcomes(const control::JobStatus& done);

@@ -229,8 +229,21 @@ Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& 
 
 std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& addresses,
                                                 const control::Question& question) {
-  constexpr std::size_t at_once = 128;
   std::vector<control::Answer> answers;
+  for (auto& [address, answer] : gather(addresses, question)) answers.push_back(std::move(answer));
+  return answers;
+}
+
+std::set<std::string> Enquirer::those_that_answer(const std::vector<std::string>& addresses) {
+  std::set<std::string> found;
+  for (auto& [address, answer] : gather(addresses, control::ask::Locate{.own = true})) found.insert(address);
+  return found;
+}
+
+Enquirer::Answers Enquirer::gather(const std::vector<std::string>& addresses,
+                                   const control::Question& question) {
+  constexpr std::size_t at_once = 128;
+  Answers answers;
   for (std::size_t first = 0; first < addresses.size(); first += at_once) {
     const std::size_t count = std::min(at_once, addresses.size() - first);
     sent_.clear();
@@ -251,7 +264,7 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
         send(sent.address, question, true);
     }
     wait_a_moment(settled);
-    for (auto& [sent, reply] : replies_) answers.push_back(std::move(reply.answer));
+    for (auto& [sent, reply] : replies_) answers.emplace_back(sent.address, std::move(reply.answer));
   }
   return answers;
 }

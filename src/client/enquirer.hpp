@@ -2,6 +2,8 @@
 // through etcd, whichever works, and keeps asking around for as long as the coordinator does not answer.
 #pragma once
 
+#include <set>
+
 #include "client/connection.hpp"
 #include "control/bulletin.hpp"
 #include "control/requests.hpp"
@@ -24,6 +26,7 @@ class Enquirer final : private platform::Network::Receiver {
   // Asks each node, and returns the answers of those that reply within a moment.
   std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
                                         const control::Question& question);
+  std::set<std::string> those_that_answer(const std::vector<std::string>& addresses);
   bool has_heard() const { return has_heard_; }  // from any node, ever
   // Whether etcd answered when it was last asked who coordinates, which precedes any unconfirmed outcome.
   bool registry_answered() const { return registry_answered_; }
@@ -37,7 +40,9 @@ class Enquirer final : private platform::Network::Receiver {
     bool was_sending;  // something else, such as slices that a reader has had from another node since
   };
   class Enquiry;
+  using Answers = std::vector<std::pair<std::string, control::Answer>>;  // with the address of each
 
+  Answers gather(const std::vector<std::string>& addresses, const control::Question& question);
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer peer) override;
   // Returns the size of the request.

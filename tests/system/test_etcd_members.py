@@ -113,6 +113,27 @@ def test_links_to_a_running_cluster_do_not_share_its_later_deletions(start_clust
     assert len(list(cluster.up().folder.glob("etcd*"))) == 2
 
 
+def test_status_tells_which_nodes_are_dead_though_their_coordinator_is_one(members):
+    cluster = members(3).start_all()
+
+    def seen():
+        return json.loads(cluster("status", "--json", expect=None).stdout or "{}")
+
+    def those(status, fit):
+        return {cluster.addresses.index(node["address"]) for node in status.get("nodes", []) if fit(node)}
+
+    def leaders():
+        whole = len(those(status := seen(), lambda node: node["ready"])) == 3
+        return whole and those(status, lambda node: node["id"] == status["coordinator"])
+
+    (leader,) = until(leaders, "all are ready, and one leads")
+    dead = [leader, (leader + 1) % 3]
+    for node in dead:  # so that the second cannot take over
+        cluster.processes[node].send_signal(signal.SIGSTOP)
+    cluster.kill(dead)
+    until(lambda: those(seen(), lambda node: node["standing"] == "absent") == set(dead), "the dead are absent")
+
+
 def test_a_folder_that_was_moved_while_it_ran_is_left_alone(start_cluster, job):
     cluster = start_cluster(2)
     job_id, pids = cluster.trace(job), all_pids(cluster)

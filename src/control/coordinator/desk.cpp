@@ -385,6 +385,9 @@ std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Dra
   const Result<std::string> hindrance = departures_.hindrance(question);
   if (!hindrance) return hindrance.error();
   if (!outlook_.trouble.empty()) return Departure{outlook_.trouble};
+  // Nobody counts the copies of such a job, so those that leave may have the only ones, in sight or not.
+  if (const std::string lost = name_lost_jobs(); !lost.empty())
+    return Departure{lost, {}, departures_.basis(question)};
   const Census census = nodes_.census();
   for (NodeId node = 0; hindrance->empty() && node < census.nodes.size(); ++node)
     if (census.view.alive(node) && census.nodes[node].as_of <= ticket.came_in) return std::nullopt;
@@ -425,6 +428,17 @@ job::ClusterShape Desk::shape() const {
   return shape;
 }
 
+std::string Desk::name_lost_jobs() const {
+  std::set<JobId> lost = deeds_.stranded();
+  for (const JobId id : book_.damaged())
+    if (!deeds_.is_returning(id)) lost.insert(id);
+  if (lost.empty()) return "";
+  return fmt::format(
+      "etcd has lost a job that no living node can give back: start the nodes that hold its results, or "
+      "delete it (job {}{})",
+      job_id_text(*lost.begin()), lost.size() > 1 ? fmt::format(" and {} more", lost.size() - 1) : "");
+}
+
 ClusterStatus Desk::cluster(JobId first_job) const {
   ClusterStatus status{
       .view = nodes_.view(), .trouble = outlook_.trouble, .etcd_lacks = tenure_.members_lacking()};
@@ -433,15 +447,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   const Census census = nodes_.census();
   if (!tenure_.has_called_roll()) status.warnings.emplace_back("etcd's members have not all answered yet");
   if (!outlook_.awaited.empty()) status.warnings.push_back(outlook_.awaited);
-  std::set<JobId> lost = deeds_.stranded();
-  for (const JobId id : book_.damaged())
-    if (!deeds_.is_returning(id)) lost.insert(id);
-  if (!lost.empty()) {
-    status.warnings.push_back(fmt::format(
-        "etcd has lost a job that no living node can give back: start the nodes that hold its results, or "
-        "delete it (job {}{})",
-        job_id_text(*lost.begin()), lost.size() > 1 ? fmt::format(" and {} more", lost.size() - 1) : ""));
-  }
+  if (std::string lost = name_lost_jobs(); !lost.empty()) status.warnings.push_back(std::move(lost));
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);

@@ -54,6 +54,7 @@ class Desk {
   Locations locate_seeds(const ask::Locate& question) const;
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
+  std::string name_lost_jobs() const;  // empty if there are none
   ClusterStatus cluster(JobId first_job) const;
 
   JobStatus status_of(const Supervisor& job, const Census& census) const;

@@ -174,6 +174,23 @@ TEST(VanishedFiles, OfACancelledJobHoldUpADrainThoughTheyLeftNoSign) {
   }
 }
 
+TEST(VanishedFiles, OfAJobThatCannotBeRestoredHoldUpADrain) {
+  Cluster cluster(3);
+  const Backup empty = cluster.world.registry.backup();
+  finish(cluster, 1);
+  cluster.world.run_for(20s);
+  cluster.add_node();  // it notes the job's end, without its definition
+  cluster.world.run_for(20s);
+  cut_power(cluster);
+  cluster.world.registry.go_back_to(empty);
+  for (std::size_t node = 0; node < 3; ++node) remove_files(cluster.nodes[node], "");
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_NE(drain(cluster, 1).find("etcd has lost a job"), std::string::npos);
+  cluster.ask(ask::Delete{1});
+  EXPECT_EQ(drain(cluster, 1), "");
+}
+
 TEST(VanishedFiles, OfAnOlderVersionsPausedJobAreMissed) {
   Cluster cluster(3);
   cluster.submit(1, 6, 100);
