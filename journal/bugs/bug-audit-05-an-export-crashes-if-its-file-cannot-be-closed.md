@@ -8,4 +8,4 @@
 **How it showed.** `close()` of a NetCDF draft was made to fail with EDQUOT, which is how NFS tells of a quota. `export` ended by SIGSEGV with no message, against P14, and left the whole draft behind.
 `reference -o` did the same, and both did if the file's last write failed. A failure of any earlier write gave exit 1 and a message. Nothing wrong was published.
 
-**Cause.** By reading, `nc_close` crashes within `NetcdfFile::finish` (src/export/netcdf_file.cpp), once HDF5 has failed to close the file. `load_netcdf` (netcdf_library.cpp) guards only against the crash at exit that follows a failed close which has returned.
+**Cause.** Once HDF5 has failed to close the file, `nc_close` lists its open objects, and crashes in `H5Iget_name`. `NetcdfFile::finish` (src/export/netcdf_file.cpp) makes that call. `load_netcdf` (netcdf_library.cpp) guards only against the crash at exit that follows a failed close which has returned.
