@@ -10,4 +10,4 @@
 Unlike in [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md), no disk was old, and the cluster had a sign.
 
 **Cause.** `Desk::try_to_answer` (src/control/coordinator/desk.cpp) heeds `Outlook::awaited` only for a job that it does not know, since [ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md).
-It vouches for one that `Deeds::restore` took from an open deed, though any awaited node may have its end. By reading, a cancelled job runs again in the same way, and once it is done that outranks its cancellation.
+It vouches for one that `Deeds::restore` took from an open deed, though any awaited node may have its end. A cancelled job ran again in the same way, and stayed `done` once the late nodes came, against P44.
