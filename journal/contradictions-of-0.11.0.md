@@ -19,10 +19,10 @@ The pages were corrected in the commit that added this one.
 | 9 | Two results for a leg | P36 fails the job, and P152 does not if it was done. | P146 forbids failing a done job. A repair that differs is never stored. The page of promises says which gives way. | `NoticesDifferentTalliesForOneLeg...`, `Repair.ResultsThatComeOutDifferently...` and `test_results_that_are_traced_again_from_changed_wind_are_not_served` pass. |
 | 10 | Changed winds | P97 against a change that keeps size and time. | Such a change is now seen in a wind of up to 256 MiB. **Open** beyond: [lead-10](bugs/bug-lead-10-a-job-is-done-on-a-replaced.md). `reading.md` points to it. | In `test_files_cluster.py` the edit of a small file fails the job, and the test of a large one fails as expected. |
 | 11 | Stores | P99 against the limit of 64 MiB. P13 and P98 against a restore that fails the job. | **Open:** [pages-04](bugs/bug-pages-04-a-server-that-ignores-ranges.md) and [pages-05](bugs/bug-pages-05-a-restore-that-stalls-fails-the-job.md). The page also hid that a restore may take any time while it grows. | Both repeated, and now have tests. A restore of 40 s that kept growing gave the reference's digest. |
-| 12 | Wind files | P93 against input that is taken on trust. | Two rows of `on-trust.md` covered files that do bear a sign. One is **fixed:** [pages-08](bugs/bug-pages-08-wrfs-reversed-grid-without-its-angle.md). One is **open:** [pages-09](bugs/bug-pages-09-a-ground-that-is-only-described.md). | Each row was read for a sign that its wording allows, and those two were tried. The `test_on_trust_*` pass. Not every row has one. |
+| 12 | Wind files | P93 against input that is taken on trust. | Two rows of `on-trust.md` covered files that do bear a sign. One is **fixed:** [pages-08](bugs/bug-pages-08-wrfs-reversed-grid-without-its-angle.md). One is fixed in part, and **open:** [pages-09](bugs/bug-pages-09-a-ground-that-is-only-described.md). | Each row was read for a sign that its wording allows, and those two were tried. The `test_on_trust_*` pass. Not every row has one. |
 | 13 | Waiting for others | P15 against waiting until a node is called absent, and for twenty minutes in a crowd. | The others wait for P117's times, and not for the node. In a lasting crowd a hung coordinator looks like a starved one ([scale-03](bugs/bug-scale-03-a-hung-coordinators-last-words.md)). The page of promises says so. | A job of 1.8 s took 3.8 s with a node paused throughout, and 3.6 s with the coordinator. `Crowd.*` pass. The twenty minutes are arithmetic, and were not run. |
 | 14 | Resuming | `status.md` said that every paused job resumes by itself. | The page was wrong: it now names seeds and other versions. Troubles of etcd that need an operator are among the known issues. | 0.11.0's unfinished job was `paused` under 0.13.0, with "submit it again". See also row 2. |
-| 15 | etcd on a full disk | P14, P40 and P143 against a member that dies or cannot rejoin. | **Open:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md) and [pages-01](bugs/bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md). | Both scripts show their bugs. |
+| 15 | etcd on a full disk | P14, P40 and P143 against a member that dies or cannot rejoin. | **Open:** [core-51](bugs/bug-core-51-a-log-file-with-no-room.md) and [pages-01](bugs/bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md). | `test_members_outlive_two_files_of_log_on_a_full_disk` fails as expected, and the script of pages-01 shows it. |
 | 16 | How many jobs run | Eight in all, or eight of each priority. | Eight of each, and sixteen in all, as P180 needs. The page of promises says so. | Of 9, 9 and 2 jobs of rising priority, 6, 8 and 2 ran. |
 | 17 | Useless disks | P34 passes a full disk over, and P184 waits for a second host. | P3 demands the second host while it lives, so P34 gives way. | With two nodes on one host and a full one on another, `submit` exited 1 and named the disk. With room again, the job was done. |
 | 18 | Formats | `storage.md` said that every version reads its successors. | The page was wrong: every version reads its predecessors. | 0.13.0 gave the same bytes for a job of 0.11.0. 0.11.0 read a plain job of 0.13.0, but that is not promised. |

@@ -1,11 +1,11 @@
-# pages-01: a member of etcd cannot begin or rejoin with under 125 MiB free
+# pages-01: a member of etcd takes no job and cannot rejoin, if it has under 125 MiB free
 
 - Class: other promise
 - State: open
 - Test: `tests/bugs/pages-01-etcd-cannot-begin-on-a-disk-with-little-room.py`
 - Found by: a check of the documents against the program
 
-**How it showed.** This is what the fix of [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) leaves. `move` gave etcd to three nodes with 100 MiB free. It did not form, and the nodes logged "No space left on device". With 300 MiB it took a job.
+**How it showed.** This is what the fix of [keeper-10](bug-keeper-10-no-room-for-a-new-member.md) leaves. `move` gave etcd to three nodes with 100 MiB free. It formed, but filled those disks, and `submit` exited 1 for want of room. With 300 MiB it took a job. By the same arithmetic a member cannot rejoin there, which the script does not try.
 
 Promises: P40, P140, P143, P254.
 

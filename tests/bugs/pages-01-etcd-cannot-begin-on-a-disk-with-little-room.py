@@ -1,8 +1,10 @@
-"""After a move that gives etcd to nodes whose disks have 100 MiB free, the new etcd does not form. In the control they have 300.
+"""After a move that gives etcd to nodes whose disks have 100 MiB free, the cluster takes no job. In the control they have 300.
 
 Promises: P40, P140 (members rejoin, even on a disk that results have filled), P143, P254.
 Cause: etcd's log begins with two files of 61 MiB, and results may not be thrown away to make room for them.
 """
+
+import shutil
 
 from store_lib import Lab, brief, gyre_job, judge, need, until
 
@@ -16,11 +18,12 @@ def trial(folder, fault):
     moved = lab.call("move", "--etcd", ",".join(map(lab.address, range(3))), "--nodes", 5)
     need(moved.returncode == 0, f"move: {brief(moved)}")
     lab.start(range(5))
-    has_formed = until(lambda: lab.call("submit", job).returncode == 0, 45, 1)
-    said = [line for line in lab.log(0).splitlines() if "etcd" in line and ("room" in line or "space" in line)]
+    until(lambda: lab.call("submit", job).returncode == 0, 45, 1)
+    last = lab.call("submit", job)
+    has_filled = any(shutil.disk_usage(disk.path).free < 2**20 for disk in lab.disks.values())
     lab.close()
-    need(has_formed or said, "etcd did not form, but not for want of room")
-    return None if has_formed else f"the new etcd does not form: {said[-1]}"
+    need(last.returncode == 0 or has_filled, f"etcd had room, and yet submit gave {brief(last)}")
+    return f"etcd has filled its disks, and submit gives {brief(last)}" if last.returncode else None
 
 
 judge(trial)

@@ -253,6 +253,8 @@ def test_a_jet_from_east_to_west(bench, length):
         ("HGT_M", {}),
         ("Geopotential_height_surface", {"units": "gpm"}),
         ("ZS", {"long_name": "orography"}),
+        ("topo", {"long_name": "Topography"}),
+        ("ter", {"description": "Terrain Height"}),
         ("z", {"standard_name": "geopotential", "units": "m**2 s**-2", "GRIB_typeOfLevel": "surface"}),
     ],
 )

@@ -93,7 +93,7 @@ def test_a_worker_cannot_read_another_jobs_wind(start_cluster, tmp_path):
 @known_issue("pages-09")
 def test_a_slope_that_is_only_described(bench):
     bench.refusal("slopes by", over_hills("orog"), (10, 0, 500))
-    data = over_hills("topo")
-    data.topo.attrs["long_name"] = "topography"
+    data = over_hills("zsurf")
+    data.zsurf.attrs["long_name"] = "surface height"
     if bench.run(data, (10, 0, 500), None).returncode == 0:
         raise BrokenPromise("the upward speed is traced as the rate of the height above the ground")

@@ -345,16 +345,21 @@ std::string name_as_ground(const Array& array) {
     const std::string parameter = array.name.substr(0, array.name.find('@'));
     return cf::is_any_of(parameter, {"orog", "hsurf", "h", "gh", "z", "mterh"}) ? parameter + "@surface" : "";
   }
-  const bool is_it =
-      (array.text("GRIB_typeOfLevel") == "surface" &&
-       cf::is_any_of(array.text("standard_name"), {"geopotential", "geopotential_height"})) ||
-      cf::is_any_of(array.text("long_name"), {"orography", "terrain height", "model terrain height"}) ||
-      cf::is_any_of(array.text("standard_name"),
-                    {"surface_altitude", "surface_geopotential", "ground_level_altitude"}) ||
-      cf::is_any_of(array.name,
-                    {"orog", "orography", "hsurf", "terrain", "topography", "topography_c", "phis",
-                     "hgt_surface", "hgt_m", "geopotential_height_surface", "geopotential_surface"}) ||
-      (array.name == "HGT" && array.dimensions.size() <= 3);
+  const auto spells_it = [&](const char* attribute) {
+    return cf::is_any_of(
+        array.text(attribute),
+        {"orography", "topography", "terrain", "terrain height", "model terrain height", "terrain elevation",
+         "ground elevation", "surface altitude", "surface geopotential"});
+  };
+  const bool is_it = (array.text("GRIB_typeOfLevel") == "surface" &&
+                      cf::is_any_of(array.text("standard_name"), {"geopotential", "geopotential_height"})) ||
+                     spells_it("long_name") || spells_it("description") ||
+                     cf::is_any_of(array.text("standard_name"),
+                                   {"surface_altitude", "surface_geopotential", "ground_level_altitude"}) ||
+                     cf::is_any_of(array.name, {"orog", "orography", "hsurf", "terrain", "topography",
+                                                "topography_c", "phis", "hgt_surface", "hgt_m",
+                                                "geopotential_height_surface", "geopotential_surface"}) ||
+                     (array.name == "HGT" && array.dimensions.size() <= 3);
   return is_it ? array.name : "";
 }
 
