@@ -145,6 +145,40 @@ Result<> check_lowest_level(platform::Objects& objects, const field::Description
   return {};
 }
 
+// xarray joins full and half levels of one name into one axis, and pads what lay on the full ones. What has
+// values on the added level is then half a level off.
+Result<> check_for_padding(platform::Objects& objects, const field::Description& field,
+                           std::uint32_t snapshot) {
+  const field::Heights& heights = *field.vertical.heights;
+  if (heights.cross_the_ground || heights.are_of_faces) return {};
+  std::optional<field::Index> padded;
+  for (field::Index point : sample_points(field, snapshot)) {
+    const auto column = read_line(objects, field, snapshot, heights.terms, point, 2);
+    TW_TRY(column);
+    const auto is_missing = [](double height) { return std::isnan(height); };
+    if (std::ranges::count_if(*column, is_missing) != 1) return {};
+    point[2] = static_cast<std::int32_t>(std::ranges::find_if(*column, is_missing) - column->begin());
+    if (padded && (*padded)[2] != point[2]) return {};
+    padded = point;
+  }
+  for (std::uint32_t v = 0; padded && v < field.variables.size(); ++v) {
+    if (field.variables[v].on_surface || field.variables[v].on_faces_across == 2 ||
+        contains(heights.terms, v))
+      continue;
+    const auto column = read_line(objects, field, snapshot, {v}, {(*padded)[0], (*padded)[1], 0}, 2);
+    TW_TRY(column);
+    if (std::cmp_greater_equal((*padded)[2], column->size()) || std::isnan((*column)[(*padded)[2]])) continue;
+    if (v < 2) return {};
+    return cf::refusal(
+        field::Slabs(field, {0, snapshot, v}).file().path, field.variables[v].name,
+        fmt::format(
+            R"(it has a level that "{}" and "{}" lack, as when half levels are joined with full ones of the )"
+            "same name; give the files' own paths, or rename its dimension of levels before joining them",
+            field.variables[0].name, field.variables[heights.terms[0]].name));
+  }
+  return {};
+}
+
 // It is turned to ascend, and levels under the ground are put just below the others. Says whether it was
 // turned; nothing if it is no sound column.
 std::optional<bool> put_upright(std::vector<double>& column) {
@@ -300,6 +334,7 @@ void fit_to_axes(field::Description& field) {
 
 Result<> measure_levels(platform::Objects& objects, field::Description& field, std::uint32_t snapshot) {
   if (!field.vertical.heights) return {};
+  TW_TRY(check_for_padding(objects, field, snapshot));
   const std::vector<std::uint32_t>& terms = field.vertical.heights->terms;
   for (const field::Index& point : sample_points(field, snapshot)) {
     Result<std::vector<double>> read = read_line(objects, field, snapshot, terms, point, 2);

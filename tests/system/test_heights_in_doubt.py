@@ -36,6 +36,18 @@ def wrf_with_etas():
     return data.assign(ZNW=(("Time", "bottom_top_stag"), half), ZNU=(("Time", "bottom_top"), full))
 
 
+def test_half_levels_that_xarray_joined_with_the_full_ones(tmp_path):
+    data = icon().drop_vars("z_ifc")
+    joined = xr.merge([data.drop_dims("height_2"), data[["w"]].rename(height_2="height")], join="outer")
+    assert "half levels are joined" in complaint(tmp_path, [joined])
+
+
+def test_merged_heights_of_another_run(tmp_path):
+    data = icon()
+    data.z_ifc.values *= 1.3
+    assert "not midway" in complaint(tmp_path, [data])
+
+
 def of_no_producer():
     data = icon().drop_vars(["height", "height_2"]).drop_attrs(deep=False)
     return data.rename(height="lev", height_2="ilev", z_mc="h", z_ifc="half", topography_c="orog")

@@ -282,7 +282,6 @@ Result<> check_full_levels(const Finished& it) {
   const std::optional<field::Heights>& heights = it.field.vertical.heights;
   if (!heights || !heights->are_of_faces || heights->terms.size() > 1 || it.field.rings) return {};
   const Survey& levels = *it.surveys[heights->terms[0]];
-  if (levels.path == it.wind().path) return {};
   SheetFiles ours(it.objects, it.request, it.wind()), theirs(it.objects, it.request, levels);
   TW_TRY(ours.open(false));
   const auto middles = ours.variable("z_mc");
