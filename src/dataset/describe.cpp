@@ -88,8 +88,9 @@ class Describer {
     TW_TRY(audit(objects_, request_, firsts_, field_, grounds_));
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
-    // Each array was pinned by its own times, but the ground is read at the wind's.
-    if (is_ground_thinned_ && !wider_ && request_.start && request_.format == field::Format::zarr) {
+    // Each array was pinned by its own times, but the ground and a lagging scalar are read at the wind's.
+    if ((is_ground_thinned_ || longest_lag() > 0) && !wider_ && request_.start &&
+        request_.format == field::Format::zarr) {
       const Request wider = widened_to_snapshots();
       return Describer(objects_, request_, &wider).run(matches);
     }
@@ -274,17 +275,25 @@ class Describer {
                           }) > 0;
   }
 
-  // From the wind's last snapshot before the run to its first after it. The run has been checked.
+  double longest_lag() const {
+    double longest = 0;
+    for (const auto& [v, lag] : lags_) longest = std::max(longest, std::abs(lag));
+    return longest;
+  }
+
+  // From the wind's last snapshot before the run to its first after it. A lag moves both the snapshots that
+  // are read, and their own times. The run has been checked.
   Request widened_to_snapshots() const {
     const std::vector<double>& times = field_.times;
     const double start = *seconds_since_1970(*request_.start, calendar());
     const double end =
         request_.end ? *seconds_since_1970(*request_.end, calendar()) : start + request_.runtime;
-    const auto first = std::lower_bound(times.begin() + 1, times.end(), std::min(start, end)) - 1;
-    const auto last = std::upper_bound(times.begin(), times.end() - 1, std::max(start, end));
+    const double lag = longest_lag();
+    const auto first = std::lower_bound(times.begin() + 1, times.end(), std::min(start, end) - lag) - 1;
+    const auto last = std::upper_bound(times.begin(), times.end() - 1, std::max(start, end) + lag);
     Request wider = request_;
-    wider.start = date_at(*first, calendar());
-    wider.end = date_at(*last, calendar());
+    wider.start = date_at(*first - lag, calendar());
+    wider.end = date_at(*last + lag, calendar());
     return wider;
   }
 
@@ -387,7 +396,7 @@ class Describer {
     const field::Vertical& vertical = field_.vertical;
     if (v < request_.wind.size() || v == vertical.temperature || v == vertical.surface_pressure ||
         (vertical.heights && std::ranges::count(vertical.heights->variables(), v) > 0) ||
-        request_.format != field::Format::netcdf || records.size() != field_.times.size() ||
+        request_.format == field::Format::grib || records.size() != field_.times.size() ||
         records.size() < 2 || firsts_[v]->times.centred.empty() == firsts_[dated_]->times.centred.empty())
       return std::nullopt;
     const double lag = records.back().time - field_.times.back();

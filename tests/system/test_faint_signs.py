@@ -1,5 +1,6 @@
 """Signs that lie in a wind's values, its points or its other files are heeded."""
 
+import itertools
 import os
 
 import closed_forms
@@ -159,10 +160,88 @@ def test_an_instantaneous_scalar_keeps_its_times_beside_a_mean_wind(bench, start
     assert [path.lon.values[-1, -1], 20] == blown_east(5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="third-02: a store's scalar can have no lag")
 def test_so_it_does_in_zarr(bench):
-    means_with_an_instantaneous_scalar().to_zarr(store := bench.folder / "w.zarr", zarr_format=2)
-    assert bench.end(store, start="2020-01-03", scalars=["Q"]) == blown_east(10)
+    """An array of over 4,096 chunks is pinned only around the run. Most of these are never written."""
+    data = means_with_an_instantaneous_scalar(days=9).sel(lon=slice(0, 21), lat=slice(17, 24))
+    data.Q.values += data.time.values[:, None, None]
+    data.to_zarr(
+        store := bench.folder / "w.zarr", zarr_format=2, encoding={name: {"chunks": (1, 8, 22)} for name in "UVQ"}
+    )
+    group = zarr.open_group(store, use_consolidated=False)
+    for name in "UVQ":
+        group[name].resize((4100, 8, 22))
+    for name in "time", "time_bnds":
+        group[name].resize((4100, *group[name].shape[1:]))
+    hours = 24 * np.arange(1, 4101)
+    group["time"][:], group["time_bnds"][:] = hours, np.c_[hours - 24, hours]
+    zarr.consolidate_metadata(store)
+    for hour, days in itertools.product([3, 12, 18], [1, -1]):
+        keys = {"x": 10.0, "y": 20.0, "start": f"2020-01-05T{hour:02}", "runtime": f"{days}d", "step": "1h"}
+        path = tw.trace(reads_q, str(store), **keys, **QUIET)
+        assert path.seen.values[0, -1] == pytest.approx(96 + hour + 24 * days)
+        assert [path.lon.values[0, -1], 20] == blown_east(10 * days)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="third-02: what gives the levels can have no lag")
+def test_so_does_a_temperature(bench):
+    data = means_with_an_instantaneous_scalar()
+    data.coords["lev"] = "lev", [500.0, 850], {"units": "hPa"}
+    data = data.assign({name: data[name].expand_dims(lev=data.lev, axis=1) for name in "UVQ"})
+    data.lev.attrs["units"], data["T"] = "hPa", (data.Q + 280).assign_attrs(units="K")
+    keys = {"start": "2020-01-03", "temperature": "T"}
+    if bench.end(data, (10, 20, 600), time_coordinate="time", **keys) != blown_east(10, (10, 20, 600)):
+        pytest.fail("the control is wrong")
+    assert bench.end(data, (10, 20, 600), **keys) == blown_east(10, (10, 20, 600))
+
+
+def test_cams_means_keep_their_dates_through_xarray(bench):
+    ends = np.arange(1.0, 7)
+    data = box(hours=ends, lon=range(9, 20), lat=range(18, 23), U=lambda d: 2 * d.time - 1, V=0)
+    data["time"] = "time", ends, {"units": "days since 2020-01-01", "calendar": "noleap", "bounds": "time_bnds"}
+    data["time_bnds"] = ("time", "nbnd"), np.c_[ends - 1, ends]
+    data.U.attrs["cell_methods"] = data.V.attrs["cell_methods"] = "time: mean"
+    data = xr.load_dataset(bench.save(data.assign_attrs(source="CAM")))
+    dates = data.indexes["time"].to_datetimeindex(unsafe=True, time_unit="ns")
+
+    def end(field, **keys):
+        path = tw.trace("rk4", field, x=10, y=20, start="2020-01-03", runtime="1d", step="1h", **QUIET, **keys)
+        return [path.lon.values.flat[-1], 20]
+
+    for field in (
+        xr.concat([data, data], xr.DataArray([0, 1], dims="member", name="member"), data_vars="all"),
+        data.where(data.lat > 18, drop=True),
+        data.transpose(..., "time"),
+        data.convert_calendar("standard"),
+        data.assign_coords(time=dates),
+        data.assign_coords(time=dates - np.timedelta64(12, "h")),
+    ):
+        assert end(field) == blown_east(5)
+    for field in data.assign_coords(time=dates)[["U", "V"]], data.assign_coords(time=dates + np.timedelta64(1, "D")):
+        with pytest.raises(tw.BadInput, match="time_coordinate"):
+            end(field)
+
+
+@pytest.mark.parametrize("by_points", [False, True])
+@pytest.mark.parametrize("earth", ["+ellps=GRS80", "+R=6371229"])
+def test_winds_along_a_map_that_is_not_conformal(bench, earth, by_points):
+    laea = pyproj.Proj(f"+proj=laea +lat_0=52 +lon_0=10 {earth}")
+    x, y = (middle + np.arange(-1e6, 1e6, 2e4) for middle in laea(45, 30))
+    lon, lat = laea(*np.meshgrid(x, y), inverse=True)
+    bearing = np.radians(laea.crs.get_geod().inv(lon, lat, *laea(*np.meshgrid(x + 1, y), inverse=True))[0])
+
+    def end(ways, winds):
+        data = xr.Dataset({"crs": ((), 0, laea.crs.to_cf())}, {"time": ("time", [0.0, 24], HOURS)})
+        for name, points in ("x", x), ("y", y):
+            data.coords[name] = name, points, {"units": "m", "standard_name": f"projection_{name}_coordinate"}
+        if by_points:
+            data = data.assign_coords(lon=(("y", "x"), lon, EAST), lat=(("y", "x"), lat, NORTH))
+        for name, way, wind in zip("uv", ways, winds, strict=True):
+            said = SPEED | {"standard_name": way + "_wind", "grid_mapping": "crs"}
+            data[name] = ("time", "y", "x"), [10 * wind + 0 * lon] * 2, said
+        return bench.end(data, (45, 30))
+
+    expected = end(("eastward", "northward"), (np.sin(bearing), np.cos(bearing)))
+    assert end("xy", (1, 0)) == pytest.approx(expected, abs=5e-4)
 
 
 @pytest.mark.parametrize("comment", ["above mean sea level, from bottom to top", "top to bottom, above sea level"])

@@ -53,8 +53,8 @@ def test_a_vertical_datum_is_no_map(bench):
     assert bench.end(data) == pytest.approx([10 + 10 * DAY, 20], abs=1)
 
 
-def means_with_an_instantaneous_scalar():
-    data = box(hours=24 * np.arange(1, 6), U=10, V=0, Q=0).assign_attrs(source="CAM")
+def means_with_an_instantaneous_scalar(days=5):
+    data = box(hours=24 * np.arange(1, days + 1), U=10, V=0, Q=0).assign_attrs(source="CAM")
     data["time_bnds"] = ("time", "nbnd"), np.c_[data.time - 24, data.time]
     data.time.attrs, data.Q.attrs = data.time.attrs | {"bounds": "time_bnds"}, {"units": "kg/kg"}
     data.U.attrs["cell_methods"] = data.V.attrs["cell_methods"] = "time: mean"

@@ -501,18 +501,25 @@ Result<Choice> judge(const Variable& variable, const Candidates& found) {
                   valid.name, Reading{&valid, period}.line(), Reading{&valid}.line()));
 }
 
-// xarray may give bounds other units than their times. Nothing unless they then enclose those times.
-std::vector<Times::Bounds> bounds_in(const std::string& units, const std::vector<double>& values,
-                                     const Times& times) {
+// xarray may give bounds other units than their times, or leave them in the calendar `own`. Nothing unless
+// they then enclose those times.
+std::vector<Times::Bounds> bounds_in(const std::string& units, Calendar own,
+                                     const std::vector<double>& values, const Times& times) {
   const auto unit_s = unit_s_of(units);
   const auto date = field::parse_date(std::string(boost::ifind_first(units, " since ").end(), units.end()));
   if (!unit_s || !date) return {};
-  const auto epoch = seconds_since_1970(*date, times.calendar);
+  const auto epoch = seconds_since_1970(*date, own);
   if (!epoch) return {};
+  const auto moment = [&](double value) -> double {
+    const double seconds = *epoch + value * *unit_s;
+    if (own == times.calendar) return seconds;
+    if (!(std::abs(seconds) < seconds_max)) return NAN;
+    return seconds_since_1970(date_at(std::round(seconds), own), times.calendar).value_or(NAN);
+  };
   std::vector<Times::Bounds> all;
   const double slack_s = 1 + times.rounding_s;
   for (std::size_t t = 0; t < times.seconds.size(); ++t) {
-    const double begin = *epoch + values[2 * t] * *unit_s, end = *epoch + values[2 * t + 1] * *unit_s;
+    const double begin = moment(values[2 * t]), end = moment(values[2 * t + 1]);
     if (!(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s)) return {};
     all.push_back({begin, end});
   }
@@ -523,23 +530,73 @@ bool is_mean(const Variable& variable, const Array& dates) {
   return has_any_of(variable.array().text("cell_methods"), {"time: mean", (dates.name + ": mean").c_str()});
 }
 
-// Nothing if they are no means, or their bounds make no sense.
+// Of the model that dates this variable's means by their ends. Empty if there is none.
+std::string_view late_dater_of(const Variable& variable, const Array& dates, const Times& times) {
+  if (times.are_named || !is_mean(variable, dates)) return {};
+  for (const Recognised& one : producers_of(variable.container(), variable.array()))
+    if (one->dates_means_by_their_end) return one->name;
+  return {};
+}
+
+// xarray turns bounds as it does the wind, and repeats them along its other dimensions. This gives a
+// beginning and an end for each time, or nothing unless all copies agree.
+std::vector<double> pairs_in(const Array& bounds, const std::vector<double>& values,
+                             const Variable& variable) {
+  const Dimension* along = variable.dimension(time);
+  const auto& dimensions = bounds.dimensions;
+  const auto is_pair = [&](const Dimension& d) { return d.length == 2 && !spans(variable.array(), &d); };
+  if (std::ranges::count_if(dimensions, is_pair) != 1 || (along && !spans(bounds, along))) return {};
+  const auto stride_of = [&](auto dimension) {
+    std::size_t stride = 1;
+    while (++dimension != dimensions.end()) stride *= dimension->length;
+    return stride;
+  };
+  const std::size_t count = along ? along->length : 1,
+                    to_end = stride_of(std::ranges::find_if(dimensions, is_pair)),
+                    to_next = along ? stride_of(std::find(dimensions.begin(), dimensions.end(), *along)) : 1;
+  std::vector<double> pairs(2 * count, NAN);
+  for (std::size_t n = 0; n < values.size(); ++n) {
+    const double before = std::exchange(pairs[2 * (n / to_next % count) + n / to_end % 2], values[n]);
+    if (!std::isnan(before) && before != values[n]) return {};
+  }
+  return pairs;
+}
+
+// Nothing if they are no means, or their bounds make no sense. Where the bounds date the means, they are
+// followed through what xarray does to them.
 Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
+  constexpr std::uint64_t values_max = 1 << 22;
+  const bool are_needed = !late_dater_of(variable, dates, times).empty();
   const Array* bounds = variable.container().find(dates.text("bounds"));
+  for (const char* ending : {"_bnds", "_bounds", "_bound"})
+    if (bounds == nullptr && are_needed && !dates.has("bounds"))
+      bounds = variable.container().find(dates.name + ending);
   if (bounds == nullptr || bounds->type == Type::other || !bounds->refusal.empty() ||
-      values_in(bounds->shape()) != 2 * times.seconds.size() || bounds->dimensions.back().length != 2 ||
       !is_mean(variable, dates))
     return {};
-  const Result<std::vector<double>> values = variable.values_of(*bounds);
+  const std::uint64_t count = values_in(bounds->shape());
+  const bool is_plain = count == 2 * times.seconds.size() && bounds->dimensions.back().length == 2 &&
+                        (!are_needed || !spans(variable.array(), &bounds->dimensions.back()));
+  if (!is_plain && (!are_needed || count > values_max)) return {};
+  Result<std::vector<double>> values = variable.values_of(*bounds);
   if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
-  if (values && bounds->has("units") && bounds->text("units") != dates.text("units")) {
-    times.means = bounds_in(bounds->text("units"), *values, times);
+  if (values && !is_plain) values = pairs_in(*bounds, *values, variable);
+  if (!values || values->size() != 2 * times.seconds.size()) return {};
+  const std::string units = bounds->has("units") ? bounds->text("units") : dates.text("units");
+  if (const auto own = field::calendar_named(bounds->text("calendar"));
+      are_needed && own && bounds->has("calendar") &&
+      counted(*own) != counted(field::calendar_named(dates.text("calendar")).value_or(times.calendar))) {
+    times.means = bounds_in(units, *own, *values, times);
+    return {};
+  }
+  if (units != dates.text("units")) {
+    times.means = bounds_in(units, times.calendar, *values, times);
     if (!times.means.empty()) return {};
   }
   const Result<std::vector<double>> centres = variable.values_of(dates);
   TW_TRY(centres);
   const double unit_s = unit_s_of(variable.units_of(dates)).value_or(0);
-  for (std::size_t t = 0; values && t < times.seconds.size(); ++t) {
+  for (std::size_t t = 0; t < times.seconds.size(); ++t) {
     const auto moment = [&](std::size_t end) {
       return times.seconds[t] + ((*values)[2 * t + end] - (*centres)[t]) * unit_s;
     };
@@ -550,19 +607,24 @@ Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
 
 // A mean stands for the middle of its period. Says whether it moved them there.
 Result<bool> centre_means(const Variable& variable, const Array& dates, Times& times) {
-  const std::vector<Recognised> producers = producers_of(variable.container(), variable.array());
-  const auto model = std::ranges::find_if(producers, [](auto& one) { return one->dates_means_by_their_end; });
-  if (times.are_named || model == producers.end() || !is_mean(variable, dates)) return false;
+  const std::string_view model = late_dater_of(variable, dates, times);
+  if (model.empty()) return false;
   const auto refuse = [&](const char* doubt, const char* remedy) {
     return variable.refuse(fmt::format(
         R"(it is a mean, which {} dates by its end, but {}; {}, or once "{}" holds the middles of the periods, set {})",
-        (*model)->name, doubt, remedy, dates.name, Reading{&dates}.line()));
+        model, doubt, remedy, dates.name, Reading{&dates}.line()));
   };
   if (dates.has("bounds") && !variable.container().find(dates.text("bounds")))
     return refuse("the bounds of its times were dropped", "keep them");
+  if (times.means.empty())
+    return refuse("its times have no bounds that can be used",
+                  "keep the model's own, as `time_bnds` was, out of any arithmetic or mask");
   bool has_moved = false;
   for (std::size_t t = 0; t < times.means.size(); ++t) {
     const auto [begin, end] = times.means[t];
+    if (const double slack_s = 0.01 * (end - begin) + 1 + times.rounding_s;
+        !(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s))
+      return refuse("its times lie outside their bounds", "change both alike");
     if (!(std::abs(end - times.seconds[t]) < 0.01 * (end - begin))) continue;
     times.seconds[t] = std::round((begin + end) / 2);
     has_moved = true;

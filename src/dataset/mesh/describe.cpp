@@ -373,7 +373,9 @@ class MeshFinder {
                                     "MITgcm's layout, corners ", "SGRID's layout, corners "};
     field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin, sheet.source,
                    hash_of(sheet, field_)};
-    if (winds == Winds::along_the_grid) field_.mesh->oblateness = oblateness_of(sheet);
+    if (const std::optional<cf::Curved>& curved = surveys_[0]->curved; winds == Winds::along_the_grid)
+      field_.mesh->oblateness =
+          oblateness_of(sheet, curved && !request_.ignore_projection ? curved->projection : "");
     *field_.mesh->locator = std::make_shared<field::Locator>(field_, sheet.points);
     return {};
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dataset/mesh/projection.hpp"
+
 namespace tidewright::dataset {
 namespace {
 
@@ -19,8 +21,22 @@ std::array<double, 2> heading(const Vec& at, const field::MeshPoint& from, const
   return {east / length, north / length};
 }
 
+// How far rows and columns are from a right angle on the sphere, and would be if they had one on the
+// ellipsoid. Along meridians and parallels, both figures give the same directions.
+struct Skew {
+  double found_squared = 0, expected_squared = 0, product = 0;
+
+  bool is_square_on_the_ellipsoid() const {
+    return expected_squared > 1e-12 && std::abs(product / expected_squared - 1) < 0.2 &&
+           product * product > 0.8 * found_squared * expected_squared;
+  }
+  bool may_be_of_the_ellipsoid() const {
+    return expected_squared > 1e-12 && 4 * found_squared > expected_squared;
+  }
+};
+
 // By least squares, from the points that lie `reach` cells to either side of some places.
-bool is_square_on_the_ellipsoid(const Sheet& sheet, std::size_t reach) {
+Skew skew_of(const Sheet& sheet, std::size_t reach) {
   double found_squared = 0, expected_squared = 0, product = 0;
   for (std::size_t j = reach; j + reach < sheet.rows; j += sheet.rows / places_max + 1)
     for (std::size_t i = reach; i + reach < sheet.columns; i += sheet.columns / places_max + 1) {
@@ -34,17 +50,20 @@ bool is_square_on_the_ellipsoid(const Sheet& sheet, std::size_t reach) {
       expected_squared += expected * expected;
       product += found * expected;
     }
-  // Along meridians and parallels, both figures give the same directions.
-  return expected_squared > 1e-12 && std::abs(product / expected_squared - 1) < 0.2 &&
-         product * product > 0.8 * found_squared * expected_squared;
+  return {found_squared, expected_squared, product};
 }
 
 }  // namespace
 
-std::optional<double> oblateness_of(const Sheet& sheet) {
+std::optional<double> oblateness_of(const Sheet& sheet, const std::string& projection) {
+  if (!sheet.units.empty()) return std::nullopt;
   // The longer reach sees through the rounding of a fine grid's points.
-  const bool is_oblate = sheet.units.empty() && (is_square_on_the_ellipsoid(sheet, 1) ||
-                                                 is_square_on_the_ellipsoid(sheet, reach_max));
+  const Skew near = skew_of(sheet, 1), far = skew_of(sheet, reach_max);
+  // A map that is not conformal is square on neither, so only its projection can tell.
+  const bool is_oblate =
+      near.is_square_on_the_ellipsoid() || far.is_square_on_the_ellipsoid() ||
+      (!projection.empty() && (far.expected_squared > 0 ? far : near).may_be_of_the_ellipsoid() &&
+       is_of_an_ellipsoid(projection));
   return is_oblate ? std::optional(of_wgs84) : std::nullopt;
 }
 

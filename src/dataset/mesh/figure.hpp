@@ -6,6 +6,7 @@
 
 namespace tidewright::dataset {
 
-std::optional<double> oblateness_of(const Sheet& sheet);  // as in field::Mesh
+// As in field::Mesh. `projection` may be empty.
+std::optional<double> oblateness_of(const Sheet& sheet, const std::string& projection);
 
 }  // namespace tidewright::dataset

@@ -28,7 +28,8 @@ struct Question {
 struct Answer {
   std::vector<double> x, y;  // in radians
   std::string complaint;
-  void serialize(auto& archive) { archive(x, y, complaint); }
+  bool is_oblate = false;
+  void serialize(auto& archive) { archive(x, y, complaint, is_oblate); }
 };
 
 #define TW_PROJ(name) reinterpret_cast<decltype(&(name))>(helper::find_symbol(TIDEWRIGHT_PROJ_SONAME, #name))
@@ -93,7 +94,11 @@ Answer invert(Question question) {
   TW_PROJ(proj_trans_generic)
   (map.get(), PJ_INV, question.x.data(), sizeof(double), count, question.y.data(), sizeof(double), count,
    nullptr, 0, 0, nullptr, 0, 0);
-  return {std::move(question.x), std::move(question.y)};
+  // On the Earth's ellipsoid, a degree of the equator is 0.67% longer than one across it.
+  const auto distance = [&](double east, double north) {
+    return TW_PROJ(proj_lp_dist)(map.get(), PJ_COORD{{0, 0, 0, 0}}, PJ_COORD{{east, north, 0, 0}});
+  };
+  return {std::move(question.x), std::move(question.y), "", distance(0.01, 0) > 1.005 * distance(0, 0.01)};
 }
 
 Bytes invert_task(ByteView request) { return wire::encode(invert(wire::decode<Question>(request).value())); }
@@ -183,6 +188,11 @@ Result<std::vector<Vec>> tabulate_map(const std::string& projection,
   }
   TW_TRY(table);
   return bad_input("has a tear or a point within the grid");
+}
+
+bool is_of_an_ellipsoid(const std::string& projection) {
+  const Result<Answer> answer = helper::ask<Answer>(invert_task, Question{projection, {0}, {0}}, "it");
+  return answer && answer->is_oblate;
 }
 
 void unproject(Sheet& sheet) {
