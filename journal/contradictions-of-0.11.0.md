@@ -42,4 +42,7 @@ The pages were corrected in the commit that added this one.
 
 Those of `cluster.md`, `moving.md` and `operating.md` were run as written, with a network namespace and a host name for each of eleven machines: `up`, `init`, `node`, `drain`, `forget`, `export --partial` and `move`. A signal stood in for `ssh` and `systemctl`.
 The job files of `wind-files.md` and `ocean.md` were traced through files made to match their patterns. The profile of `reading.md` was used against SeaweedFS, with a `credential_process` and the disk cache. None needed a change.
-The steps for systemd were not run. `test_slurm.py` runs the Slurm script.
+A copy of the bundle, `cmake --install` and `pip install ./python` each traced a job. The unit passes `systemd-analyze verify`, but was not started for this page. `test_slurm.py` runs the Slurm script.
+
+The examples of `atmosphere.md`, `grids.md`, `queries.md`, `physics.md` and `job-file.md` were run too, all but the last on the winds of `examples/marrowfield`. That of `queries.md` raises if its scan finds nothing, as it did in 0.11.0, and the page now says so.
+In a fresh clone, `make demo` and `make wheel` worked, and so did the tutorial from that wheel in a new virtual environment.
