@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -43,9 +43,14 @@ def note_sources(table: dict[str, Any], arrays: list[Any], has_places: bool) -> 
     """So that no export of the job replaces them. The program judges any other file by what it holds."""
     if arrays or has_places:
         table["unnamed_inputs"] = True
-    for source in sources_of(arrays):
+    note_inputs(table, sources_of(arrays))
+
+
+def note_inputs(table: dict[str, Any], paths: Iterable[str]) -> None:
+    for path in paths:
+        own = table.get("inputs", [])
         with contextlib.suppress(UnicodeEncodeError):  # a job cannot hold that name
-            table["inputs"] = [*table.get("inputs", []), source.encode().decode()]
+            table["inputs"] = [*(own if isinstance(own, list) else [own]), path.encode().decode()]
 
 
 def _has_ends_of(array: Any, export: xr.Dataset) -> bool:

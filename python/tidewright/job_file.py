@@ -15,7 +15,7 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
-from .inputs import arrays_in, note_sources
+from .inputs import arrays_in, note_inputs, note_sources
 from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.physics import physics as physics_of
@@ -67,7 +67,7 @@ def job_file(
         path = Path(folder, "job.toml" if isinstance(job, Mapping) else Path(job).name)
         program = None
         if physics:
-            program = compile_physics(physics, table["physics"].pop("parameters", {}), floats_in(columns))
+            program = compile_physics(physics, table["physics"].get("parameters", {}), floats_in(columns))
         write_job(path, table, program, columns, home, seeds)
         try:
             yield path
@@ -291,3 +291,10 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
     for release in table["release"] if isinstance(table.get("release"), list) else ():
         if isinstance(release, dict) and "file" in release:
             release["file"] = anchored(release["file"], str(folder))
+    if "inputs" in table:
+        table["inputs"] = anchored(table["inputs"], str(folder))
+    # A physics may open what a parameter names. The text itself is the physics' own, and stays.
+    parameters = physics.get("parameters") if isinstance(physics := table.get("physics"), dict) else None
+    values = parameters.values() if isinstance(parameters, Mapping) else ()
+    named = [os.path.join(folder, os.fsdecode(each)) for each in values if isinstance(each, str | os.PathLike) and each]
+    note_inputs(table, filter(os.path.exists, named))

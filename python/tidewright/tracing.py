@@ -132,9 +132,10 @@ def trace(
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": given["physics"],
         }
-        note_sources(job, arrays, has_places=bool(columns or releases))
         with _in_own_words(path):
-            write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd(), seeds)
+            job = changed(job, changes)
+            note_sources(job, arrays, has_places=bool(columns or releases))
+            write_job(path, job, whole or program, columns, Path.cwd(), seeds)
             if cluster:
                 dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:

@@ -7,6 +7,7 @@ import tidewright as tw
 import wind_files
 import xarray as xr
 from harness import tidewright
+from tidewright.job_file import job_file
 
 
 @pytest.fixture
@@ -201,3 +202,23 @@ def test_a_later_export_seeks_all_the_seeds(tmp_path, cluster, ending):
     for onward in (traced(seeds), traced(seeds, release=[0, 0.5]), traced(ends[1:].round(4))):
         assert "lead to this job's seeds" in refused(out, "export", onward.id, "--cluster", cluster.file, "-o", out)
     traced(places(1000, seed=1), release=[0, 0.5]).export(out)
+
+
+@tw.physics
+def with_a_table(p, field, dt, table=""):
+    tw.rk4(p, field, dt)
+
+
+@pytest.mark.parametrize(
+    "guard", [{"inputs": ["wind3.nc"]}, {"inputs": "wind3.nc"}, {"physics.parameters.table": "wind3.nc"}]
+)
+def test_python_keeps_the_folder_of_further_inputs(job, monkeypatch, guard):
+    monkeypatch.chdir(job.parent)
+    victim = job.with_name("wind3.nc")
+    before = victim.read_bytes()
+    with pytest.raises(tw.BadInput, match="own input"):
+        tw.trace(with_a_table, xr.load_dataset("wind0.nc"), count=3, changes=guard, out=victim, **RUN)
+    monkeypatch.chdir("/")
+    with job_file(job, guard | {"physics.source": with_a_table, "field.files": ["wind0.nc"]}) as written:
+        assert "own input" in refused(victim, "reference", written, "-o", victim)
+    assert victim.read_bytes() == before
