@@ -64,7 +64,7 @@ void check_units_of_one(const Section& particles, const std::string& name, const
   };
   const std::string theirs = attribute_of(particles, name, "units");
   if (is_stated(theirs) && is_stated(units) && !are_same_units(theirs, units) &&
-      !(are_degrees(theirs) && are_degrees(units)))
+      !(are_degrees(theirs) && are_degrees(units) && !are_other_degrees(theirs, units)))
     refuse(name, "units", theirs, units);
   // Those of a whole table count only for the columns that they could be meant for.
   const std::string shared = attribute_of(particles, name, "table_units");

@@ -224,19 +224,27 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const Bounds bounds(job.field);
     UnusedColumns unused(particles, table, columns, job);
     Totals totals;
+    const auto refuse_summary = [&](std::uint32_t line) {
+      table.refuse(line,
+                   "this row holds the totals or the means of those above it; remove it, or if it is a "
+                   "seed, put it first");
+    };
+    std::optional<std::uint32_t> suspect;  // the line of the latest seed, if it must be repeated
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
-      const bool is_summary = totals.is_summary(seed->position, line == table.line() ? &table : nullptr);
+      if (const auto before = std::exchange(suspect, {});
+          before &&
+          (seed->position[0] != seeds.back().position[0] || seed->position[1] != seeds.back().position[1]))
+        refuse_summary(*before);
+      const Totals::Row row = totals.judge(seed->position, line == table.line() ? &table : nullptr);
       unused.note_place(seed->position);
       if (const double z = seed->position[2]; z >= 1 && z <= columns.level_numbers && z == std::floor(z))
         table.refuse(line, fmt::format("the level {} may be a model level's number, but z is in {}; give the "
                                        "seeds' z in those units, and call it z",
                                        z, job.field.axes[2].units));
       if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
-        if (is_summary)
-          table.refuse(line,
-                       "this row holds the totals or the means of those above it; remove it, or if it is a "
-                       "seed, put it first");
+        if (row == Totals::Row::summary) refuse_summary(line);
+        if (row == Totals::Row::summary_unless_repeated) suspect = line;
         if (job.field.vertical.has_uneven_walls())
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));
@@ -264,6 +272,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         add(seed_of(row, rows, columns, job, known), ++line);
       }
     }
+    if (suspect) refuse_summary(*suspect);
     unused.finish([&](double seconds) {
       return std::ranges::all_of(known, [&](const auto& each) {
         const std::optional<field::Date> date = field::parse_typed_date(in_iso_order(each.first));

@@ -57,7 +57,7 @@ void Totals::note_labels(const Table& table) {
   of_seeds_.merge(labels_of(&table, mean_words));
 }
 
-bool Totals::is_summary(const field::Vec& place, const Table* table) {
+Totals::Row Totals::judge(const field::Vec& place, const Table* table) {
   // A repeated place is its own mean, so at one mast only the heights can tell.
   const auto has_sums_over = [&](double divisor) {
     const auto fits = [&](int a) { return std::abs(place[a] - sums_[a] / divisor) <= rounding; };
@@ -68,10 +68,9 @@ bool Totals::is_summary(const field::Vec& place, const Table* table) {
     return !std::ranges::includes(of_seeds_, labels_of(table, words));
   };
   const auto is_far = [&](int a) { return std::abs(place[a]) > 3 * largest_[a] + 100 * rounding; };
-  if (has_sums_over(1) && (has_new_label(sum_words) || has_a_label_of_its_own(table) ||
-                           (rows_ >= unlabelled_rows_min && (is_far(0) || is_far(1)))))
-    return true;
-  if (has_sums_over(rows_) && has_new_label(mean_words)) return true;
+  if (has_sums_over(1) && (has_new_label(sum_words) || has_a_label_of_its_own(table))) return Row::summary;
+  if (has_sums_over(rows_) && has_new_label(mean_words)) return Row::summary;
+  const bool is_suspect = has_sums_over(1) && rows_ >= unlabelled_rows_min && (is_far(0) || is_far(1));
   if (table && rows_ < labels_noted_max) note_labels(*table);
   for (int a = 0; a < 3; ++a) {
     if (rows_ == 0) first_[a] = place[a];
@@ -80,7 +79,7 @@ bool Totals::is_summary(const field::Vec& place, const Table* table) {
     largest_[a] = std::max(largest_[a], std::abs(place[a]));
   }
   ++rows_;
-  return false;
+  return is_suspect ? Row::summary_unless_repeated : Row::seed;
 }
 
 }  // namespace tidewright::job

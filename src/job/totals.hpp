@@ -12,8 +12,11 @@ namespace tidewright::job {
 
 class Totals {
  public:
+  // Without a label, only its place speaks against a row. If the next has that place too, it is a site.
+  enum class Row { seed, summary, summary_unless_repeated };
+
   // For each row in turn. `table` is at that row, unless the row is packed.
-  bool is_summary(const field::Vec& place, const Table* table);
+  Row judge(const field::Vec& place, const Table* table);
 
  private:
   // A column, a word, and the whole cell if that names nothing but a summary.

@@ -378,6 +378,16 @@ def test_a_frames_units_count_for_the_columns_that_they_can_mean(sound, other):
         ("m2 s-1", "meter ** 2 / second", "centimeter ** 2 / second"),
         ("kg m-3", "kilogram / meter ** 3", "gram / meter ** 3"),
         ("K", "kelvin", "degC"),
+        ("K", "degK", "degrees C"),
+        ("degC", "Celsius", "degK"),
+        ("degC", "°C", "degF"),
+        ("degC/day", "degree_Celsius / day", "degC/s"),
+        ("um", "µm", "mm"),
+        ("ug m-3", "µg/m³", "mg/m³"),
+        ("%", "percent", "ppm"),
+        ("psu", "PSU", "percent"),
+        ("degrees", "degrees_east", "degrees_west"),
+        ("degrees_north", "DEGREES", "degrees_S"),
     ],
 )
 def test_units_may_be_spelt_as_pint_does(ours, sound, other):
@@ -414,3 +424,9 @@ def test_the_units_of_each_of_several_values_count(arguments, sound, other):
     assert traced(sound)[0][:3] == (10, 20, 500)
     with pytest.raises(tw.BadInput, match="has units"):
         traced(other)
+
+
+def test_a_site_whose_place_is_the_sum_of_the_seeds_above_it(either):
+    assert len(either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 10)) == 20
+    with pytest.raises(tw.BadInput, match="totals"):
+        either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" + "5,0,500\n")
