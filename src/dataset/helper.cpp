@@ -287,6 +287,8 @@ void read_range(std::uint64_t offset, std::span<std::byte> to) {
 
 void refuse(std::string_view why_and_remedy) { give_up(Kind::refusal, why_and_remedy); }
 
+void lack(std::string_view what) { give_up(Kind::library_missing, what); }
+
 void* find_symbol(const char* library, const char* name) {
   void* loaded = ::dlopen(library, RTLD_LAZY | RTLD_LOCAL | RTLD_NOLOAD);
   if (loaded == nullptr) {

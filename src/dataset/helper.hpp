@@ -31,6 +31,8 @@ Result<Answer> ask(Task task, const auto& request, const std::string& path, cons
 void read_range(std::uint64_t offset, std::span<std::byte> to);
 // For tasks: fails a file that may well be sound.
 [[noreturn]] void refuse(std::string_view why_and_remedy);
+// For tasks: this machine lacks a part of a library, which is no fault of the file.
+[[noreturn]] void lack(std::string_view what);
 // For tasks: a function or variable of a shared library. It does not return if there is none.
 void* find_symbol(const char* library, const char* name);
 

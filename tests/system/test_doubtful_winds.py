@@ -1,6 +1,7 @@
 """Winds that could be read in two ways are refused, and their remedies give the right paths."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import closed_forms
@@ -10,7 +11,7 @@ import pytest
 import xarray as xr
 import zarr
 from closed_forms import DEGREE, HOURS, SPEED, blown_east, box
-from harness import tidewright, until
+from harness import BINARY, PATIENCE_S, tidewright, until
 from plain_winds import end_of, flat, grib_message, job_for, last_place, write_grib
 from test_grib_codes import moved_at, with_octets
 
@@ -155,3 +156,15 @@ def test_nodes_with_other_grib_tables_pause_the_job(start_cluster, tmp_path):
     cluster.down()
     cluster.up(env=env).wait(job)
     assert last_place(cluster.read(job))[0] == moved_at(10)
+
+
+def test_a_machine_without_grib_tables_does_not_blame_the_file(tmp_path):
+    winds = [(name, 100, 50_000, hour, speed) for hour in (0, 2) for name, speed in (("u", 10), ("v", 0))]
+    write_grib(tmp_path / "w.grib", [grib_message(*wind) for wind in winds])
+    hidden = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs none /usr/share/eccodes/definitions && exec "$@"', "-"]
+    if subprocess.run([*hidden, "true"], capture_output=True).returncode:
+        pytest.skip("this needs a namespace for mounts")
+    job = job_for(tmp_path, "w.grib", seed=(2, 0, 500))
+    done = subprocess.run([*hidden, BINARY, "reference", job], capture_output=True, text=True, timeout=PATIENCE_S)
+    assert "cannot read its tables" in done.stderr
+    assert "damaged" not in done.stderr

@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
+#include <fstream>
 #include <numeric>
+#include <sstream>
 
 #include "base/deferred.hpp"
 #include "base/own_files.hpp"
@@ -31,6 +33,7 @@ void* find_in_eccodes(const char* name) {
   return helper::find_symbol(TIDEWRIGHT_ECCODES_SONAME, name);
 }
 
+TW_DEFER(find_in_eccodes, codes_definition_path);
 TW_DEFER(find_in_eccodes, codes_get_double);
 TW_DEFER(find_in_eccodes, codes_get_double_array);
 TW_DEFER(find_in_eccodes, codes_get_gaussian_latitudes);
@@ -44,14 +47,29 @@ TW_DEFER(find_in_eccodes, codes_is_missing);
 TW_DEFER(find_in_eccodes, codes_set_double);
 TW_DEFER(find_in_eccodes, codes_set_long);
 
+// Without them ecCodes aborts or fails, as it does on a damaged message.
+void require_tables() {
+  const char* const path = codes_definition_path(nullptr);
+  std::istringstream folders(path != nullptr ? path : "");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const bool is_built_in = folder.starts_with("/MEMFS");
+    if (is_built_in || std::ifstream(folder + "/boot.def").get() != EOF) return;
+  }
+  helper::lack(fmt::format("ecCodes cannot read its tables in {}", folders.str()));
+}
+
 void demand(bool holds, const std::string& what) {
-  if (!holds) throw std::runtime_error(fmt::format("ecCodes cannot make out a message's {}", what));
+  if (holds) return;
+  require_tables();
+  throw std::runtime_error(fmt::format("ecCodes cannot make out a message's {}", what));
 }
 
 // It refers to the bytes.
 class Message {
  public:
   Message(ByteView bytes, bool is_whole) : stand_in_(with_plain_grid(bytes)) {
+    static bool has_tables = false;
+    if (!std::exchange(has_tables, true)) require_tables();
     if (stand_in_) bytes = *stand_in_;
     handle_ = is_whole ? codes_handle_new_from_message(nullptr, bytes.data(), bytes.size())
                        : codes_handle_new_from_partial_message(nullptr, bytes.data(), bytes.size());
