@@ -1,8 +1,11 @@
 #include "export/netcdf_file.hpp"
 
 #include <H5Epublic.h>
+#include <H5Fpublic.h>
+#include <H5Ipublic.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "export/draft.hpp"
@@ -11,17 +14,42 @@
 namespace tidewright::exports {
 
 TW_DEFER(find_in_netcdf, H5Eset_auto2);
+TW_DEFER(find_in_netcdf, H5Fclose);
+TW_DEFER(find_in_netcdf, H5Fget_obj_count);
+TW_DEFER(find_in_netcdf, H5Fget_obj_ids);
+TW_DEFER(find_in_netcdf, H5Iinc_ref);
 TW_DEFER(find_in_netcdf, nc_def_var_chunking);
 TW_DEFER(find_in_netcdf, nc_def_var_deflate);
 
+namespace {
+
+// netCDF does not tell a file's id in HDF5, but those ids only grow.
+hid_t hold_newest_file() {
+  std::vector<hid_t> files(std::max<ssize_t>(H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE), 0));
+  if (files.empty() || H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, files.size(), files.data()) <= 0) return -1;
+  const hid_t newest = std::ranges::max(files);
+  return H5Iinc_ref(newest) > 0 ? newest : -1;
+}
+
+}  // namespace
+
 NetcdfFile::~NetcdfFile() {
   const auto lock = lock_netcdf();
-  if (file_ >= 0) nc_close(file_);
+  if (file_ >= 0) close();
+}
+
+// nc_close crashes if HDF5 fails at its last write or its close(). With the last reference here, those come
+// after it has returned.
+int NetcdfFile::close() {
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const int status = nc_close(std::exchange(file_, -1));
+  return status == NC_NOERR && hdf5_file_ >= 0 && H5Fclose(hdf5_file_) < 0 ? NC_EHDFERR : status;
 }
 
 Result<> NetcdfFile::create() {
   const auto lock = lock_netcdf();
   TW_TRY(checked(nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_)));
+  hdf5_file_ = hold_newest_file();
   TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // bands bring their own padding
   int id = 0;  // dimensions and variables are numbered as they are defined
   for (const auto& [name, size] : schema_.dimensions)
@@ -63,7 +91,7 @@ Result<> NetcdfFile::write(std::size_t variable, const Shape& place, ByteView va
 Result<> NetcdfFile::finish(const Attributes& global) {
   const auto lock = lock_netcdf();
   TW_TRY(describe(NC_GLOBAL, global));
-  TW_TRY(checked(nc_close(std::exchange(file_, -1))));
+  TW_TRY(checked(close()));
   return record_pipe ? Result<>() : sync(path_);
 }
 

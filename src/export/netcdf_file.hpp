@@ -26,6 +26,7 @@ class NetcdfFile {
   std::FILE* record_pipe = nullptr;
 
  private:
+  int close();
   Result<> checked(int status) const;
   Result<> pipe(const Band& band, std::size_t variable) const;
   Result<> define(const Variable& variable);
@@ -34,6 +35,7 @@ class NetcdfFile {
   std::filesystem::path path_;
   const Schema& schema_;
   int file_ = -1;
+  std::int64_t hdf5_file_ = -1;  // a reference of our own
 };
 
 }  // namespace tidewright::exports

@@ -153,3 +153,12 @@ def test_a_grid_by_a_recorded_z_has_that_variables_units(tmp_path):
     by_z, by_height = (xr.load_dataset(tmp_path / f"{grid['name']}.zarr") for grid in grids)
     assert (by_z.z.units, by_z.z.positive) == ("m", "up")
     assert by_z.concentration.sum() > 0 and (by_z.concentration == by_height.concentration).all()
+
+
+def test_a_file_that_cannot_be_closed_is_an_error(tmp_path):
+    shim = tmp_path / "close.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("failing_close.c")], check=True)
+    job = write_job(tmp_path, particles={"count": 5})
+    done = tidewright("reference", job, "-o", tmp_path / "out.nc", expect=1, env={"LD_PRELOAD": str(shim)})
+    assert "cannot write" in done.stderr
+    assert not list(tmp_path.glob("out.nc*"))
