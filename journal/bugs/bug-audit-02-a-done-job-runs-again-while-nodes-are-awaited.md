@@ -1,7 +1,7 @@
 # audit-02: a done job runs again while nodes are awaited after a move
 
 - Class: wrong answer
-- State: open
+- State: fixed
 - Test: `tests/bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py`
 - Found by: an independent test (audit)
 
@@ -11,3 +11,7 @@ Unlike in [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md), no disk was
 
 **Cause.** `Desk::try_to_answer` (src/control/coordinator/desk.cpp) heeds `Outlook::awaited` only for a job that it does not know, since [ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md).
 It vouches for one that `Deeds::restore` took from an open deed, though any awaited node may have its end. A cancelled job ran again in the same way, and stayed `done` once the late nodes came, against P44.
+
+**Fix.** While nodes are awaited, the coordinator tells no reader that a job restored from an open deed is unfinished. `read` exits 1 and names `forget --absent`. Jobs submitted since the move are read as before. `tests/unit/control/arrivals_test.cpp` shows it.
+
+**Cost.** The prefixes of such a job cannot be read until the nodes come or are forgotten.

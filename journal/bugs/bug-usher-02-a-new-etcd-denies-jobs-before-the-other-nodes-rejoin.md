@@ -1,7 +1,7 @@
 # usher-02: a new etcd denies jobs until the other nodes have rejoined
 
 - Class: wrong answer
-- State: open
+- State: fixed in part: `wait` lasts, but `status` denies a job whose holders are all over five seconds late
 - Test: `tests/bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py`
 - Found by: an independent test (usher)
 
@@ -10,3 +10,9 @@
 It also showed once in about forty trials in which the other nodes never stopped, and were reachable throughout. That lasted 3 s, and ended a `wait`. A node that has been led looks for a new etcd only every 3 s, and 250 ms more for each place in line.
 
 **Cause.** `Coordinator::look_around` (src/control/coordinator/coordinator.cpp) stops gathering 1.5 s after the last join, also in an etcd that has only just been founded. Only a move makes it await anyone ([ops-03](bug-ops-03-a-done-job-is-denied-after-a-move.md)). An empty etcd cannot tell its first start from a later one, so no wait closes this for nodes that are very late. A client that has already seen the job can tell.
+
+**Fix, in part.** A `wait` tells the coordinator that it has seen its job. A deleted job keeps its record, so an etcd without one has lost it, and `wait` goes on. A coordinator with no job at all denies none in its first 5 s, by when running nodes have found it. `tests/unit/control/arrivals_test.cpp` shows both.
+
+**What stays.** Empty disks with the same cluster file are, byte for byte, a new cluster. No program can tell that later nodes will bring jobs, so `status ID` and health are wrong until one comes.
+
+**Cost.** A new cluster takes up to 5 s to say that there is no such job. A `wait` for a job that has lost every disk lasts until its timeout, and says why.

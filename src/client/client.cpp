@@ -339,9 +339,11 @@ Result<control::LoadHistory> Client::load_history() {
 
 Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
   Result<JobStatus> latest = unavailable("waiting for the cluster to answer");
-  for (bool wanted = true, first = true; wanted; first = false) {
-    auto outcome = enquirer_->ask(ask::Status{id, !first}, [&] { return wanted = watch(latest); });
+  for (bool wanted = true, first = true, seen = false; wanted; first = false) {
+    auto outcome = enquirer_->ask(ask::Status{.job = id, .linger = !first, .seen = seen},
+                                  [&] { return wanted = watch(latest); });
     if (!wanted) break;
+    seen |= outcome && outcome->confirmed;
     const bool hearsay = outcome && !outcome->from_coordinator;
     latest = status_in(std::move(outcome), *enquirer_);
     if (hearsay && latest && latest->state == JobState::done) latest = unavailable(why_orphaned(*enquirer_));

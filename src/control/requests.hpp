@@ -59,8 +59,9 @@ struct Status {
   JobId job = 0;
   bool linger = false;  // answer when the job ends, or else in a quarter of a second
   bool exact = false;   // confirm that it is unfinished only if no successor can have finished it
+  bool seen = false;    // the asker has seen the job, so a registry without a record of it has lost that
 
-  void serialize(auto& archive) { archive(job, linger, exact); }
+  void serialize(auto& archive) { archive(job, linger, exact, seen); }
 };
 // Answer: ClusterStatus.
 struct Cluster {

@@ -13,6 +13,7 @@ constexpr Duration forming_max = 3s, informed_within = 10s;
 // After a move, from the last node's first join. A node that is still checking its disk has read its indexes
 // by then.
 constexpr Duration arrival_awaited_for = 1min;
+constexpr Duration new_registry_found_within = 5s;  // by a node that followed a coordinator of the old one
 constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
 
@@ -286,6 +287,7 @@ void Coordinator::look_around() {
   if (nodes_expected_ > 0 && have_all_arrived()) nodes_expected_ = 0;
   outlook_.gathering = nodes_expected_ > 0 || !informed_ || nodes_->any_checking() ||
                        census.now - nodes_->last_join_at() < stragglers_within;
+  outlook_.is_new = supervisors_.empty() && tenure < new_registry_found_within + census.pace.slack;
   outlook_.awaited = who_is_awaited();
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
   std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();

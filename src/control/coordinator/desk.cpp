@@ -142,7 +142,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const std::optional<JobId> id = job_in(question);
   const JobRecord* record = id ? book_.find(*id) : nullptr;
   const bool is_unknown = id && (record == nullptr || record->dropped);
-  if (id && (deeds_.is_returning(*id) || (is_unknown && outlook_.gathering))) {
+  if (id && (deeds_.is_returning(*id) || (is_unknown && (outlook_.gathering || outlook_.is_new)))) {
     if (waited < fresh_for) return false;
     reply(ticket,
           not_now(outlook_.registry_lost ? outlook_.trouble
@@ -174,6 +174,14 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
                             job_id_text(*id))});
     return true;
   }
+  const auto* status = std::get_if<ask::Status>(&question);
+  if (status != nullptr && status->seen && record == nullptr) {
+    reply(ticket,
+          not_now(fmt::format("etcd has lost job {}, and no living node has it: start the nodes that are away",
+                              job_id_text(*id))),
+          false);
+    return true;
+  }
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
     if (tenure_.held_at() > ticket.came_at) {
@@ -187,8 +195,12 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   }
 
   // While a write is in doubt, etcd may be telling others that the job is done.
-  const auto* status = std::get_if<ask::Status>(&question);
   const bool open = status != nullptr && record->is_open();
+  if (open && status->exact && record->restored && !outlook_.awaited.empty()) {
+    reply(ticket, Error{Error::Kind::failure, fmt::format("cannot tell whether job {} has ended: {}",
+                                                          job_id_text(*id), outlook_.awaited)});
+    return true;
+  }
   // "Seldom" will not do for a reader, who would take prefixes for all that there is.
   // Nor for a change of service that this coordinator takes to be made already, and so does not write.
   const bool is_exact = (open && status->exact) || std::holds_alternative<ask::SetService>(question);

@@ -13,6 +13,7 @@ class Desk {
   struct Outlook {
     bool forming = true;    // it has just begun, and its first reports are still coming in
     bool gathering = true;  // some node may yet tell of a job that the registry has lost
+    bool is_new = true;     // the registry has no job, and nodes that are running may yet find it
     bool registry_lost = false;
     std::string trouble;
     std::string awaited;  // which nodes have not come since a move, and may hold jobs that no other knows of

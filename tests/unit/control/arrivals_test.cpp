@@ -57,6 +57,39 @@ TEST(Arrivals, AJobThatWasDeletedIsNeitherServedNorErasedWhileNodesAreAwaited) {
   expect_done(cluster, 1, listed);
 }
 
+TEST(Arrivals, NoReaderIsToldThatAJobIsUnfinishedWhileAnAwaitedNodeMayHaveItsEnd) {
+  Cluster cluster(3);
+  cluster.submit(1, shards, 100'000);
+  cluster.world.run_for(3s);
+  move(cluster, 5);
+  cluster.world.run_for(70s);
+  const auto read = [&](JobId id) { return cluster.ask(ask::Status{.job = id, .exact = true}); };
+  EXPECT_NE(std::get<Error>(read(1)).message.find("cannot tell whether"), std::string::npos);
+  EXPECT_FALSE(has_ended(cluster.status(1).state));
+
+  cluster.submit(2, shards, 100'000);
+  EXPECT_TRUE(std::holds_alternative<JobStatus>(read(2)));
+  cluster.ask(ask::SetService{{}, membership::Service::forgotten});
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(std::holds_alternative<JobStatus>(read(1)));
+}
+
+TEST(Arrivals, ANewRegistryDeniesNoJobAtFirstAndNeverOneThatWasSeen) {
+  Cluster cluster(3);
+  const auto kind_of_answer = [&](const ask::Status& question) {
+    return std::get<Error>(cluster.ask(cluster.view().coordinator, question).value().answer).kind;
+  };
+  cluster.world.run_for(2s);
+  EXPECT_EQ(kind_of_answer({.job = 1}), Error::Kind::unavailable);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(kind_of_answer({.job = 1}), Error::Kind::bad_input);
+  EXPECT_EQ(kind_of_answer({.job = 1, .seen = true}), Error::Kind::unavailable);
+
+  finish(cluster, 1);
+  cluster.ask(ask::Delete{1});
+  EXPECT_EQ(kind_of_answer({.job = 1, .seen = true}), Error::Kind::bad_input);
+}
+
 TEST(Arrivals, NoJobIsDeniedAndNothingIsHealthyUntilAllHaveComeOrAreForgotten) {
   Cluster cluster(3);
   move(cluster, 5);
