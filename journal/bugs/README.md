@@ -73,17 +73,23 @@ Worst class first. Each entry names its test in full.
 | [user-02](bug-user-02-an-output-destroys-an-input.md) | an output destroys the job's own input | lost data | `system/test_inputs_kept.py` | fixed |
 | [warden-01](bug-warden-01-an-opened-back-up-stays-linked.md) | a deletion in a cluster of 0.11.0 erased the job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [eighth-01](bug-eighth-01-out-replaces-the-result-whose-ends-are-among-the-seeds.md) | `out=` replaces the earlier result whose ends are among the seeds | lost data | `system/test_inputs_kept.py` | fixed |
-| [left-01](bug-left-01-a-later-export-replaces-the-result-behind-a-few-seeds.md) | a later export replaces the result behind a few of its seeds | lost data | `bugs/left-01-a-later-export-replaces-the-result-behind-a-few-seeds.py` | open |
-| [left-02](bug-left-02-drain-gives-up-a-folder-that-was-missing-at-a-move.md) | `drain` gives up a folder that was missing at a move | lost data | `bugs/left-02-drain-gives-up-a-folder-that-was-missing-at-a-move.py` | open |
-| [left-03](bug-left-03-drain-gives-up-files-that-vanished-before-the-upgrade.md) | `drain` gives up files that vanished before the upgrade | lost data | `bugs/left-03-drain-gives-up-files-that-vanished-before-the-upgrade.py` | open |
-| [left-13](bug-left-13-links-to-a-running-cluster-share-its-deletions.md) | links to a running cluster of `up` share its deletions | lost data | `bugs/left-13-links-to-a-running-cluster-share-its-deletions.py` | open |
+| [left-01](bug-left-01-a-later-export-replaces-the-result-behind-a-few-seeds.md) | a later export replaces the result behind a few of its seeds | lost data | `system/test_inputs_kept.py` | fixed |
+| [left-02](bug-left-02-drain-gives-up-a-folder-that-was-missing-at-a-move.md) | `drain` gives up a folder that was missing at a move | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [left-03](bug-left-03-drain-gives-up-files-that-vanished-before-the-upgrade.md) | `drain` gives up files that vanished before the upgrade | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [left-13](bug-left-13-links-to-a-running-cluster-share-its-deletions.md) | links to a running cluster of `up` share its deletions | lost data | `system/test_etcd_members.py` | fixed |
 | [queue-01](bug-queue-01-move-parts-seeds-from-their-deed.md) | `move` parts seeds from their deed | lost data | `sim/stories/moving_test.cpp` | fixed |
 | [steward-01](bug-steward-01-a-linked-copy-of-ups-folder-shares-its-deletions.md) | deleting a job in a hard-linked copy of `up`'s folder erased it from the original | lost data | `system/test_etcd_members.py` | fixed |
 | [steward-02](bug-steward-02-a-back-up-of-ups-folder-erases-a-job-that-it-holds.md) | a back-up of a cluster of `up` erases a job that was deleted during the copying | lost data | `system/test_moving_safely.py` | fixed |
 | [steward-05](bug-steward-05-one-read-error-erases-a-job-from-a-back-up.md) | one file that `move --backup` cannot read makes it erase a job that the back-up holds | lost data | `system/test_moving_safely.py` | fixed |
 | [tally-01](bug-tally-01-a-dead-disk-in-one-zone-leaves-single-copies-in-the-other.md) | a dead disk in one of two zones leaves a done job on single copies in the other | lost data | `unit/control/safety_test.cpp` | fixed |
 | [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
-| [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) | `drain` gives up an unmounted disk with a cancelled job's only copies | lost data | `bugs/left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.py` | open |
+| [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) | `drain` gives up an unmounted disk with a cancelled job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [audit-01](bug-audit-01-drain-gives-up-a-done-job-that-a-move-has-not-restored.md) | `drain` gives up a done job that a move has not restored | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [audit-04](bug-audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.md) | a folder of the original erases a job from its opened back-up | lost data | `bugs/audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.py` | open |
+| [leads-01](bug-leads-01-a-power-cut-after-move-loses-a-job.md) | a power cut just after `move` loses a done job | lost data | `system/test_odd_machines.py` | fixed |
+| [leads-02](bug-leads-02-move-removes-the-only-readable-deed.md) | `move` removes the only deed that it can read | lost data | `system/test_odd_machines.py` | fixed |
+| [porter-05](bug-porter-05-python-loses-the-folder-of-a-jobs-inputs.md) | Python loses the folder of a job's `inputs` | lost data | `system/test_inputs_kept.py` | fixed |
+| [usher-03](bug-usher-03-drain-gives-up-an-older-versions-unfinished-job.md) | `drain` gives up an unmounted disk with an older version's unfinished job | lost data | `bugs/usher-03-drain-gives-up-an-older-versions-unfinished-job.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -340,7 +346,7 @@ Worst class first. Each entry names its test in full.
 | [cloud-07](bug-cloud-07-times-in-zarrs-own-types-are-passed.md) | times in Zarr's own types are passed over | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-08](bug-cloud-08-an-excuse-is-taken-for-the-attributes.md) | an excuse is taken for the attributes of a step | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-15](bug-cloud-15-an-excuse-in-russian-passes-for-an.md) | an excuse in Russian passes for an empty folder | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
-| [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed in part |
+| [cloud-20](bug-cloud-20-the-cache-serves-the-previous-forecast.md) | the cache serves the previous forecast | wrong answer | `system/test_odd_answers.py` | fixed |
 | [cloud-23](bug-cloud-23-arrays-beyond-the-4096th-are-unseen.md) | arrays beyond the 4096th are unseen | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [cloud-28](bug-cloud-28-a-nested-zarr-store-is-traced-as.md) | a nested Zarr store is traced as all fill | wrong answer | `system/test_unknown_is_not_absent.py` | fixed |
 | [fourth-01](bug-fourth-01-a-footprint-depends-on-record-every.md) | with sparse records, footprints are wrong for classes that particles change | wrong answer | `system/test_footprint_classes.py` | fixed |
@@ -393,7 +399,7 @@ Worst class first. Each entry names its test in full.
 | [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed in part |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed |
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
@@ -480,11 +486,11 @@ Worst class first. Each entry names its test in full.
 | [intake-01](bug-intake-01-an-interpolated-marker-passes-for-a-jet.md) | an interpolated marker passes for a jet | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-03](bug-intake-03-heights-above-a-slope-are-still-traced.md) | an upward wind on heights above a slope is still traced | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_kinds_of_quantity.py` | fixed in part |
-| [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `bugs/left-04-kilograms-become-grams-in-plain-python.py` | open |
-| [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `bugs/left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.py` | open |
-| [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `bugs/left-06-a-union-hides-a-step-that-does-not-repeat.py` | open |
-| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `bugs/left-07-going-on-flips-the-sign-of-a-recorded-zero.py` | open |
-| [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `bugs/left-08-hemispheres-under-an-unknown-word-are-ignored.py` | open |
+| [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
+| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `system/test_python_types.py` | fixed |
+| [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `bugs/left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.py` | open |
 | [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `system/test_etcd_members.py` | fixed |
 | [sim-08](bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md) | the cluster was healthy for one pulse, with one copy of some seeds | wrong answer | `sim/stories/health_test.cpp` | fixed |
@@ -492,12 +498,25 @@ Worst class first. Each entry names its test in full.
 | [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
 | [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
-| [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `bugs/left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.py` | open |
-| [fourteenth-01](bug-fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.md) | a flag is taken for a receptor if it matches the releases' numbers | wrong answer | `system/test_footprint_classes.py` | fixed in part |
-| [fourteenth-02](bug-fourteenth-02-a-stations-elevation-makes-heights-altitudes.md) | a station's elevation makes heights altitudes | wrong answer | `bugs/fourteenth-02-a-stations-elevation-makes-heights-altitudes.py` | open |
-| [fourteenth-03](bug-fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.md) | lost values in neighbouring rows vouch for each other | wrong answer | `bugs/fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.py` | open |
-| [fourteenth-04](bug-fourteenth-04-a-grand-total-is-traced-as-a-seed.md) | a grand total is traced as a seed | wrong answer | `bugs/fourteenth-04-a-grand-total-is-traced-as-a-seed.py` | open |
-| [fourteenth-05](bug-fourteenth-05-a-threshold-lets-kilograms-become-grams.md) | a threshold lets kilograms become grams | wrong answer | `bugs/fourteenth-05-a-threshold-lets-kilograms-become-grams.py` | open |
+| [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `system/test_odd_answers.py` | fixed |
+| [fourteenth-01](bug-fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.md) | a flag is taken for a receptor if it matches the releases' numbers | wrong answer | `system/test_footprint_classes.py` | fixed |
+| [fourteenth-02](bug-fourteenth-02-a-stations-elevation-makes-heights-altitudes.md) | a station's elevation makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
+| [fourteenth-03](bug-fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.md) | lost values in neighbouring rows vouch for each other | wrong answer | `system/test_faint_signs.py` | fixed |
+| [fourteenth-04](bug-fourteenth-04-a-grand-total-is-traced-as-a-seed.md) | a grand total is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [fourteenth-05](bug-fourteenth-05-a-threshold-lets-kilograms-become-grams.md) | a threshold lets kilograms become grams | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
+| [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) | a done job runs again while nodes are awaited after a move | wrong answer | `bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py` | fixed |
+| [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `bugs/leads-10-a-server-gives-other-bytes-under-one-etag.py` | open |
+| [pages-08](bug-pages-08-wrfs-reversed-grid-without-its-angle.md) | WRF's winds blow backward on a reversed grid, if the file has lost COSALPHA | wrong answer | `system/test_field_audit.py` | fixed |
+| [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_faint_signs.py` | fixed in part |
+| [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_python_types.py` | open |
+| [porter-01](bug-porter-01-cams-means-are-late-after-everyday-xarray.md) | CAM's means are late after everyday steps in xarray | wrong answer | `system/test_faint_signs.py` | fixed |
+| [porter-02](bug-porter-02-a-second-return-makes-receptors-parts.md) | a second `return` in a Python record makes receptors parts | wrong answer | `bugs/porter-02-a-second-return-makes-receptors-parts.py` | open |
+| [porter-03](bug-porter-03-icons-w-is-half-a-level-off-after-a-join.md) | ICON's w is half a level off after xarray joins its files | wrong answer | `system/test_heights_in_doubt.py` | fixed |
+| [porter-04](bug-porter-04-merged-heights-of-another-run-are-traced.md) | ICON's heights of another run are traced once the files are merged | wrong answer | `system/test_heights_in_doubt.py` | fixed |
+| [porter-06](bug-porter-06-kelvins-are-taken-for-degrees-celsius.md) | kelvins are taken for degrees Celsius | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
+| [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
+| [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `bugs/usher-04-one-stale-node-speaks-for-all-without-etcd.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -532,6 +551,8 @@ Worst class first. Each entry names its test in full.
 | [third-05](bug-third-05-netrc-gives-a-host-the-next-ones-password.md) | a `.netrc` entry without a password takes that of a commented-out entry below it | security | `system/test_credentials_stay.py` | fixed |
 | [eleventh-01](bug-eleventh-01-a-space-or-apostrophe-lays-a-urls-parameters-open.md) | a space or an apostrophe lays a URL's parameters open | security | `system/test_credentials_stay.py` | fixed |
 | [fourteenth-06](bug-fourteenth-06-a-url-over-several-lines-is-stored-in-the-clear.md) | a URL over several lines is stored in the clear | security | `system/test_credentials_stay.py` | fixed |
+| [leads-04](bug-leads-04-slurm-uses-another-users-state.md) | the Slurm script uses another user's STATE | security | `system/test_slurm.py` | fixed |
+| [pages-07](bug-pages-07-a-worker-reads-its-nodes-cache.md) | a C++ physics can read other jobs' wind in its node's cache | security | `system/test_promises_kept_in_part.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -652,6 +673,8 @@ Worst class first. Each entry names its test in full.
 | [steward-07](bug-steward-07-a-passing-error-in-a-path-ends-a-node-for-good.md) | a passing error in looking up its folder ends a node for good | hang or crash | `system/test_moving_safely.py` | fixed |
 | [tally-02](bug-tally-02-drain-never-ends-while-jobs-are-submitted.md) | `drain` does not end while small jobs are being submitted | hang or crash | `unit/control/safety_test.cpp` | fixed |
 | [tally-03](bug-tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.md) | one dead disk makes every `submit` fail, if there are thousands of old jobs | hang or crash | `bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py` | fixed |
+| [audit-05](bug-audit-05-an-export-crashes-if-its-file-cannot-be-closed.md) | an export crashes if its file cannot be closed | hang or crash | `system/test_export_safety.py` | fixed |
+| [leads-05](bug-leads-05-a-spare-lock-on-nfs.md) | a `spare.lock` keeps a node from starting on NFS | hang or crash | `system/test_odd_machines.py` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -684,7 +707,7 @@ Worst class first. Each entry names its test in full.
 | [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
 | [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
-| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | a pause that the promises allow, described in [the manual](../../docs/cluster.md#when-etcds-members-stop) |
+| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | open |
 | [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
 | [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
@@ -819,7 +842,7 @@ Worst class first. Each entry names its test in full.
 | [wind-40](bug-wind-40-new-checks-refuse-sound-input.md) | new checks refuse input that 0.11.0 read rightly | other promise | `system/test_sound_input.py` | fixed |
 | [custody-01](bug-custody-01-a-cancellation-dies-with-etcds-disks.md) | a confirmed `cancel` dies with etcd's disks | other promise | `unit/control/safety_test.cpp` | fixed |
 | [custody-02](bug-custody-02-an-undone-drain-returns-after-a-move.md) | `drain --undo` is confirmed before any disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
-| [custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md) | a job that is beyond repair holds up every drain | other promise | `system/test_storage.py` | open |
+| [custody-03](bug-custody-03-a-job-beyond-repair-holds-up-every-drain.md) | a job that is beyond repair holds up every drain | other promise | `unit/control/vanished_files_test.cpp` | fixed in part |
 | [custody-04](bug-custody-04-verify-promises-a-repair-that-cannot-be.md) | `verify` promises a repair that cannot be made | other promise | `system/test_storage.py` | fixed |
 | [custody-06](bug-custody-06-prefixes-are-refused-without-etcd.md) | without etcd, `--partial` refuses an unfinished job | other promise | `system/test_python_results.py` | fixed |
 | [eighth-02](bug-eighth-02-up-fills-a-tight-disk-after-a-linked-copy.md) | after a copy by hard links, `up` fills a tight disk and does not start | other promise | `system/test_etcd_members.py` | fixed |
@@ -846,8 +869,29 @@ Worst class first. Each entry names its test in full.
 | [twelfth-03](bug-twelfth-03-a-lone-node-keeps-taking-the-lead-beside-a-full-zone.md) | beside a full zone, a node that is cut off keeps taking the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
 | [left-17](bug-left-17-eccodes-constant-with-a-decimal-scale-is-refused.md) | ecCodes' constant with a decimal scale is refused | other promise | `bugs/left-17-eccodes-constant-with-a-decimal-scale-is-refused.py` | open |
 | [eleventh-06](bug-eleventh-06-a-changing-redirect-multiplies-downloads.md) | a redirect to ever new paths multiplies downloads | other promise | `system/test_odd_answers.py` | fixed |
-| [fourteenth-07](bug-fourteenth-07-altitudes-counted-from-the-top-are-refused.md) | altitudes counted from the top are refused | other promise | `bugs/fourteenth-07-altitudes-counted-from-the-top-are-refused.py` | open |
+| [fourteenth-07](bug-fourteenth-07-altitudes-counted-from-the-top-are-refused.md) | altitudes counted from the top are refused | other promise | `system/test_faint_signs.py` | fixed |
 | [fourteenth-08](bug-fourteenth-08-a-jet-beside-missing-values-is-taken-for-a-spit.md) | a jet beside missing values is taken for a spit | other promise | `system/test_faint_signs.py` | fixed |
 | [suite-01](bug-suite-01-drain-gives-up-on-a-moments-absence.md) | `drain` gives up on a moment's absence, and leaves the node draining | other promise | `unit/control/who_stays_test.cpp` | fixed |
 | [suite-02](bug-suite-02-members-miss-the-relayed-copy.md) | members of etcd miss the relayed copy, and wait in turn | other promise | `unit/deploy/start_rule_test.cpp` | fixed |
+| [audit-03](bug-audit-03-one-node-without-grib-tables-fails-every-grib-job.md) | one node without ecCodes's tables fails jobs on GRIB | other promise | `system/test_doubtful_winds.py` | fixed |
+| [leads-03](bug-leads-03-an-unsynced-note-of-a-deletion-counts.md) | a note of a deletion that was never synced counts after a restart | other promise | `unit/store/doubt_test.cpp` | fixed |
+| [leads-06](bug-leads-06-a-later-compiler-cannot-link-std-format.md) | with a later g++, a physics that formats a number is refused | other promise | `system/test_compiling.py` | fixed |
+| [leads-07](bug-leads-07-a-name-for-the-loopback-of-ipv6.md) | nodes whose name stands only for `::1` cannot be reached | other promise | `system/test_odd_machines.py` | fixed |
+| [leads-08](bug-leads-08-strict-overcommit-fails-a-sound-job.md) | under strict overcommit, a busy machine fails a sound job | other promise | `system/test_odd_machines.py` | fixed |
+| [leads-09](bug-leads-09-status-shows-no-zone.md) | `status` shows no zone for a node that names none | other promise | `system/test_odd_machines.py` | fixed |
+| [leads-11](bug-leads-11-a-coordinator-on-a-slow-link-refuses-seeds.md) | a coordinator on a very slow link refuses a seed file | other promise | `bugs/leads-11-a-coordinator-on-a-slow-link-refuses-seeds.py` | open |
+| [leads-12](bug-leads-12-the-stated-number-of-trajectories-is-refused.md) | a job of 2⁴⁰ trajectories, the stated limit, is refused | other promise | `bugs/leads-12-the-stated-number-of-trajectories-is-refused.py` | open |
+| [leads-13](bug-leads-13-small-chunks-are-reread-slowly.md) | small chunks are reread at far under 9 GB a day | other promise | `bugs/leads-13-small-chunks-are-reread-slowly.py` | open |
+| [pages-01](bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md) | a member of etcd takes no job and cannot rejoin, if it has under 125 MiB free | other promise | `bugs/pages-01-etcd-cannot-begin-on-a-disk-with-little-room.py` | open |
+| [pages-02](bug-pages-02-tracks-that-pack-well-only-late-are-refused.md) | a job that fits is refused, if its long tracks pack far better late than early | other promise | `system/test_admission.py` | open |
+| [pages-03](bug-pages-03-a-deleted-job-returns-without-etcd-and-its-notes.md) | a deleted job is served again, if etcd is lost and every node that noted the deletion is away | other promise | `system/test_promises_kept_in_part.py` | open |
+| [pages-04](bug-pages-04-a-server-that-ignores-ranges.md) | a file of over 64 MiB is refused if its server ignores ranges | other promise | `system/test_promises_kept_in_part.py` | open |
+| [pages-05](bug-pages-05-a-restore-that-stalls-fails-the-job.md) | a wind file whose restore stalls fails the job | other promise | `system/test_promises_kept_in_part.py` | open |
+| [pages-06](bug-pages-06-a-reader-of-many-legs-fetches-slices-again.md) | a reader of over 4,000 legs fetches slices several times | other promise | `bugs/pages-06-a-reader-of-many-legs-fetches-slices-again.py` | open |
+| [porter-07](bug-porter-07-sound-arrays-of-seeds-are-refused.md) | sound arrays of seeds are refused | other promise | `system/test_seed_meanings.py` | fixed |
+| [suspect-01](bug-suspect-01-a-failed-lock-passes-for-a-free-one.md) | a lock that fails passes for a free one | other promise | `system/test_moving_safely.py` | fixed |
+| [suspect-02](bug-suspect-02-an-older-paused-job-is-lost-unnoticed.md) | an older version's paused job is lost unnoticed | other promise | `unit/control/vanished_files_test.cpp` | fixed |
+| [suspect-03](bug-suspect-03-init-takes-a-wildcard.md) | `init` takes 0.0.0.0 | other promise | `system/test_moving_safely.py` | fixed |
+| [suspect-04](bug-suspect-04-a-move-from-the-file-before.md) | a move from `FILE.before` gives a file that nodes refuse | other promise | `system/test_moving_safely.py` | fixed |
+| [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `bugs/usher-05-a-refused-drain-goes-on.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

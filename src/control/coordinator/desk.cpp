@@ -176,10 +176,11 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   }
   const auto* status = std::get_if<ask::Status>(&question);
   if (status != nullptr && status->seen && record == nullptr) {
-    reply(ticket,
-          not_now(fmt::format("etcd has lost job {}, and no living node has it: start the nodes that are away",
-                              job_id_text(*id))),
-          false);
+    reply(
+        ticket,
+        not_now(fmt::format("etcd has lost job {}, and no living node has it: start the nodes that are away",
+                            job_id_text(*id))),
+        false);
     return true;
   }
   if (id && record == nullptr) {
