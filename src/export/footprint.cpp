@@ -38,16 +38,17 @@ std::pair<const job::Column*, std::size_t> column_named(const job::Job& job, con
   return {&*column, offset};
 }
 
-// During a particle's life. Python's compiler says so in its program. Of C++, nothing is known.
-std::optional<bool> may_vary(const job::Physics& physics, const std::string& name) {
+// During a particle's life: true, false or "perhaps", as Python's compiler says in its program. Of C++,
+// nothing is known.
+nlohmann::json whether_it_varies(const job::Physics& physics, const std::string& name) {
   if (!physics.builtin.empty()) return name != "source";
   const nlohmann::json program = nlohmann::json::parse(physics.program, nullptr, false);
-  if (!program.contains("columns")) return std::nullopt;
+  if (!program.contains("columns")) return nullptr;
   for (const nlohmann::json& column : program["columns"]) {
     if (column.contains("name") && column["name"] == name && column.contains("varies"))
-      return column["varies"] != false;
+      return column["varies"];
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 // As parts, at submission: see physics/seeds/footprint_classes.hpp.
@@ -144,9 +145,11 @@ job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const
   using Kind = job::Grid::ClassKind;
   const std::string& name = grid_.class_column;
   if (std::ranges::count(job_.physics.placed_columns, name) > 0) return Kind::unstated;
-  const std::optional<bool> varies = may_vary(job_.physics, name);
+  const nlohmann::json said = whether_it_varies(job_.physics, name);
+  const std::optional<bool> varies = said.is_null() ? std::nullopt : std::optional(said != false);
   if (varies == false || (are_the_releases_ && name == "source" && (!varies || has_every_step_)))
     return Kind::receptor;
+  if (said == "perhaps") return Kind::unstated;
   if (std::ranges::count(job_.physics.carried_columns, name) > 0 && !are_the_releases_ &&
       std::ranges::count(job_.seeding.columns, name) == 0)
     return Kind::unstated;  // a flag that only some steps would set looks the same

@@ -102,6 +102,45 @@ def test_a_footprint_does_not_depend_on_the_records(value, expected, every):
     assert got == pytest.approx(expected)
 
 
+def with_two_returns(there):
+    @tw.physics(source=0)
+    def rest(p, field, dt):
+        pass
+
+    @rest.record
+    def _(p, field):
+        if p.x < 35:
+            return {"tower": there(p)}
+        return {"tower": p.source // 2}
+
+    return rest
+
+
+def its_pair(p):
+    return p.source // 2
+
+
+def its_pair_by_another_way(p):
+    return p.source >> 1
+
+
+def its_pair_or_none(p):
+    tower = 0
+    if p.x < 25:
+        if p.y > 5:
+            tower = p.source // 2
+    else:
+        tower = p.source // 2
+    return tower
+
+
+def test_a_receptor_may_be_recorded_on_several_paths():
+    assert footprints(with_two_returns(its_pair), "tower", 2, releases=RELEASES) == pytest.approx([1, 1])
+    for there in (its_pair_by_another_way, its_pair_or_none):
+        with pytest.raises(tw.BadInput, match="class_is"):
+            footprints(with_two_returns(there), "tower", 2, releases=RELEASES)
+
+
 def test_with_sparse_records_classes_in_cpp_that_look_like_receptors_need_a_word(tmp_path):
     (source := tmp_path / "mine.cpp").write_text("""#include <tidewright/physics.hpp>
 namespace tw = tidewright;

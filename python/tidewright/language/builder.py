@@ -477,6 +477,7 @@ class Builder:
             is_simple = not path.in_loop and not path.conditional
             if is_simple and self._can_absorb(item, holds, kind, path):
                 item.part_of = variable
+                variable.starts_unset &= item.starts_unset
             elif path.in_loop or not _same(item, holds):
                 with self._inside(path.site):
                     self.emit("assign", [], variable, self.value(item, kind))

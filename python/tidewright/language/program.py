@@ -11,7 +11,7 @@ from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value,
 from .compiler import Compiler
 from .arithmetic import widest
 from .complex_keywords import ComplexKeywords
-from .constancy import changed_keywords, varying_columns
+from .constancy import changed_keywords, personal_columns, varying_columns
 from .keyword_marks import KeywordMarks
 from .physics import Physics, check_parameters, parameters_for
 from .subclasses import Methods
@@ -222,8 +222,9 @@ def compile_physics(
     marks.add_twins(routines.b, routines.code.values(), [each for each in code if each in needed])
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
     varying = varying_columns(record, changed_keywords(step) & set(range(len(kinds))), routines.sampled)
+    personal = personal_columns(step, record, set(range(len(kinds))) - changed_keywords(step))
     for place, column in enumerate(routines.columns):
-        column["varies"] = place in varying
+        column["varies"] = "perhaps" if place in varying and place in personal else place in varying
     program |= {"keywords": [*kinds, *marks.hidden()], "columns": routines.columns}
     if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
         program["units"] = units
