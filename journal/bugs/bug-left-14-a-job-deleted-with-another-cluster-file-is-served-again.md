@@ -8,3 +8,5 @@
 **How it showed.** `delete` used a copy of the cluster file, while two of five nodes were away. After a `move` without `--data` the three others were over a minute late, and the job could be read, against P196.
 
 **Cause.** `move` can reach only the list of deletions that lies beside its own cluster file.
+
+**Why no program can tell.** `move` and the nodes that are on time have the very bytes that they would have if the job had never been deleted, and the three others were destroyed. Then the job must be served (P186). To withhold every job until all nodes have come or are forgotten was ops-08. The job goes as soon as one note arrives.
