@@ -92,6 +92,10 @@ void check_datum(const Section& particles, const std::string& name, field::Datum
 
 }  // namespace
 
+std::string units_given(const Section& particles, const std::string& name) {
+  return attribute_of(particles, name, "units");
+}
+
 void check_units(const Section& particles, const std::string& name, const std::string& units) {
   for (const std::string& each : variants_of(particles, name)) check_units_of_one(particles, each, units);
 }

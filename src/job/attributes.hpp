@@ -7,6 +7,9 @@
 
 namespace tidewright::job {
 
+// Those that came with a seed column; empty if none did.
+std::string units_given(const Section& particles, const std::string& name);
+
 // Each throws a Mistake if those of `name`, a seed column's heading or a key, say something else.
 void check_units(const Section& particles, const std::string& name, const std::string& units);
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,

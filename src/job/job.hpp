@@ -293,8 +293,8 @@ class CarriedRows;
 struct Submission {
   Job job;
   std::vector<Seed> seeds;  // a seed file's rows
-  // Of an earlier job's variables, those that the physics is not declared to take up in their units. They
-  // have the units as recorded, or none. physics::prepare() checks them.
+  // Of the seeds' or an earlier job's variables, those that the physics is not declared to take up in their
+  // units. They have the units as given, or none. physics::prepare() checks them.
   std::map<std::string, std::string> undeclared_units;
   std::shared_ptr<const CarriedRows> carried;  // that job's particles, member by member
 

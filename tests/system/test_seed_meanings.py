@@ -430,3 +430,20 @@ def test_a_site_whose_place_is_the_sum_of_the_seeds_above_it(either):
     assert len(either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 10)) == 20
     with pytest.raises(tw.BadInput, match="totals"):
         either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" + "5,0,500\n")
+
+
+def test_grams_are_not_recorded_as_kilograms():
+    def traced(units, factor):
+        physics = tw.physics(tw.rk4, load=0.0)
+
+        @physics.record
+        def record(p, field):
+            return {"load": (p.load * factor, "kg")}
+
+        load = xr.DataArray([0.0, 2000.0], attrs={"units": units})
+        return tw.trace(physics, globe(), lon=10, lat=20, z=500, load=load, **RUN, **QUIET)["load"][1, 0]
+
+    assert traced("kilogram", 1) == 2000
+    assert traced("g", 1e-3) == 2
+    with pytest.raises(tw.BadInput, match="records those numbers"):
+        traced("g", 1)

@@ -2,6 +2,7 @@
 
 #include "job/carried_rows.hpp"
 #include "job/carried_values.hpp"
+#include "job/unit_spellings.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -37,10 +38,42 @@ Result<> compare(const job::Job& job, const std::string& name, const std::string
       fmt::format("the physics takes up '{}' but does not record it, so nothing shows in what units", name));
 }
 
+// A seed's value may be in any units that the physics expects, unless its very number is recorded in others.
+Result<> check_seeds(const job::Submission& submission,
+                     const std::function<Result<Findings>(Trajectory)>& probe) {
+  const job::Job& job = submission.job;
+  const std::vector<std::string>& names = job.seeding.columns;
+  std::size_t end = 0;
+  for (const job::Column& column : job.physics.columns) {
+    const std::size_t offset = std::exchange(end, end + column.bytes());
+    const auto theirs = submission.undeclared_units.find(column.name);
+    if (theirs == submission.undeclared_units.end() || theirs->second.empty() || column.units.empty() ||
+        job::ratio_of_units(theirs->second, column.units).value_or(1) == 1)
+      continue;
+    const std::size_t value = std::ranges::find(names, column.name) - names.begin();
+    const auto seed = std::ranges::find_if(submission.seeds, [&](const job::Seed& each) {
+      return std::isnormal(each.values[value]);  // 0 is the same in all units
+    });
+    if (seed == submission.seeds.end()) continue;
+    const Result<Findings> found = probe(seed - submission.seeds.begin());
+    if (!found || found->record.size() != job.record_bytes() || found->values_taken.size() != names.size())
+      continue;
+    const bool is_taken =
+        std::ranges::count(job.physics.keywords, column.name) > 0 || found->values_taken[value] != 0;
+    if (is_taken && std::abs(column.number_at(&found->record[offset]) / seed->values[value] - 1) <= tolerance)
+      return bad_input(fmt::format(
+          R"(`{}` has units = "{}", but the physics records those numbers as "{}"; convert it, and set or )"
+          "remove that attribute",
+          column.name, theirs->second, column.units));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> check_carry_over(const job::Submission& submission,
                           const std::function<Result<Findings>(Trajectory)>& probe) {
+  if (!submission.carried) return check_seeds(submission, probe);
   const job::Job& job = submission.job;
   const job::Seeding& seeding = job.seeding;
   std::map<std::size_t, Result<Findings>> probed;  // by row

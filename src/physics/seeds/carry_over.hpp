@@ -1,4 +1,4 @@
-// Checks that a physics takes up an earlier job's values in the units in which they were recorded.
+// Checks that a physics takes up the seeds' or an earlier job's values in the units that they have.
 #pragma once
 
 #include <functional>
