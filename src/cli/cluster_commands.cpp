@@ -18,6 +18,7 @@
 #include "deploy/generation.hpp"
 #include "deploy/local_cluster.hpp"
 #include "deploy/move.hpp"
+#include "deploy/opening.hpp"
 #include "deploy/process.hpp"
 #include "export/scribe.hpp"
 #include "node/crash_notes.hpp"
@@ -117,7 +118,9 @@ Result<> run_node(NodeOptions options) {
   TW_TRY(data);
   const auto lock = platform::lock_against_other_machines(*data);
   TW_TRY(lock);
+  TW_TRY(deploy::check_same_opening(*data, *cluster));
   TW_TRY(deploy::enter_generation(*data, *cluster));
+  TW_TRY(deploy::mark_opening(*data, *cluster));
   std::error_code ignored;
   const bool cache_is_gone =
       fs::is_symlink(*data / "cache", ignored) && !fs::exists(*data / "cache", ignored);

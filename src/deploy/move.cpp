@@ -12,6 +12,7 @@
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/generation.hpp"
+#include "deploy/opening.hpp"
 #include "deploy/survey.hpp"
 #include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/services.hpp"
@@ -126,6 +127,7 @@ class LockedFolder final : public store::IdleFolder {
     ::rmdir((path_ / "cache").c_str());
     std::error_code ignored;
     fs::remove(generation_folder(path_, cluster), ignored);
+    fs::remove(opening_mark(path_, cluster), ignored);
     for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(path_), {}))
       if (is_worthless(entry.filename())) ::unlink(entry.c_str());
     ::rmdir(path_.c_str());
@@ -180,6 +182,9 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   TW_TRY(surveyed);
   const std::vector<fs::path>& paths = *surveyed;
 
+  ClusterFile last_served = old;
+  last_served.opening = cluster.opening;  // FILE.before may be from before that
+
   platform::allow_many_descriptors();
   std::map<std::size_t, LockedFolder> folders;
   const auto take = [&](std::size_t index) -> Result<> {
@@ -188,6 +193,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
     if (is_backup) TW_TRY(drop_linked_lock(paths[index]));
     Result<Locks> locks = lock(paths[index]);
     TW_TRY(locks);
+    if (!is_backup) TW_TRY(check_same_opening(paths[index], last_served));
     const Result<std::int64_t> served = generation_of(paths[index], cluster);
     TW_TRY(served);
     cluster.generation = std::max(cluster.generation, *served + 1);
@@ -212,7 +218,10 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   TW_TRY(last);
   cluster.generation = std::max(cluster.generation, *last + 1);
   TW_TRY(enter_generation(root, cluster));
-  for (const fs::path& path : paths) TW_TRY(enter_generation(path, cluster));
+  for (const fs::path& path : paths) {
+    TW_TRY(enter_generation(path, cluster));
+    TW_TRY(mark_opening(path, cluster));
+  }
   for (std::size_t index = cluster.nodes; index < all.size(); ++index)
     TW_TRY(folders.at(index).begin_to_leave());
   if (is_backup) TW_TRY(keep_and_name_done_jobs(all, cluster.id()));
@@ -272,7 +281,9 @@ Result<> move_cluster(const Move& move) {
     if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
     if (move.data.empty()) next->deleted = client::known_deletions(its_file, later);
     next->generation = later.generation + 1;
+    next->opening = later.opening;
   }
+  if (move.is_backup) next->opening = next->credentials.cluster_id();
   if (::access(file.parent_path().c_str(), W_OK) != 0)
     return bad_input(platform::system_failure("write in", file.parent_path()).value().message +
                      "; `move` replaces the cluster file, so copy that to a folder of your own");

@@ -118,6 +118,36 @@ def test_an_opened_backup_hears_nothing_that_its_cluster_writes_in_place(tmp_pat
     assert backup.read(job) == records
 
 
+def test_no_folder_goes_between_a_cluster_and_its_opened_backup(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    job = live.trace(write_job(tmp_path))
+    records = live.read(job)
+    shutil.copytree(live.folder, backup.folder, ignore=shutil.ignore_patterns("etcd"))
+    live("delete", job)
+    live.kill()
+    backup.deal("--backup")
+    files_only = shutil.ignore_patterns("etcd", "generation-*")
+    for cluster in (live, backup):
+        shutil.copytree(cluster.root / "1", tmp_path / f"of-{cluster.folder.name}", ignore=files_only)
+    stray = tmp_path / f"of-{live.folder.name}"
+
+    def refusal(cluster, folder):
+        return cluster(*cluster.line(1, folder), expect=2, timeout_s=30).stderr
+
+    assert "was not in the back-up" in refusal(backup, stray)
+    assert "belongs to another cluster" in refusal(live, tmp_path / "of-backup")
+    backup.move()
+    assert "was not in the back-up" in refusal(backup, stray)
+    shutil.rmtree(backup.root / "1")
+    stray.rename(backup.root / "1")
+    assert "was not in the back-up" in backup.deal(expect=2).stderr
+
+    shutil.rmtree(backup.root / "1")
+    (tmp_path / "of-backup").rename(backup.root / "1")  # a copy of its own folder is welcome
+    backup.start().wait(job)
+    assert backup.read(job) == records
+
+
 def test_a_backup_of_hard_links_does_not_share_its_clusters_locks(tmp_path, nodes, monkeypatch):
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "nfs.so", ROOT / "tests/system/nfs.c"], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "nfs.so"))

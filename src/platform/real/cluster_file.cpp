@@ -58,6 +58,7 @@ Result<ClusterFile> from_table(const toml::table& table) {
     cluster.generation = move["generation"].value_or(0);
     cluster.credentials.url_key = move["url_key"].value_or("");
     cluster.nodes = move["nodes"].value_or(0U);
+    cluster.opening = std::strtoull(move["opening"].value_or(""), nullptr, 16);
     if (const toml::array* deleted = move["deleted"].as_array())
       for (const toml::node& job : *deleted)
         cluster.deleted.push_back(std::strtoull(job.value_or(""), nullptr, 16));
@@ -92,6 +93,7 @@ std::string to_text(const ClusterFile& cluster) {
   if (cluster.generation > 0) {
     text += fmt::format("\n[move]\ncluster = \"{:016x}\"\ngeneration = {}\nnodes = {}\n", cluster.first_id,
                         cluster.generation, cluster.nodes);
+    if (cluster.opening != 0) text += fmt::format("opening = \"{:016x}\"\n", cluster.opening);
     if (!secrets.url_key.empty()) text += fmt::format("url_key = \"{}\"\n", secrets.url_key);
     if (!cluster.deleted.empty())
       text += fmt::format("deleted = [\"{:016x}\"]\n", fmt::join(cluster.deleted, "\", \""));
@@ -142,6 +144,7 @@ Result<ClusterFile> ClusterFile::moved(std::vector<EtcdMember> members, std::uin
   next->first_id = id();
   next->credentials.url_key = fmt::format("{:02x}", fmt::join(credentials.key_for_urls(), ""));
   next->nodes = node_count;
+  next->opening = opening;
   return next;
 }
 
