@@ -49,10 +49,26 @@ Result<> Departures::check_who_stays(const std::set<NodeId>& leaving) const {
   return {};
 }
 
+Service Departures::service_after(const ask::SetService& change, NodeId node) const {
+  const bool is_back = change.service == Service::forgotten &&
+                       roster_.coming_service(node) == Service::serving && nodes_.view().alive(node) &&
+                       roster_.coming_serial(nodes_.view().members[node].address) >= change.before;
+  return is_back ? Service::serving : change.service;
+}
+
 Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change) {
   const auto ids = ids_of(change.addresses);
   TW_TRY(ids);
   if (change.service > Service::forgotten) return bad_input("a node is serving, draining or forgotten");
+  std::uint64_t serial = 0;
+  bool is_repeated = change.before > 0;
+  for (const NodeId node : *ids) {
+    serial = std::max(serial, roster_.coming_serial(nodes_.view().members[node].address));
+    is_repeated &= roster_.coming_service(node) == service_after(change, node);
+  }
+  const bool is_late = !ids->empty() && serial >= change.before;
+  // A refusal says that nothing has changed, so what has been taken is not judged again.
+  if (is_late && is_repeated) return std::nullopt;
   if (change.service == Service::draining) TW_TRY(check_who_stays(*ids));
   for (const NodeId node : *ids) {
     if (change.service != Service::forgotten || !nodes_.view().alive(node)) continue;
@@ -61,14 +77,7 @@ Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change)
                                    nodes_.view().members[node].address));
   }
   if (change.is_of_awaited()) roster_.forget_awaited();
-  std::uint64_t serial = 0;
-  bool is_repeated = change.before > 0;
-  for (const NodeId node : *ids) {
-    serial = std::max(serial, roster_.coming_serial(nodes_.view().members[node].address));
-    is_repeated &= roster_.coming_service(node) == change.service;
-  }
-  if (!ids->empty() && serial >= change.before)
-    return is_repeated ? std::nullopt : std::optional(Outdated{serial + 1});
+  if (is_late) return Outdated{serial + 1};
   for (const NodeId node : *ids) roster_.set_service(node, change.service, serial);
   changed_at_ = nodes_.census().now;
   return std::nullopt;
@@ -79,9 +88,9 @@ bool Departures::is_made(const ask::SetService& change) const {
   const auto ids = ids_of(change.addresses);
   return ids && std::ranges::all_of(*ids, [&](NodeId node) {
            const membership::Member& member = nodes_.view().members[node];
-           return member.service == change.service && roster_.is_written(node) &&
-                  member.service_serial == roster_.service_serial(node) &&
-                  roster_.service(node) == change.service;
+           const Service service = service_after(change, node);
+           return member.service == service && roster_.is_written(node) &&
+                  member.service_serial == roster_.service_serial(node) && roster_.service(node) == service;
          });
 }
 

@@ -32,6 +32,8 @@ class Departures {
  private:
   Result<std::set<NodeId>> ids_of(const std::vector<std::string>& addresses) const;
   Result<> check_who_stays(const std::set<NodeId>& leaving) const;
+  // What the change leaves the node with: one that was forgotten, and has come back since, is serving.
+  membership::Service service_after(const ask::SetService& change, NodeId node) const;
   // Why the node may have what the job has on no other, though it does not offer it. Empty if it cannot.
   std::string why_it_may_hide(NodeId node, const Supervisor& job) const;
 

@@ -27,5 +27,44 @@ TEST(WhoStays, ANodeThatIsAbsentForAMomentDoesNotEndADrain) {
   EXPECT_TRUE(std::holds_alternative<Accepted>(cluster.ask(drain)));
 }
 
+// As a client sends it, once it has been told the nodes' serials.
+ask::SetService change_of(Cluster& cluster, NodeId node, Service service) {
+  ask::SetService change{{cluster.view().members[node].address}, service, 0};
+  change.before = std::get<Outdated>(cluster.ask(change)).before;
+  return change;
+}
+
+TEST(WhoStays, ADrainThatWasTakenIsNotRefusedWhenItIsRepeated) {
+  Cluster cluster(3);
+  const ask::SetService drain = change_of(cluster, cluster.other(0), Service::draining);
+  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(drain)));
+  cluster.nodes[cluster.other(1)].machine->kill();
+  cluster.world.run_for(3s);
+  EXPECT_TRUE(std::holds_alternative<Accepted>(cluster.ask(drain)));
+}
+
+TEST(WhoStays, AForgetThatHasEndedADrainIsNotRefusedWhenItsNodeComesBack) {
+  Cluster cluster(3);
+  const NodeId leaver = cluster.other(0);
+  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(change_of(cluster, leaver, Service::draining))));
+  const auto restart_after = [&](const std::function<void()>& meanwhile) {
+    cluster.nodes[leaver].machine->kill();
+    cluster.world.run_for(3s);
+    meanwhile();
+    cluster.start(leaver);
+    cluster.world.run_for(3s);
+  };
+  ask::SetService forget;
+  restart_after([&] { forget = change_of(cluster, leaver, Service::forgotten); });
+  EXPECT_TRUE(std::holds_alternative<Error>(cluster.ask(forget)));  // it was not taken in time
+  EXPECT_EQ(cluster.view().members[leaver].service, Service::draining);
+
+  restart_after([&] { EXPECT_TRUE(std::holds_alternative<Accepted>(cluster.ask(forget))); });
+  EXPECT_EQ(cluster.view().members[leaver].service, Service::serving);
+  EXPECT_TRUE(std::holds_alternative<Accepted>(cluster.ask(forget)));
+  forget.before = 0;  // a new command
+  EXPECT_TRUE(std::holds_alternative<Error>(cluster.ask(forget)));
+}
+
 }  // namespace
 }  // namespace tidewright::control
