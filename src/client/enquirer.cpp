@@ -16,12 +16,14 @@ namespace ask = control::ask;
 constexpr Duration ask_around_after = 400ms;
 constexpr Duration repeat_after = 1500ms;  // to a coordinator that has said nothing
 constexpr Duration retry_after = 60ms;     // to one that has said "not now", or refused
+constexpr Duration widen_after = 1200ms;
 constexpr Duration fall_back_after = 2500ms;
 constexpr Duration unreachable_after = 5s;
 constexpr Duration give_up_after = 12s;
 // A pause of the client's own is not held against the cluster.
 constexpr Duration own_pause_min = 1s;
 constexpr std::size_t own_pauses_max = 16;
+constexpr std::size_t contacts_max = 16;
 constexpr std::size_t large_request_bytes_min = 32 * KiB;
 constexpr std::size_t slowest_link_bytes_each_second = 8 * KiB;
 
@@ -43,6 +45,7 @@ class Enquirer::Enquiry {
       : owner_(owner),
         question_(std::move(question)),
         anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition, ask::Outcomes>(question_)),
+        asks_for_news_(is_one_of<ask::Status, ask::Cluster>(question_)),
         began_(now()),
         coordinator_due_(began_),
         others_due_(owner.coordinator_.empty() ? began_ : began_ + ask_around_after) {}
@@ -51,6 +54,8 @@ class Enquirer::Enquiry {
     // Having had to fall back a moment ago, it does not wait as long again.
     const Duration patience = lately_orphaned() ? 2 * ask_around_after : fall_back_after;
     if (!lately_orphaned()) owner_.registry_answered_ = false;
+    if (lately_orphaned() && asks_for_news_ && !owner_.informant_.empty())
+      owner_.send(owner_.informant_, question_, true);
     while (!go_on || go_on()) {
       // What is arriving may be the answer, and more answers would only share the link with it.
       const Instant turn_began = now();
@@ -71,6 +76,7 @@ class Enquirer::Enquiry {
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
         owner_.is_crowded_ = fallback_ && fallback_->crowded;
+        if (has_widened_ || (asks_for_news_ && !owner_.informant_.empty())) owner_.informant_ = informant_;
         if (fallback_) return outcome({std::move(fallback_->answer), fallback_from_coordinator_, false});
         break;
       }
@@ -94,6 +100,10 @@ class Enquirer::Enquiry {
       coordinator_due_ = now() + repeat_after;
       if (!owner_.coordinator_.empty()) send_to_coordinator();
     }
+    // The contacts may all have missed the news. Without etcd, only their view tells whom else to ask.
+    if (latest_news_ > 0 && now() - began_ > widen_after && !owner_.registry_answered_ &&
+        !(fallback_ && fallback_->crowded) && !std::exchange(has_widened_, true))
+      owner_.send(informant_, ask::Cluster{~JobId{0}}, false);
     if (now() < others_due_) return;
     others_due_ = now() + ask_around_after;
     if (!owner_.contacts_.empty()) {
@@ -132,6 +142,25 @@ class Enquirer::Enquiry {
     coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
   }
 
+  // Any reply shows how late its node's news is, so only a node that knows better is asked the question.
+  void seek_news(const Sent& sent, const control::Reply& reply) {
+    const bool knows_better = informant_.empty() || reply.version > latest_news_;
+    if (knows_better) informant_ = sent.address, latest_news_ = reply.version;
+    if (sent.in_earnest) return;
+    if (knows_better) owner_.send(sent.address, question_, true);
+    if (const auto* cluster = std::get_if<control::ClusterStatus>(&reply.answer)) {
+      owner_.learn_contacts(cluster->view);
+      for (const std::string& contact : owner_.contacts_) owner_.send(contact, ask::Shape{}, false);
+      // To a node that was cut off, those that know better are the absent ones.
+      std::size_t asked = 0;
+      for (const membership::Member& member : cluster->view.members) {
+        if (member.standing == membership::Standing::absent &&
+            member.service != membership::Service::forgotten && asked++ < contacts_max)
+          owner_.send(member.address, ask::Shape{}, false);
+      }
+    }
+  }
+
   // Returns a reply that settles the question, if one has come.
   std::optional<control::Reply> read_replies() {
     if (const auto lead = std::exchange(owner_.looked_up_, std::nullopt)) hear_of(lead->first, lead->second);
@@ -148,6 +177,7 @@ class Enquirer::Enquiry {
       hear_of(reply.coordinator, control::epoch_of(reply.version));
       const bool from_coordinator = reply.coordinator == sent.address;
       if (sent.address == owner_.coordinator_) upload_.is_under_way = false;
+      if (asks_for_news_) seek_news(sent, reply);
       if (!sent.in_earnest) continue;
       if (sent.address == owner_.coordinator_) upload_ = {};
       if (from_coordinator) coordinator_due_ = now() + retry_after;
@@ -180,7 +210,7 @@ class Enquirer::Enquiry {
 
   Enquirer& owner_;
   control::Question question_;
-  const bool anyone_may_answer_;
+  const bool anyone_may_answer_, asks_for_news_;
   const Instant began_;
   Instant coordinator_due_, others_due_;
   std::size_t rounds_ = 0, redirections_ = 0, pauses_ = 0;
@@ -193,6 +223,10 @@ class Enquirer::Enquiry {
   } upload_;
   Duration upload_time_max_{};
   Duration on_the_link_{};  // the time that large frames have taken, which is not held against the cluster
+
+  std::string informant_;  // of the nodes that have replied, the one with the latest news
+  std::uint64_t latest_news_ = 0;
+  bool has_widened_ = false;
 
   bool heard_ = false;
   std::string excuse_;
@@ -286,7 +320,6 @@ void Enquirer::wait_a_moment(const std::function<bool()>& is_settled) {
 }
 
 void Enquirer::learn_contacts(const membership::View& view) {
-  constexpr std::size_t contacts_max = 16;
   for (const membership::Member& member : view.members) {
     if (contacts_.size() >= contacts_max) return;
     if (member.standing == membership::Standing::present &&

@@ -56,6 +56,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::vector<std::string> contacts_;
   std::size_t next_contact_ = 0;
   std::string coordinator_;
+  std::string informant_;     // the node that had the latest news when it last had to fall back
   control::Epoch epoch_ = 0;  // the latest that it has heard of
   bool has_heard_ = false;
   platform::Instant fell_back_at_;

@@ -75,6 +75,21 @@ TEST(Reading, NorCanAllTheNodesThatThereWereBeforeOthersJoined) {
   });
 }
 
+TEST(Reading, WithoutEtcdAClientLooksBeyondContactsThatHaveMissedTheNews) {
+  visit(plain_scenario({"a", "b", "c", "d", "e"}), [](client::Client& client, JobId id, const Stage& stage) {
+    for (const std::size_t near : {0, 1, 2}) {
+      for (const std::size_t far : {3, 4}) cut_link(stage, near, far);
+      stage.world.registry.cut_off.insert(stage.cluster.machine(near).number);
+    }
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    sleep(client, 3s);
+    stage.world.registry.down = true;
+    sleep(client, 10s);
+    for (int asked = 0; asked < 3; ++asked) EXPECT_TRUE(client.status(id).value().digest);
+    EXPECT_TRUE(client.cluster_status().value().jobs.at(0).digest);
+  });
+}
+
 TEST(Reading, LocationsThatComeInPagesAreTheSameWithACoordinatorAndWithout) {
   visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
     while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
