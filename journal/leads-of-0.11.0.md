@@ -151,7 +151,7 @@ Trials were made on 0.11.0, on 0.12.0 as of 7efe912d, or on 0.13.0 as of 66222eb
 | known-30 | A confined physics can read other jobs' wind in its node's cache, `stat` any path, and runs as the node's user. | For the cache: **Open:** [pages-07](bugs/bug-pages-07-a-worker-reads-its-nodes-cache.md). The rest, by reading, **breaks no promise**: P111 forbids opening files, and [the manual](../docs/security.md) states it. |
 | known-31 | All readers share one key that cannot be withdrawn; one can pose as a node to another, slow jobs, and see every job's file, physics and paths. | **Not tried**: it needs a hostile program in a node's place. By reading it is true, as [the manual](../docs/security.md) says, and such a reader could give another wrong records. P110 and P334 limit only what the cluster accepts from that key. |
 | known-32 | etcd has no limit on idle connections, and floods, cut connections and replayed first packets are not defended against, so a stranger can pause jobs. | **Not tried**: it needs an attack. By reading it **breaks no promise**: P336 says that someone on the network can pause a job. |
-| known-33 | If others can change a folder further up, there is only a warning, though they could swap the folder or replace the program. | Repeats: `up` warns, and goes on. P113 covers it only if read to include every folder further up. [The manual](../docs/security.md#folders) states the limit, and it has no entry. |
+| known-33 | If others can change a folder further up, there is only a warning, though they could swap the folder or replace the program. | Repeats: `up` warns, and goes on. P113 covers it only if read to include every folder further up. [The manual](../docs/security.md#folders) states the limit. **Open:** [books-03](bugs/bug-books-03-a-folder-under-an-open-one-is-taken.md). |
 | known-34 | A bundle's files in `libexec` trust the `lib` beside them if they are started or linked directly. | **Read only, not run.** True: they have a run path, and only `bin/tidewright` checks whose it is. [The manual](../docs/security.md#folders) says to start only that. |
 | durable-74 (rest) | etcd's folder is used by its path, so a swap between a check and the use is noticed only at the next check, and a stranger's folder there keeps etcd from returning after a stop of all. | **Not tried**: it needs a second user who races the node, in a sticky data folder. |
 | guest-25, guest-32 (rest) | In a folder that is not the user's own, a stranger who is hidden, as in another container, can still hold the lock. | **Read only, not run.** True, and meant: such a holder cannot be told from one of the user's own nodes, and to pass it over caused guest-32. The node refuses to start, and nothing is lost. |
@@ -223,7 +223,7 @@ Trials were made on 0.11.0, on 0.12.0 as of 7efe912d, or on 0.13.0 as of 66222eb
 | durable-22 | Its old script gave no verdict. | **Did not repeat** (1 run). The script now gives a verdict: the paused member got its vote. |
 | scale-01 | Its script never ran on 0.11.0, for want of 12 cores; on 0.8.0 it had 4 changes of coordinator and 73 living nodes called absent, against one and none on 0.5.0. | **Not tried**: it needs a machine of its own. |
 | known-72 | Six scripts of old bugs (ocean-12, ocean-13, python-08, durable-09, durable-15, guest-17) pass only with a changed set-up, four of them because the product now refuses their jobs. | **Did not repeat** for four: their scripts, as they are now kept, pass. Those of durable-15 and guest-17 gave no verdict. [Each has a test](old-bugs-on-0.11.0.md). |
-| known-73 | `test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns` first failed at 2 Mbit/s, and is in the suite at 8 with larger bricks; it is said to pass at 2 now, in 193 s. | **Repeats** (1 run, at a load of about 150 on 32 cores). At 2 Mbit/s `submit` returned while a node of etcd had half of the seeds, against P240. The cause may be that of [leads-11](bugs/bug-leads-11-a-coordinator-on-a-slow-link-refuses-seeds.md). It has no test of its own. |
+| known-73 | `test_seeds_that_are_slow_to_copy_are_safe_when_submit_returns` first failed at 2 Mbit/s, and is in the suite at 8 with larger bricks; it is said to pass at 2 now, in 193 s. | **Repeats** (1 run, at a load of about 150 on 32 cores). At 2 Mbit/s `submit` returned while a node of etcd had half of the seeds, against P240. The cause may be that of [leads-11](bugs/bug-leads-11-a-coordinator-on-a-slow-link-refuses-seeds.md). **Open:** [books-02](bugs/bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md). |
 | known-74 | Two tests that 0.9.0 weakened (`OneShard`, and the one of free text) are said to be restored; with the ledger's guard taken out, 300 simulator seeds had still passed. | **Read only, not run.** Both tests are in the suite. The guard was not taken out again. |
 | known-75 | The tests of harmed members now take seed files that they demanded be refused, and a test of power loss needs `overcommit=true`; the reviews judge them as strict. | **Not tried**: they were not judged again. |
 | known-76 | The promise check counts zones only for jobs begun 5 s after all disks were mended, and never takes slowness for a failure. | **Not tried.** It is a gap in that check, and no behaviour of the program. |

@@ -39,6 +39,10 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | Seeds named `lon` and `lat` on a flat field are taken as metres | They are, as [python.md](../docs/python.md) says: those are other names for x and y. Parcels' scripts use them so, and degrees cannot be told from metres. The result has `x` and `y`. |
 | A Dataset with a time zone, and a dask DataFrame, raise errors that are not BadInput | They did: python-78. |
 | Another user remakes `DATA/etcd`; the standard descriptors are closed; members' derived ports collide | All were bugs: durable-74 to 76. |
+| GRIB's maxima and spreads are traced as wind after cfgrib or CDO | They are. Where cfgrib leaves a sign, that is books-06. `cdo --no_history -f nc copy` gave the same bytes for a maximum, a spread and the wind, and for ECMWF's spread and mean. cfgrib gave the same bytes, but for `history`, for a spread and a mean that only `derivedForecast` tells apart. Those are [taken on trust](../docs/on-trust.md). |
+| CAM's means are late once `source` is lost | They are: books-05. |
+| A moved cluster that shrinks and then loses etcd awaits its old nodes | It does: books-04. |
+| With all nodes but the coordinator at 2 Mbit/s, `submit` returns before etcd's nodes have the seeds | Not in one run with five nodes. It does if just one of them is slow: books-02. |
 
 ## Not settled
 

@@ -510,13 +510,20 @@ Worst class first. Each entry names its test in full.
 | [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_faint_signs.py` | fixed in part |
 | [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_python_types.py` | open |
 | [porter-01](bug-porter-01-cams-means-are-late-after-everyday-xarray.md) | CAM's means are late after everyday steps in xarray | wrong answer | `system/test_faint_signs.py` | fixed |
-| [porter-02](bug-porter-02-a-second-return-makes-receptors-parts.md) | a second `return` in a Python record makes receptors parts | wrong answer | `bugs/porter-02-a-second-return-makes-receptors-parts.py` | open |
+| [porter-02](bug-porter-02-a-second-return-makes-receptors-parts.md) | a second `return` in a Python record makes receptors parts | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [porter-03](bug-porter-03-icons-w-is-half-a-level-off-after-a-join.md) | ICON's w is half a level off after xarray joins its files | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [porter-04](bug-porter-04-merged-heights-of-another-run-are-traced.md) | ICON's heights of another run are traced once the files are merged | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [porter-06](bug-porter-06-kelvins-are-taken-for-degrees-celsius.md) | kelvins are taken for degrees Celsius | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
 | [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
 | [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `bugs/usher-04-one-stale-node-speaks-for-all-without-etcd.py` | open |
+| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | open |
+| [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `bugs/fifteenth-02-a-mask-hides-icons-joined-half-levels.py` | open |
+| [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `bugs/fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.py` | open |
+| [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `bugs/fifteenth-05-a-description-still-makes-heights-altitudes.py` | open |
+| [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `bugs/books-05-cams-means-are-late-without-source.py` | open |
+| [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -553,6 +560,7 @@ Worst class first. Each entry names its test in full.
 | [fourteenth-06](bug-fourteenth-06-a-url-over-several-lines-is-stored-in-the-clear.md) | a URL over several lines is stored in the clear | security | `system/test_credentials_stay.py` | fixed |
 | [leads-04](bug-leads-04-slurm-uses-another-users-state.md) | the Slurm script uses another user's STATE | security | `system/test_slurm.py` | fixed |
 | [pages-07](bug-pages-07-a-worker-reads-its-nodes-cache.md) | a C++ physics can read other jobs' wind in its node's cache | security | `system/test_promises_kept_in_part.py` | open |
+| [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `bugs/books-03-a-folder-under-an-open-one-is-taken.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -894,4 +902,8 @@ Worst class first. Each entry names its test in full.
 | [suspect-03](bug-suspect-03-init-takes-a-wildcard.md) | `init` takes 0.0.0.0 | other promise | `system/test_moving_safely.py` | fixed |
 | [suspect-04](bug-suspect-04-a-move-from-the-file-before.md) | a move from `FILE.before` gives a file that nodes refuse | other promise | `system/test_moving_safely.py` | fixed |
 | [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `bugs/usher-05-a-refused-drain-goes-on.py` | open |
+| [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `bugs/fifteenth-03-a-password-in-a-comment-is-exported.py` | open |
+| [books-01](bug-books-01-a-cancelled-job-runs-again-after-a-move.md) | a cancelled job runs again after a move, and stays done | other promise | `bugs/books-01-a-cancelled-job-runs-again-after-a-move.py` | open |
+| [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
+| [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

@@ -7,7 +7,7 @@
 
 **How it showed.** Only the coordinator's link was held to 1 Mbit/s. `submit` of 100,000 seeds exited 1 after a minute, and called the other three nodes' disks too slow (P13, P19). Nothing was lost. It shows in about half of the runs, and did not in three at 0.5 Mbit/s.
 
-Perhaps of the same cause: with all other nodes at 2 Mbit/s, on a crowded machine, `submit` once returned while a node of etcd had only half of the seeds (P240). No test shows that.
+A slow link to another node of etcd is [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md).
 
 **Cause.** By reading: all seeds pass through the coordinator, and `Courier::tick` gives a delivery about 3 s. A piece of 512 KiB needs over 4. The time allowed grows only with deliveries that end within it.
 

@@ -16,4 +16,6 @@ and SIGKILL leaves no word. Nothing shows that this is what happened.
 A node names every signal that ends it, with the address or the sender. SIGTERM, SIGINT, SIGHUP and their like had left no line. Its threads also get a stack for that handler, which only those that had worked for a job had.
 SIGKILL cannot be caught.
 
+**Why no test expects it.** It came once, and no trigger is known. A test that sent SIGKILL itself would fail for its own doing. The fault test that showed it still runs, and fails if it comes again.
+
 **Cost.** 64 KiB of address space for each thread.
