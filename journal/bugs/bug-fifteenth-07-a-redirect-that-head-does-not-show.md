@@ -1,0 +1,10 @@
+# fifteenth-07: a redirect that HEAD does not show
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/fifteenth-07-a-redirect-that-head-does-not-show.py`
+- Found by: an independent test (fifteenth)
+
+**How it showed.** A server answered HEAD itself, and redirected only GET. After `submit` the redirect moved on to a file with the same size, time and ETag, and the job was done on its wind, against P97 and P2. If HEAD is redirected too, the job fails. 0.11.0 did the same.
+
+**Cause.** In src/platform/real/objects/web_store.cpp, only the answer to `stat()` decides whether a sample is taken, though all of `submit`'s own reads are redirected. Without a sample, `read()` heeds no redirect.
