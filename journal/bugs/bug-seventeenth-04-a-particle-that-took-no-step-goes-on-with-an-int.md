@@ -1,0 +1,10 @@
+# seventeenth-04: a particle that took no step goes on with an int
+
+- Class: wrong answer
+- State: open
+- Test: `tests/bugs/seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.py`
+- Found by: an independent test (seventeenth)
+
+**How it showed.** A keyword was declared as 0.0, and each step set it with `max(0, x)`. A particle was released just as the first job ended. In the job that went on, `atan2(-p.rain, -1.0)` gave π where one run gives -π, against P73 and P87. Before the last fix of [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) that job was refused, and 0.11.0 agreed with its one run.
+
+**Cause.** `as_brought()` (python/tidewright/language/keyword_marks.py) takes a zero for the int that `max(0, x)` leaves. But a particle with a single record holds what its seed gave it.
