@@ -16,3 +16,5 @@ It also showed once in about forty trials in which the other nodes never stopped
 **What stays.** Empty disks with the same cluster file are, byte for byte, a new cluster. No program can tell that later nodes will bring jobs, so `status ID` and health are wrong until one comes.
 
 **Cost.** A new cluster takes up to 5 s to say that there is no such job. A `wait` for a job that has lost every disk lasts until its timeout, and says why.
+
+The simulator's judge used to learn of a forgotten job from the denial that `wait` got. It now also looks in the registry when a trial stalls, and `Planted.AForgottenJob` passes unchanged.

@@ -159,6 +159,13 @@ void Judge::on_acknowledged(JobId id) {
     acknowledged_too_soon_ = id;
 }
 
+void Judge::on_stall(const std::function<bool(JobId)>& is_recorded) {
+  for (const auto& [id, job] : jobs_) {
+    if (job.when_acknowledged && !regretted(id, JobState::deleted) && !is_recorded(id))
+      breach(Promise::never_forgotten, id, "the registry has lost it, and no node has given it back");
+  }
+}
+
 void Judge::on_regret_accepted(JobId id) {
   findings_.mark(regretted(id, JobState::deleted) ? "a job was deleted" : "a job was cancelled");
   if (!regretted(id, onlooker_.jobs().at(id).state)) {

@@ -34,6 +34,9 @@ class Judge {
     breach(Promise::exact_trajectories, id, "after done, a read gave prefixes and succeeded");
   }
 
+  // `wait` outlasts the loss of its job's record, so a job that is forgotten shows as a stall.
+  void on_stall(const std::function<bool(JobId)>& is_recorded);
+
   bool has_unclaimed_job() const;  // it exists, and no client was given its id
   void close();
 

@@ -153,8 +153,9 @@ class Trial {
       saboteur_.watch_progress();
       return !findings_.sound() || condition();
     };
-    if (!world_.run_until(settled, limit))
-      findings_.breach(promise, fmt::format("waited in vain for {}", what));
+    if (world_.run_until(settled, limit)) return;
+    judge_.on_stall([this](JobId id) { return !world_.registry.get(control::keys::record(id)).empty(); });
+    findings_.breach(promise, fmt::format("waited in vain for {}", what));
   }
 
   // For a condition that is too dear to try after every event.
