@@ -126,6 +126,10 @@ def test_wrfs_grid_that_was_turned_round_and_has_lost_its_angle(bench):
     bench.refusal("STAND_LON show that its columns are reversed", turned, ON_MAP, wind=AT_10_M)
     assert bench.end(data, ON_MAP, wind=AT_10_M) == blown_east(3, ON_MAP)
     bench.end(turned, ON_MAP, wind=AT_10_M, wind_along="east and north")
+    bench.refusal("reversed", turned.assign_attrs(MAP_PROJ=3, STAND_LON=0.0), ON_MAP, wind=AT_10_M)
+    renamed = turned[[*AT_10_M, "XLONG", "XLAT", "XTIME"]].copy(deep=True).rename(XLONG="lon", XLAT="lat")
+    renamed.U10.attrs["coordinates"] = renamed.V10.attrs["coordinates"] = "lon lat XTIME"
+    bench.refusal("reversed", renamed, ON_MAP, wind=AT_10_M)
     # Beyond a pole, and on a rotated grid, x may well run west.
     bench.end(turned.assign_attrs(MAP_PROJ=2, STAND_LON=58.0), ON_MAP, wind=AT_10_M)
     bench.end(turned.assign_attrs(MAP_PROJ=6), ON_MAP, wind=AT_10_M)

@@ -84,28 +84,28 @@ std::vector<PointDoubt> doubt_holes(const Points& points) {
   return doubts;
 }
 
-// On WRF's Lambert, polar and Mercator maps, x is turned from east by no more than the longitude differs from
-// STAND_LON.
+// On WRF's Lambert and polar maps, x is turned from east by no more than the longitude differs from
+// STAND_LON. On its Mercator map, x runs east everywhere.
 Result<> check_wrfs_map(const Points& points) {
-  if (!points.files.has("XLONG") || points.runs_backward) return {};
+  if (points.request.format == field::Format::grib || points.runs_backward) return {};
   const Result<Array> file = points.files.header_of_wind();
   TW_TRY(file);
   const std::vector<double> map = file->numbers("MAP_PROJ"), meridian = file->numbers("STAND_LON");
   if (map.size() != 1 || meridian.size() != 1 || !(map[0] >= 1 && map[0] <= 3)) return {};
   const Sheet& sheet = points.sheet;
+  const bool is_mercator = map[0] == 3;
   bool runs_west = false;
   for (std::size_t j = 0; j < sheet.rows; j += sheet.rows / 32 + 1)
     for (std::size_t i = 0; i + 1 < sheet.columns; i += sheet.columns / 32 + 1) {
       const double from = sheet.at(i, j).x, to = sheet.at(i + 1, j).x;
-      if (!(std::abs(std::remainder(from - meridian[0], 360)) < 80)) continue;
+      if (!is_mercator && !(std::abs(std::remainder(from - meridian[0], 360)) < 80)) continue;
       if (std::remainder(to - from, 360) > 0) return {};
       runs_west |= std::remainder(to - from, 360) < 0;
     }
   if (!runs_west) return {};
   return points.wind.refuse(
-      "MAP_PROJ and STAND_LON show that its columns are reversed; put the files' columns and rows back in "
-      "the "
-      "model's own order");
+      "MAP_PROJ and STAND_LON show that its columns are reversed; put the files' columns and rows back "
+      "in the model's own order");
 }
 
 // Reversing both rows and columns mirrors nothing, but turns the winds round. Models write the angle from
