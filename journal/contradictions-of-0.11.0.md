@@ -32,7 +32,7 @@ The pages were corrected in the commit that added this one.
 | 22 | `tidewright_job` | The job file on one page, and the id on another. | Both, of different things: the id in the Dataset that `tw.trace(cluster=)` returns, and the file everywhere else. Both pages say so. | Printed from `tw.trace` with and without a cluster, from its `out`, and from `job.dataset`. |
 | 23 | Partial reads of a done job | Whole or an error, against what survives. | `job.dataset` does the first, and `job.export` the second. `python.md` says so. | With the chunks and the wind gone, the one raised `TidewrightError`, and the other wrote `tidewright_complete` 0. |
 | 24 | Workers | P112 against `LD_LIBRARY_PATH` and the cache of wind. | **Open:** [pages-07](bugs/bug-pages-07-a-worker-reads-its-nodes-cache.md). | Read from the workers' `environ` and `maps`. It now has a test. |
-| 25 | Folders | P113 against sticky folders, and a warning for one further up. | Only a node's data folder may be sticky, which P340 and mounted tmpfs disks rest on. The page said it of `up`'s folder too, and is corrected. A folder further up is not the cluster's. | `up` exited 2 for modes 777 and 1777, and warned of a parent. `node` took a data folder of 1777. |
+| 25 | Folders | P113 against sticky folders, and a warning for one further up. | Only a node's data folder may be sticky, which P340 and mounted tmpfs disks rest on. The page said it of `up`'s folder too, and is corrected. The folder further up is **open:** [books-03](bugs/bug-books-03-a-folder-under-an-open-one-is-taken.md). | `up` exited 2 for modes 777 and 1777, and warned of a parent. `node` took a data folder of 1777. |
 | 26 | Paused workers | P20 against a call that waits too long. | P20 holds. `job-file.md` now says that a pause does not count. | With `step_seconds_max = 1`, both workers were stopped for 12 s. They were replaced, and the digest was the reference's. |
 | 27 | Slurm on one machine | "A machine gets one node". | A lone machine gets two, since a job needs two. The page and the script's comment say so. | The script's own `awk` gave two nodes for one machine, and one each for two. |
 | 28 | The headline figures | The README did not say that the runs on 102 machines stored results unpacked. | It does now, and the tables of `performance.md` name their version. | The figures were recorded in 17aeb500, and packing came in bbb3d88a. They were not measured again. |
