@@ -2,11 +2,11 @@
 
 - Class: wrong answer
 - State: open
-- Test: `tests/system/test_python_types.py`, `test_so_does_plain_python` and the next, expected to fail
+- Test: `tests/system/test_python_types.py`, `test_plain_python_goes_on_with_the_type_that_a_step_left`, expected to fail
 - Found by: a developer, as what the fix of [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) leaves
 
 **How it showed.** With `plain=True`, a job that went on recorded -0.0 where one run records 0.0, against P73 and P87. A step had left the int 0 in a keyword that was declared a float.
 
-**Cause.** A record does not tell the type. The compiler learns it from the step's code, or works out both. Plain Python only calls the step, and calling it twice would repeat what it prints and where it stops in the debugger.
+**Cause.** A record does not tell the type. The compiler learns it from the step's code, where it can. Plain Python only calls the step, and calling it twice would repeat what it prints and where it stops in the debugger.
 
-Compiled physics has a narrow case too. Its twins take the other type for all keywords in doubt at once, so a product of two such zeros can hide that only one of them was an int.
+Compiled physics has [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md).

@@ -1,8 +1,8 @@
 # rest-04: going on can flip the sign of a zero, if a keyword is an int on one path and a float on another
 
 - Class: wrong answer
-- State: fixed
-- Test: `tests/system/test_python_types.py`, `test_going_on_fails_if_nothing_tells_the_sign_of_a_zero` and `test_going_on_keeps_the_sign_of_a_division_by_zero`
+- State: fixed in part: a division by such a zero can give the other infinity
+- Test: `tests/system/test_python_types.py`, `test_going_on_fails_if_nothing_tells_the_sign_of_a_zero`; `test_going_on_keeps_the_sign_of_a_division_by_zero` is expected to fail
 - Found by: an independent test (rest)
 
 **How it showed.** A step leaves a keyword as the integer 0 on one path and as a float on another. In a job that goes on it is a float, so negating it
@@ -12,11 +12,14 @@ Promises: P73, P87.
 
 **Cause.** python/tidewright/language/program.py, _seed(). Which type a step left is not recorded, so the declared one is used (fourth-04).
 
-**Fix.** The int 0 and the float 0.0 make the same record, and a further column would change the digests of right results. But the value often tells: after `max(0, x)` a zero is the int, and so is the only whole one among some constants.
-Where it does not, the program works out a twin of everything that depends on the type, as if it were the other (python/tidewright/language/twins.py). The job fails, and says to use `float(...)`, only when a twin differs in a keyword, a position, a record, a branch or a call. The twins agree again once a step has set the keyword.
+**Fix.** The int 0 and the float 0.0 make the same record, so no later job can tell which it was. A further column would change the digests of right results.
+So the compiler follows the type to where the sign of a zero becomes a value: `atan2` or `copysign`. If it gets there, going on with a whole number fails, and says to use `float(...)`. A keyword that is set to constants, of which one is whole, is known by its value.
 
-**What failed.** The first fix followed the type at compile time, and refused any whole number that could reach `atan2` or `copysign`. Adding divisors refused sound steps (tenth-03), and adding records would have stopped every `-p.mass * rate`.
+Elsewhere the declared type is still used. Then the only trace can be a 0.0 in place of a -0.0, which compare equal. Refusing that too would stop every `-p.mass * rate` after a `max(0, ...)`.
 
-**Cost.** A physics that negates or multiplies such a keyword does that arithmetic twice, and has 8 more bytes of State. A job whose guess happened to be right is refused too.
+**Cost.** Some such jobs that happened to be right are refused.
 
-**What is left.** See [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md).
+**What is left.** Divisors were followed too, but that refused sound steps, whose divisor is never zero (tenth-03). It would take a check at the division itself, with a mark for a type that is in doubt.
+
+**What failed.** A second fix told the type from the value after `max(0, x)`, and otherwise worked out a twin of all that depends on the type, failing once the two differed. It was undone, being worse than the sign of a zero.
+It gave a wrong answer ([seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md)). And 8 of 12 ordinary steps that an independent test tried could not go on, though 0.11.0 ran them: `p.w = -p.w` on one path and `p.w = 0` on another, for one.

@@ -4,9 +4,8 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from .arithmetic import Arithmetic
-from .builder import Block, Instruction, Kind, Marks, Value, common_marks, marked, own_of, settled_marks, unmarked
-from .twins import Twins
-from .zero_signs import bound_of, with_one_whole_number
+from .builder import Instruction, Kind, Marks, Value, common_marks, marked, own_of, settled_marks, unmarked
+from .zero_signs import shows_a_sign, with_one_whole_number
 
 _BITS = 63
 
@@ -22,16 +21,13 @@ class KeywordMarks:
         self._kept: list[tuple[str, str]] = []  # keywords and the names of their marks
         self._lacking: dict[Value, tuple[str, str]] = {}  # stand-ins for those that vary and are not kept
         self._stepped: dict[str, Marks] = {}  # as from common_marks, of the keywords that a step may set
-        self._left: Mapping[str, Any] = {}  # their values after it
-        self._bounds: dict[str, float] = {}  # of keywords that are ints just if they have this value
-        self._in_doubt: dict[str, Any] = {}  # for which particles nothing tells whether they brought an int
-        self._seeded: dict[Value, Value] = {}  # as Twins takes it
-        self._has_twins = False
+        self._are_ints: dict[str, list[Value]] = {}  # by keyword, where its mark `is_int` was loaded
+        self._signed: set[str] = set()  # those for which that mark may show in the sign of a zero
         self._told_by_value: set[int] = set()  # places of keywords that are ints just if they are whole
         self._has_changed = False
 
     def hidden(self) -> list[str]:
-        return ["(types)"] * len(self._kept[::_BITS]) * (2 if self._has_twins else 1)
+        return ["(types)"] * len(self._kept[::_BITS])
 
     def loaded(self, b: Arithmetic, name: str, value: Value, first_hidden: int) -> Value:
         def load(mark: str) -> Any:
@@ -41,7 +37,10 @@ class KeywordMarks:
                 return stand_in
             place, bit = divmod(self._kept.index((name, mark)), _BITS)
             (word,) = b.emit("keyword", [Kind.INT], literal=first_hidden + place, pure=True)
-            return b.truth(b.binary("&", word, 1 << bit))
+            truth = b.truth(b.binary("&", word, 1 << bit))
+            if mark == "is_int":
+                self._are_ints.setdefault(name, []).append(truth)
+            return truth
 
         always = self._always[name]._asdict()
         return marked(value, Marks(*(load(mark) if its is None else its for mark, its in always.items())), value.own)
@@ -54,21 +53,17 @@ class KeywordMarks:
     def note_step(self, values: Mapping[str, Any]) -> None:
         stepped = {name: settled_marks(value) for name, value in values.items()}
         self._has_changed |= bool(self._kept) and stepped != self._stepped
-        self._stepped, self._left = stepped, values
+        self._stepped = stepped
 
-    def note_code(self, step: list[Instruction]) -> None:
-        """The step after the constants, flattened."""
+    def note_code(self, code: list[Instruction], step: list[Instruction]) -> None:
+        """All the routines, and the step after the constants. They are flattened."""
         told = with_one_whole_number(step) if self._kept else set()
         self._has_changed |= not told <= self._told_by_value
         self._told_by_value |= told
-        bounds = {
-            name: bound
-            for name, x in self._left.items()
-            if (name, "is_int") in self._kept and isinstance(x, Value) and isinstance(x.marks.is_int, Value)
-            if (bound := bound_of(step, x.itself(), x.marks.is_int.itself())) is not None
-        }
-        self._has_changed |= bounds != self._bounds
-        self._bounds = bounds
+        loads, self._are_ints = self._are_ints, {}
+        signed = {name for name in loads if shows_a_sign(code, [x.itself() for x in loads[name]], len(self._always))}
+        self._has_changed |= not signed <= self._signed
+        self._signed |= signed
 
     def as_brought(self, b: Arithmetic, name: str, value: Any, place: int, kind: Kind) -> Any:
         """A seeded keyword. Records hold no marks, so one from an earlier job gets those that every step leaves."""
@@ -89,46 +84,27 @@ class KeywordMarks:
             is_whole = b.both(is_brought, b.compare("==", b.binary("-", number, b.floats("floor", number)), 0))
             if place in self._told_by_value:
                 marks["is_int"] = b.either(is_whole, marks["is_int"])
-            elif name in self._bounds:
-                is_at_its_bound = b.both(is_brought, b.compare("==", number, self._bounds[name]))
-                marks["is_int"] = b.either(is_at_its_bound, b.both(b.opposite(is_brought), marks["is_int"]))
-            else:
-                self._in_doubt[name] = is_whole
+            elif name in self._signed:
+                b.forbid(
+                    is_whole,
+                    f"cannot go on with `{name}`, since no record says whether it held an int or a float, and only a "
+                    "float has a minus zero; set it with float(...)",
+                )
         for mark in sorted(kept - unknown):
             is_left = getattr(left, mark)
             marks[mark] = b.either(is_brought, marks[mark]) if is_left else b.both(b.opposite(is_brought), marks[mark])
         return marked(b.value(value, kind), Marks(**marks), own_of(value))
 
-    def store(self, b: Arithmetic, values: Mapping[Any, Any], first_hidden: int, seeds: bool = False) -> None:
+    def store(self, b: Arithmetic, values: Mapping[Any, Any], first_hidden: int) -> None:
         for place in range(len(self.hidden())):
-            word = doubts = b.value(0, Kind.INT)
+            word = b.value(0, Kind.INT)
             for bit, (name, mark) in enumerate(self._kept[place * _BITS :][:_BITS]):
                 word = b.binary("|", word, b.select(getattr(b.marks_as(values[name], Kind.FLOAT), mark), 1 << bit, 0))
-                if seeds and mark == "is_int" and name in self._in_doubt:
-                    doubts = b.binary("|", doubts, b.select(self._in_doubt[name], 1 << bit, 0))
-            if seeds:  # a copy, since the word may be a constant that others share
-                (word,) = b.emit("variable", [Kind.INT], unmarked(word), pure=True)
-                self._seeded[word] = unmarked(b.binary("^", word, doubts))
             b.emit("set_keyword", [], unmarked(word), literal=first_hidden + place)
-
-    def add_twins(self, b: Arithmetic, routines: Collection[Block], needed: list[Instruction]) -> None:
-        """Once it has settled. `needed` is the routines' code."""
-        first = len(self._always)
-        twins = Twins(b, needed, range(first, first + len(self.hidden())), self._seeded)
-        self._has_twins = bool(self._in_doubt) and twins.may_part()
-        if self._has_twins:
-            names = " or ".join(f"`{name}`" for name in self._in_doubt)
-            twins.add_to(
-                routines,
-                f"cannot go on with {names}, since no record says whether it held an int or a float, and only a "
-                "float has a minus zero; set it with float(...)",
-            )
 
     def settled(self, used: Collection[Value]) -> bool:
         """Given the values that the program just compiled depends on."""
         wanted = dict.fromkeys(mark for stand_in, mark in self._lacking.items() if stand_in in used)
         has_settled = not wanted and not self._has_changed
         self._kept, self._lacking, self._has_changed = [*self._kept, *wanted], {}, False
-        if not has_settled:
-            self._in_doubt, self._seeded = {}, {}
         return has_settled

@@ -77,7 +77,7 @@ class _Routines:
         self.b.names |= {name: self._marks.loaded(self.b, name, self.get(name), len(self.kinds)) for name in self.kinds}
         return dict(self.b.names)
 
-    def _store(self, loaded: dict[Any, Any], seeds: bool = False) -> None:
+    def _store(self, loaded: dict[Any, Any]) -> None:
         for operation, names in (("set_position", POSITION), ("set_keyword", self.kinds)):
             for place, name in enumerate(names):
                 if (value := self.b.names[name]) is loaded[name]:
@@ -87,7 +87,7 @@ class _Routines:
                     self.owns[name] |= own_of(value)
                     self._marks.note(name, value)
                 self.b.emit(operation, [], self.b.value(value, self.kinds.get(name, Kind.FLOAT)), literal=place)
-        self._marks.store(self.b, self.b.names, len(self.kinds), seeds)
+        self._marks.store(self.b, self.b.names, len(self.kinds))
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]
@@ -116,7 +116,7 @@ class _Routines:
             self._complex.make_real()
             for place, name in enumerate(self.kinds):
                 self.b.names[name] = self._marks.as_brought(self.b, name, self.get(name), place, self.kinds[name])
-            self._store(loaded, seeds=True)
+            self._store(loaded)
             self.b.emit("set_time", [], self.b.value(self.get("time"), Kind.FLOAT))
         return routine
 
@@ -213,13 +213,11 @@ def compile_physics(
     while True:
         routines = _Routines(physics, parameters, kinds, owns, marks, skips_printing)
         seed, step, record = (list(_flatten(routine)) for routine in routines.code.values())
-        marks.note_code([*_flatten(routines.b.setup), *step])
+        marks.note_code(seed + step + record, [*_flatten(routines.b.setup), *step])
         if marks.settled(used_in(routines.code.values())) and (routines.kinds, routines.owns) == (kinds, owns):
             break
         kinds, owns = routines.kinds, routines.owns
 
-    needed = _needed(code := seed + step + record)
-    marks.add_twins(routines.b, routines.code.values(), [each for each in code if each in needed])
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
     varying = varying_columns(record, changed_keywords(step) & set(range(len(kinds))), routines.sampled)
     personal = personal_columns(step, record, set(range(len(kinds))) - changed_keywords(step))

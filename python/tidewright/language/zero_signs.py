@@ -1,8 +1,39 @@
-"""Where a keyword's value tells whether a step left an int or a float. Only a float has a minus zero."""
+"""Where the sign of a zero can become a difference in value. An integer has no minus zero, and a float has."""
+
+from collections.abc import Collection
 
 import numpy as np
 
 from .builder import Instruction, Kind, Value
+
+# A divisor is left out: sound steps keep it from being zero, in ways that cannot be seen here.
+_SHOW_THE_SIGN = {"atan2": (0, 1), "copysign": (1,)}  # of these arguments
+_SUMS = {"add", "subtract", "multiply_add"}
+_LOSE_THE_SIGN = {"absolute", "exp", "exp2", "cos", "cosh", "hypot", "log", "log2", "log10"}
+
+
+def shows_a_sign(code: list[Instruction], deciding: Collection[Value], keywords: int) -> bool:
+    """Whether these truths may decide the sign of a zero on which a value depends. The routines are flattened."""
+    reached: set[Value | int] = set(deciding)  # and the places of keywords
+    while True:
+        known = len(reached)
+        for each in code:
+            operation, are_reached = each.operation, [x in reached for x in each.arguments]
+            if any(are_reached[place] for place in _SHOW_THE_SIGN.get(operation, ())):
+                return True
+            if operation == "keyword" and each.literal in reached:
+                reached.update(each.results)
+            elif not any(are_reached) or operation in _LOSE_THE_SIGN:
+                continue
+            elif operation == "set_keyword" and each.literal < keywords:
+                reached.add(each.literal)
+            elif operation == "assign":
+                reached.add(each.arguments[0])
+            elif operation not in _SUMS or (any(are_reached[:-1]) and are_reached[-1]):
+                of_floats = all(x.kind == Kind.FLOAT for x in each.arguments)  # as a comparison is
+                reached.update(x for x in each.results if x.kind == Kind.FLOAT or not of_floats)
+        if len(reached) == known:
+            return False
 
 
 def with_one_whole_number(step: list[Instruction]) -> set[int]:
@@ -25,21 +56,3 @@ def with_one_whole_number(step: list[Instruction]) -> set[int]:
         )
 
     return {each.literal for each in step if each.operation == "set_keyword" and count(each.arguments[0], set()) == 1}
-
-
-def bound_of(step: list[Instruction], number: Value, is_int: Value) -> float | None:
-    """The constant, if it is an int just when it has that value: as after max(0, x), which never gives 0.0."""
-    makers = {each.results[0]: each for each in step if each.results}
-
-    def parts(x: Value, operation: str) -> list[Value]:
-        return makers[x].arguments if x in makers and makers[x].operation == operation else []
-
-    def bits(x: Value) -> int | None:
-        return makers[x].literal if x in makers and makers[x].operation == "constant" else None
-
-    choice, types = parts(number, "select"), parts(is_int, "select")
-    if not choice or not types or choice[0] is not types[0] or [bits(x) for x in types[1:]] != [0, 1]:
-        return None
-    if set(parts(choice[0], "less")) != set(choice[1:]) or (bound := bits(choice[2])) is None:
-        return None
-    return float(np.int64(bound).view(np.float64))
