@@ -85,11 +85,13 @@ Worst class first. Each entry names its test in full.
 | [twelfth-01](bug-twelfth-01-drain-gives-up-an-unmounted-disk.md) | a node without its mount is called safe to stop, though that disk has a done job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) | `drain` gives up an unmounted disk with a cancelled job's only copies | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [audit-01](bug-audit-01-drain-gives-up-a-done-job-that-a-move-has-not-restored.md) | `drain` gives up a done job that a move has not restored | lost data | `unit/control/vanished_files_test.cpp` | fixed |
-| [audit-04](bug-audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.md) | a folder of the original erases a job from its opened back-up | lost data | `bugs/audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.py` | open |
+| [audit-04](bug-audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.md) | a folder of the original erases a job from its opened back-up | lost data | `system/test_moving_safely.py` | fixed |
 | [leads-01](bug-leads-01-a-power-cut-after-move-loses-a-job.md) | a power cut just after `move` loses a done job | lost data | `system/test_odd_machines.py` | fixed |
 | [leads-02](bug-leads-02-move-removes-the-only-readable-deed.md) | `move` removes the only deed that it can read | lost data | `system/test_odd_machines.py` | fixed |
 | [porter-05](bug-porter-05-python-loses-the-folder-of-a-jobs-inputs.md) | Python loses the folder of a job's `inputs` | lost data | `system/test_inputs_kept.py` | fixed |
-| [usher-03](bug-usher-03-drain-gives-up-an-older-versions-unfinished-job.md) | `drain` gives up an unmounted disk with an older version's unfinished job | lost data | `bugs/usher-03-drain-gives-up-an-older-versions-unfinished-job.py` | open |
+| [usher-03](bug-usher-03-drain-gives-up-an-older-versions-unfinished-job.md) | `drain` gives up an unmounted disk with an older version's unfinished job | lost data | `unit/control/vanished_files_test.cpp` | fixed |
+| [seventeenth-01](bug-seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.md) | an older job's export replaces the result behind seeds that are 32-bit floats | lost data | `bugs/seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.py` | open |
+| [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `bugs/sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -399,7 +401,7 @@ Worst class first. Each entry names its test in full.
 | [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed in part |
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
@@ -489,7 +491,7 @@ Worst class first. Each entry names its test in full.
 | [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `system/test_python_types.py` | fixed |
+| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `bugs/left-07-going-on-flips-the-sign-of-a-recorded-zero.py` | open |
 | [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `bugs/left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.py` | open |
 | [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `system/test_etcd_members.py` | fixed |
@@ -516,14 +518,19 @@ Worst class first. Each entry names its test in full.
 | [porter-06](bug-porter-06-kelvins-are-taken-for-degrees-celsius.md) | kelvins are taken for degrees Celsius | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
 | [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
-| [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `bugs/usher-04-one-stale-node-speaks-for-all-without-etcd.py` | open |
+| [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | open |
 | [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `bugs/fifteenth-02-a-mask-hides-icons-joined-half-levels.py` | open |
-| [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `bugs/fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.py` | open |
+| [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `system/test_field_audit.py` | fixed |
 | [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `bugs/fifteenth-05-a-description-still-makes-heights-altitudes.py` | open |
 | [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `bugs/books-05-cams-means-are-late-without-source.py` | open |
 | [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
+| [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `bugs/fifteenth-07-a-redirect-that-head-does-not-show.py` | open |
+| [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `bugs/fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.py` | open |
+| [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `bugs/seventeenth-03-decimal-degrees-west-pass-for-east.py` | open |
+| [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
+| [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `bugs/sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -901,9 +908,13 @@ Worst class first. Each entry names its test in full.
 | [suspect-02](bug-suspect-02-an-older-paused-job-is-lost-unnoticed.md) | an older version's paused job is lost unnoticed | other promise | `unit/control/vanished_files_test.cpp` | fixed |
 | [suspect-03](bug-suspect-03-init-takes-a-wildcard.md) | `init` takes 0.0.0.0 | other promise | `system/test_moving_safely.py` | fixed |
 | [suspect-04](bug-suspect-04-a-move-from-the-file-before.md) | a move from `FILE.before` gives a file that nodes refuse | other promise | `system/test_moving_safely.py` | fixed |
-| [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `bugs/usher-05-a-refused-drain-goes-on.py` | open |
+| [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `unit/control/who_stays_test.cpp` | fixed |
 | [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `bugs/fifteenth-03-a-password-in-a-comment-is-exported.py` | open |
 | [books-01](bug-books-01-a-cancelled-job-runs-again-after-a-move.md) | a cancelled job runs again after a move, and stays done | other promise | `bugs/books-01-a-cancelled-job-runs-again-after-a-move.py` | open |
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
 | [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
+| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | open |
+| [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `bugs/seventeenth-02-an-older-job-cannot-repeat-a-selection.py` | open |
+| [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
+| [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `bugs/sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

@@ -14,6 +14,6 @@ It vouches for one that `Deeds::restore` took from an open deed, though any awai
 
 **Fix.** While nodes are awaited, the coordinator tells no reader that a job restored from an open deed is unfinished. `read` exits 1 and names `forget --absent`. Jobs submitted since the move are read as before. `tests/unit/control/arrivals_test.cpp` shows it.
 
-The cancelled job still runs again: [books-01](bug-books-01-a-cancelled-job-runs-again-after-a-move.md).
+The cancelled job still runs again: [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md).
 
 **Cost.** The prefixes of such a job cannot be read until the nodes come or are forgotten.

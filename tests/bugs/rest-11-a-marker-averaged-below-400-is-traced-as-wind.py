@@ -17,4 +17,7 @@ def drifts(marker, smoothed=False):
     return None if records.iloc[-1].status == "missing_data" else ends_at(records, *east_of(5, lat, 10 * DAY))
 
 
-judge({"no marker": lambda: drifts(10), "none, smoothed": lambda: drifts(10, True)}, {"an averaged marker": lambda: drifts(-999), "a smoothed one": lambda: drifts(-999, True)})
+judge(
+    {"no marker": lambda: drifts(10), "none, smoothed": lambda: drifts(10, True)},
+    {"an averaged marker": lambda: drifts(-999), "a smoothed one": lambda: drifts(-999, True)},
+)

@@ -13,7 +13,9 @@ from wind_lib import DAY, HOURS, box, east_of, ends_at, judge, np, trace
 def drifts(first, time=None, levels=None, **field):
     hours = np.arange(first, 200, 24.0)
     data = (
-        box(hours=hours, levels=levels).assign_attrs(source="CAM").assign_coords(time=("time", hours, HOURS | {"bounds": "time_bnds"}))
+        box(hours=hours, levels=levels)
+        .assign_attrs(source="CAM")
+        .assign_coords(time=("time", hours, HOURS | {"bounds": "time_bnds"}))
     )
     data["time_bnds"] = ("time", "nbnd"), np.c_[np.maximum(hours - 24, 0), hours]
     data["Q"] = data.u.dims, np.zeros(data.u.shape, "f4"), {"units": "kg/kg"}
@@ -21,7 +23,9 @@ def drifts(first, time=None, levels=None, **field):
         data["T"] = data.u.dims, np.full(data.u.shape, 280, "f4"), {"units": "K"}
     for name in "uv":
         data[name].attrs["cell_methods"] = "time: mean"
-    return ends_at(trace(data.rename(u="U", v="V"), (5, 0, 600) if levels else (5, 0), time, **field), *east_of(5, 0, 10 * DAY))
+    return ends_at(
+        trace(data.rename(u="U", v="V"), (5, 0, 600) if levels else (5, 0), time, **field), *east_of(5, 0, 10 * DAY)
+    )
 
 
 def with_temperature(**field):
@@ -29,7 +33,10 @@ def with_temperature(**field):
 
 
 judge(
-    {"without the first record": lambda: drifts(24), "dated by labels": lambda: with_temperature(time_coordinate="time")},
+    {
+        "without the first record": lambda: drifts(24),
+        "dated by labels": lambda: with_temperature(time_coordinate="time"),
+    },
     sound={
         "with the record of step 0": lambda: drifts(0),
         "an instantaneous scalar": lambda: drifts(24, {"start": "2020-01-03"}, scalars=["Q"]),
