@@ -314,7 +314,10 @@ std::optional<JobStatus> Client::recorded_status(JobId id) {
   const Entries& entries = **got;
   if (!entries || entries->empty()) return std::nullopt;
   const auto record = stored::decode<control::JobRecord>(entries->front().value);
-  return record ? std::optional(record->status) : std::nullopt;
+  // After a move, only a coordinator knows whether nodes are awaited that may have seen the job end.
+  if (!record || (record->is_open() && record->restored && connection_->cluster().nodes > 0))
+    return std::nullopt;
+  return record->status;
 }
 
 // Without etcd. Any node may know that the job is done, but no number of them can rule that out: two that

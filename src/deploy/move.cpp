@@ -155,15 +155,17 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
       "--backup");
 }
 
-// What an earlier move from this FILE.before wrote. Nodes may have run with it, and marked their folders.
+// What another move wrote since: FILE if this is FILE.before, or FILE.before if that was moved itself. Nodes
+// may have run with it, and marked their folders.
 std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, const ClusterFile& old) {
   std::optional<std::pair<fs::path, ClusterFile>> last;
-  while (file.extension() == ".before") {
-    const Result<ClusterFile> later =
-        check_private(file.replace_extension()).and_then([&] { return ClusterFile::load(file); });
+  const auto consider = [&](const fs::path& other) {
+    const Result<ClusterFile> later = check_private(other).and_then([&] { return ClusterFile::load(other); });
     if (later && later->id() == old.id() && later->generation > (last ? last->second : old).generation)
-      last = {file, *later};
-  }
+      last = {other, *later};
+  };
+  consider(file.string() + ".before");
+  while (file.extension() == ".before") consider(file.replace_extension());
   return last;
 }
 

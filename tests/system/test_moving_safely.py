@@ -1,13 +1,16 @@
 """`move` looks before it acts, drains outlive it, and a back-up and its cluster cannot harm each other."""
 
 import errno
+import json
 import os
 import shutil
+import signal
 import subprocess
+import time
 
 import pytest
 import wind_files
-from harness import BINARY, ROOT, Cluster, command_line, tidewright, until, write_job
+from harness import BINARY, ROOT, Cluster, GatedJob, command_line, tidewright, until, write_job
 from other_formats import exact_winds
 from ports import free_ports
 
@@ -187,6 +190,42 @@ def test_a_move_from_the_file_before_the_last_gives_one_that_nodes_take(tmp_path
     cluster.kill()
     cluster.move()
     cluster.start().wait(job)
+
+
+def test_a_move_heeds_the_file_before_if_that_has_been_moved_since(tmp_path, nodes):
+    cluster = nodes().init()
+    cluster.move()
+    first, before = cluster.file, cluster.file.with_suffix(".toml.before")
+    cluster.file = before
+    cluster.move()
+    job = cluster.start().trace(write_job(tmp_path))
+    cluster.file = first
+    assert "is running" in cluster.move(expect=1).stderr
+    cluster.kill()
+    cluster.move()
+    cluster.start().wait(job)
+
+
+def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):
+    cluster = nodes(3).init().start()
+    job = GatedJob(tmp_path).start(cluster)
+    cluster.kill()
+    cluster.move()
+    cluster.start(0, 1)
+    until(lambda: cluster("status", job, expect=None).returncode == 0, "the job is restored", 180)
+    assert "cannot tell whether" in cluster("read", job, expect=1).stderr
+
+    def coordinator():
+        status = json.loads(cluster("status", "--json", expect=None).stdout or "{}")
+        if status.get("coordinator") is not None and all(node["ready"] for node in status["nodes"]):
+            return cluster.running[cluster.addresses.index(status["nodes"][status["coordinator"]]["address"])]
+
+    for _ in range(4):  # a successor may answer before the client turns to etcd
+        time.sleep(3)
+        paused = until(coordinator, "a node leads")
+        paused.send_signal(signal.SIGSTOP)
+        cluster("read", job, expect=1)
+        paused.send_signal(signal.SIGCONT)
 
 
 def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):
