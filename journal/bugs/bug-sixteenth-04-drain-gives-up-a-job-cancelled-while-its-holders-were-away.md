@@ -9,3 +9,6 @@
 The same happened if the holders kept running, and their files were out of sight at the cancellation, though they reported those files as missed. If the job is cancelled first, `drain` waits, as [left-18](bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) has it.
 
 **Cause.** `Desk::cancel` (src/control/coordinator/desk.cpp) records the share that living nodes hold just then. `Supervisor::take_stock` (supervisor.cpp) keeps no high mark for an open job, and its record has none. So `legs_missing` is 0, and `Departures::why_it_may_hide` looks at no sign. By reading, a job that fails is recorded likewise.
+
+**Why it is open.** Two fixes were weighed, and neither was built. A high mark in the coordinator's memory misses this case, since the coordinator was one of the holders. It must be written to etcd as the job runs, which changes when a record is busy, and was too large a change to test in time. To hold every drain of a node that had another folder, for any cancelled job, would refuse each replaced disk.
+What is lost can be traced again by submitting the job anew. Done jobs are not affected.
