@@ -13,7 +13,7 @@ The pages were corrected in the commit that added this one.
 | 3 | Room | P181 refuses no job that fits, but one that fitted only when packed was refused. | [room-01](bugs/bug-room-01-a-job-that-fits-when-packed-is-refused.md) is fixed. **Open:** [pages-02](bugs/bug-pages-02-tracks-that-pack-well-only-late-are-refused.md). | Its test fails as expected. |
 | 4 | Memory | P55 against "a node can exceed its stated memory". | **Open:** [core-46](bugs/bug-core-46-a-node-beyond-its-overhead.md). | Its test fails as expected. |
 | 5 | Reading without etcd | P31 against nodes that start while etcd is down. The entry called that an allowed pause. | **Open:** [durable-41](bugs/bug-durable-41-nodes-that-start-without-etcd.md), whose entry now says so. | Its test fails as expected. |
-| 6 | Lost disks of etcd | `cluster.md` said that the latest submissions may be lost. | The page was wrong, and is corrected. P27 and P144 hold. | All processes were killed as `submit` returned, and all of etcd's disks were wiped. The job came back, and had the reference's digest. |
+| 6 | Lost disks of etcd | `cluster.md` said that the latest submissions may be lost. | The page was wrong, and is corrected. No job is lost. **Open:** `status` denies one until a holder has joined ([usher-02](bugs/bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md)). | All processes were killed as `submit` returned, and all of etcd's disks were wiped. The job came back, and had the reference's digest. |
 | 7 | Deleted jobs | P45 and P144 against "the job shows until another returns". | **Open:** [pages-03](bugs/bug-pages-03-a-deleted-job-returns-without-etcd-and-its-notes.md), and after a move [left-14](bugs/bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md). | Repeated with four nodes. It now has a test. |
 | 8 | Reads of a done job | P29 against prefixes with exit 0, if etcd has gone back and the holders are away. | No program can keep P29 there: [durable-69](bugs/bug-durable-69-an-old-etcd-and-no-holder.md). It stays in `on-trust.md`. | Its test reaches the same bytes by both histories, and passes. |
 | 9 | Two results for a leg | P36 fails the job, and P152 does not if it was done. | P146 forbids failing a done job. A repair that differs is never stored. The page of promises says which gives way. | `NoticesDifferentTalliesForOneLeg...`, `Repair.ResultsThatComeOutDifferently...` and `test_results_that_are_traced_again_from_changed_wind_are_not_served` pass. |
