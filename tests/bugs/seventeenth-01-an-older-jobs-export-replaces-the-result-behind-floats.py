@@ -1,6 +1,6 @@
 """A job that 0.11.0 stored starts from an earlier result's ends, as 32-bit floats or rounded to two decimals. Its export replaces that
 result. The controls are refused: the older job with exact ends, and this version's jobs with the very same seeds.
-TIDEWRIGHT_0_11_0 must name the program of 0.11.0.
+Those cases run if TIDEWRIGHT_0_11_0 names the program of 0.11.0. Without it, a new job has five such floats among a thousand new seeds.
 
 Promises: P63; exports.md: an export replaces "no export whose trajectories lead to its seeds. A job that 0.12.0 or before stored counts
 as such a job."
@@ -9,7 +9,7 @@ Cause: only Search (src/export/unnamed_inputs.cpp) knows such seeds, and it need
 
 from client_lib import *
 
-OLDER = os.environ.get("TIDEWRIGHT_0_11_0") or no_verdict("TIDEWRIGHT_0_11_0 is not set")
+OLDER = os.environ.get("TIDEWRIGHT_0_11_0")
 JOB = {
     "field": {"source": "double-gyre", "cells": [16, 8], "interval": 0.25},
     "time": {"start": 0.0, "end": 1.0, "step": 0.25, "record_every": 0.5},
@@ -43,18 +43,24 @@ def exported(job):
     return case
 
 
-run(OLDER, "up", "--dir", "cluster", "--nodes", "2", "--threads", "1", "--field-memory", "64MiB")
+FIRST = OLDER or PROGRAM
+run(FIRST, "up", "--dir", "cluster", "--nodes", "2", "--threads", "1", "--field-memory", "64MiB")
 try:
-    first = traced(OLDER, np.random.default_rng(0).uniform(0.1, 0.9, (100, 2)))
-    run(OLDER, "export", first, "--cluster", "cluster/cluster.toml", "-o", "first.nc")
+    first = traced(FIRST, np.random.default_rng(0).uniform(0.1, 0.9, (100, 2)))
+    run(FIRST, "export", first, "--cluster", "cluster/cluster.toml", "-o", "first.nc")
     last = xr.load_dataset("first.nc").isel(obs=-1)
     ends = np.column_stack([last.x, last.y])
     inexact = {"32-bit floats": ends.astype(np.float32), "two decimals": ends.round(2)}
-    controls = {"exact ends, by 0.11.0": exported(traced(OLDER, ends))}
-    cases = {f"{name}, by 0.11.0": exported(traced(OLDER, seeds)) for name, seeds in inexact.items()}
-    run(OLDER, "down", "--dir", "cluster")
-    run(PROGRAM, "up", "--dir", "cluster")
+    controls, cases = {}, {}
+    if OLDER:
+        controls["exact ends, by 0.11.0"] = exported(traced(OLDER, ends))
+        cases = {f"{name}, by 0.11.0": exported(traced(OLDER, seeds)) for name, seeds in inexact.items()}
+        run(OLDER, "down", "--dir", "cluster")
+        run(PROGRAM, "up", "--dir", "cluster")
     controls |= {f"{name}, by this version": exported(traced(PROGRAM, seeds)) for name, seeds in inexact.items()}
+    others = np.random.default_rng(1).uniform(0.1, 0.9, (1000, 2))
+    controls["five exact ends among others"] = exported(traced(PROGRAM, np.insert(others, 333, ends[:5], 0)))
+    cases["five floats among others"] = exported(traced(PROGRAM, np.insert(others, 333, ends[:5].astype("f4"), 0)))
     judge(controls, cases)
 finally:
     run(PROGRAM, "down", "--dir", "cluster")
