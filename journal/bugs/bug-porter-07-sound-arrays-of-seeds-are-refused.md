@@ -9,7 +9,7 @@
 
 **Cause.** `ratio_of_units()` (src/job/unit_spellings.cpp) knows few spellings, and `check_units_of_one()` refuses what it cannot compare. `Totals::is_summary()` (src/job/totals.cpp) also judges arrays, and does not see that the rows after the supposed total repeat it.
 
-**Fix.** Units are respelt before they are compared: the scales of temperature, `µ`, raised digits, microns, per cent, practical salinity (which CF calls `1e-3`), litres, and small masses and amounts. An unlabelled row is no longer taken for totals if the next row has its place too.
+**Fix.** Units are respelt before they are compared: the scales of temperature, `µ`, raised digits, microns, per cent, practical salinity (which CF calls `1e-3`), litres, and small masses and amounts. An unlabelled row is no longer taken for totals if the next two rows have its place too.
 Taking all units that cannot be compared was rejected: `ppb` would pass for `ppm`.
 
 **Cost.** A spelling that is still unknown is refused, and the message says to set or remove the attribute. So is a single seed that lies far off, at exactly the sum of eight or more above it: it is the same table as one with totals.

@@ -26,6 +26,15 @@ def arrays_in(given: object, depth: int = _DEPTH_MAX) -> Iterator[Any]:
                 yield from arrays_in(each, depth - 1)
 
 
+def names_in(given: object, depth: int = _DEPTH_MAX) -> Iterator[str]:
+    """Any text or path among some parameters, which may name a file."""
+    if isinstance(given, str | os.PathLike):
+        yield from filter(None, [os.fsdecode(given)])
+    elif depth and isinstance(given, Mapping | list | tuple):
+        for each in given.values() if isinstance(given, Mapping) else given:
+            yield from names_in(each, depth - 1)
+
+
 def _named_sources(array: Any) -> list[Any]:
     if isinstance(array, xr.Dataset | xr.DataArray):
         parts = array.variables if isinstance(array, xr.Dataset) else array.coords

@@ -15,7 +15,7 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
-from .inputs import arrays_in, note_inputs, note_sources
+from .inputs import arrays_in, names_in, note_inputs, note_sources
 from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.physics import physics as physics_of
@@ -295,6 +295,5 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
         table["inputs"] = anchored(table["inputs"], str(folder))
     # A physics may open what a parameter names. The text itself is the physics' own, and stays.
     parameters = physics.get("parameters") if isinstance(physics := table.get("physics"), dict) else None
-    values = parameters.values() if isinstance(parameters, Mapping) else ()
-    named = [os.path.join(folder, os.fsdecode(each)) for each in values if isinstance(each, str | os.PathLike) and each]
+    named = [os.path.join(folder, each) for each in names_in(parameters)]
     note_inputs(table, filter(os.path.exists, named))

@@ -63,8 +63,18 @@ def write(out: str) -> None:
         writer.add_key_value_metadata(_texts(json.loads(_message())))
 
 
+def _are_at(start: float, times: Any) -> Any:
+    """Timestamps have been rounded to microseconds."""
+    if pa.types.is_timestamp(times.type) and times.type.unit == "us":
+        return abs(np.asarray(times.cast(pa.int64()), float) - start * 1e6) <= 1
+    return np.asarray(times) == start
+
+
 def print_places(path: str, out: BinaryIO) -> None:
-    """Its kind, whether it is a selection, and the mark of its seeds. Then each record's trajectory, x, y and z."""
+    """Its kind, whether it is a selection, and the mark of its seeds.
+
+    Then each record's trajectory, x, y and z, and whether it is at the job's start.
+    """
     with open(path, "rb") as opened, pq.ParquetFile(opened) as file:
         said, names = file.metadata.metadata or {}, file.schema_arrow.names
         has_records = b"tidewright_start" in said and "trajectory" in names
@@ -72,9 +82,11 @@ def print_places(path: str, out: BinaryIO) -> None:
         out.write(b"1" if said.keys() & {b"tidewright_times", b"tidewright_condition"} else b"0")
         out.write(said.get(b"tidewright_seeds", b"").ljust(16)[:16])
         out.flush()
-        wanted = ["trajectory", *(("lon", "lat") if {"lon", "lat"} & {*names} else "xy"), "z"]
+        wanted = ["trajectory", *(("lon", "lat") if {"lon", "lat"} & {*names} else "xy"), "z", "time"]
         for batch in file.iter_batches(columns=[name for name in wanted if name in names]) if has_records else ():
             columns = [batch[name] if name in names else np.full(len(batch), np.nan) for name in wanted]
+            if "time" in names:
+                columns[-1] = _are_at(float(said[b"tidewright_start"]), batch["time"])
             out.write(np.column_stack(columns).astype(np.float64).tobytes())
         out.flush()
 

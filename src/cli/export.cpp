@@ -88,7 +88,8 @@ Result<> export_job(const Options& options) {
                            .range = {0, selection->trajectories.size()},
                            .partial = !results->complete() || results->has_met_prefixes(),
                            .selection = &*selection,
-                           .condition = condition};
+                           .condition = condition,
+                           .id = *id};
   if (selection->is_all_of(results->job())) request.digest = results->status().digest;
   if (options.partial && results->complete()) {
     request.on_losses = [&](std::uint64_t prefixes) {

@@ -127,7 +127,8 @@ Result<> scan(const Options& options) {
   if (options.out.empty()) {
     TW_TRY(exports::print_selection(job, matches, *selection, stdout));
   } else {
-    TW_TRY(write_matches(*results, matches, *selection, {.out = options.out, .condition = test->source}));
+    TW_TRY(write_matches(*results, matches, *selection,
+                         {.out = options.out, .condition = test->source, .id = *id}));
   }
   if (results->has_met_prefixes())
     fmt::print(stderr, "tidewright: warning: only prefixes of some trajectories were scanned\n");

@@ -194,8 +194,9 @@ Result<> check_done(const client::Results& results, bool partial, std::string_vi
 
 Result<> check_spares_its_seeds(const client::Results& results, const std::string& out) {
   const client::Results aside = results.apart();
-  return exports::check_gave_no_start(
-      out, results.job(), [&](job::Selection selection) { return aside.selected(std::move(selection), {}); });
+  return exports::check_gave_no_start(out, results.job(), results.status().id, [&](job::Selection selection) {
+    return aside.selected(std::move(selection), {});
+  });
 }
 
 }  // namespace tidewright::cli

@@ -51,13 +51,14 @@ Result<> read_arrays(const fs::path& path, const WantsPlaces& wants_places, cons
 
   const bool on_sphere = container.find("lon") || container.find("lat");
   const std::array axes = {container.find(on_sphere ? "lon" : "x"), container.find(on_sphere ? "lat" : "y"),
-                           container.find("z")};
+                           container.find("z"), found.is_selection && time->refusal.empty() ? time : nullptr};
+  const auto& start = attributes.find("tidewright_start")->second.numbers;
   const std::uint64_t rows = time->dimensions[0].length, width = time->dimensions[1].length;
   const std::uint64_t most = std::max<std::uint64_t>(values_at_once / width, 1);
   for (std::uint64_t first = 0; first < rows; first += most) {
     dataset::Selection selection{{first, 0}, {std::min(most, rows - first), width}};
-    std::vector places(selection.count[0] * width, field::Vec{NAN, NAN, NAN});
-    for (int a = 0; a < 3; ++a) {
+    std::vector places(selection.count[0] * width, std::array<double, 4>{NAN, NAN, NAN, NAN});
+    for (int a = 0; a < 4; ++a) {
       if (!axes[a] || axes[a]->dimensions != time->dimensions || axes[a]->type == dataset::Type::other)
         continue;
       if (!axes[a]->refusal.empty()) return failure(axes[a]->refusal);
@@ -69,9 +70,11 @@ Result<> read_arrays(const fs::path& path, const WantsPlaces& wants_places, cons
         places[i][a] = dataset::with_type(
             axes[a]->type, [&]<class T>(T) { return static_cast<double>(load<T>(&bytes[i * size])); });
     }
-    for (std::size_t i = 0; i < places.size(); ++i)
-      if (!std::ranges::all_of(places[i], [](double each) { return std::isnan(each); }))
-        take(first + i / width, places[i]);
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      const auto [x, y, z, when] = places[i];
+      if (!std::isnan(x) || !std::isnan(y) || !std::isnan(z))
+        take(first + i / width, {x, y, z}, !start.empty() && when == start[0]);
+    }
   }
   return {};
 }
@@ -85,9 +88,9 @@ bool read_piped(std::FILE* pipe, const WantsPlaces& wants_places, const TakePlac
   if (!wants_places({kind, std::string(head.begin() + 2, head.end()), head[1] == '1'})) return false;
   std::uint64_t rows = 0;
   double trajectory = NAN;
-  for (std::array<double, 4> record{}; std::fread(record.data(), sizeof record, 1, pipe) == 1;) {
+  for (std::array<double, 5> record{}; std::fread(record.data(), sizeof record, 1, pipe) == 1;) {
     rows += std::exchange(trajectory, record[0]) != record[0] ? 1 : 0;
-    take(rows - 1, {record[1], record[2], record[3]});
+    take(rows - 1, {record[1], record[2], record[3]}, record[4] == 1);
   }
   return true;
 }

@@ -17,8 +17,9 @@ struct EarlierExport {
   bool is_selection = false;  // of records, so that a row may not begin with its release
 };
 
-// Rows count from 0, and their records come in order. A coordinate that was not recorded is NaN.
-using TakePlace = std::function<void(std::uint64_t row, const field::Vec& place)>;
+// Rows count from 0, and their records come in order. A coordinate that was not recorded is NaN. A record
+// at the start of the file's job is a release, in a selection too.
+using TakePlace = std::function<void(std::uint64_t row, const field::Vec& place, bool is_at_start)>;
 
 // It reads the places only if they are wanted.
 Result<> read_earlier_export(const std::filesystem::path& path,

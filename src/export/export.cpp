@@ -6,6 +6,7 @@
 #include "export/draft.hpp"
 #include "export/netcdf_file.hpp"
 #include "export/parquet_file.hpp"
+#include "export/unnamed_inputs.hpp"
 #include "export/zarr_store.hpp"
 
 namespace tidewright::exports {
@@ -57,6 +58,7 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
                                                    : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
   if (request.condition) global.emplace_back("tidewright_condition", *request.condition);
+  if (request.id && is_older(job)) global.emplace_back("tidewright_seeds", mark_of_older_job(*request.id));
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish());
   if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);

@@ -30,7 +30,8 @@ struct Request {
   // If given, the source gives only this, and the range has all the places of its trajectories.
   const job::Selection* selection = nullptr;
   std::optional<std::string>
-      condition;  // the source of one that chose the trajectories, which may then be none
+      condition;            // the source of one that chose the trajectories, which may then be none
+  std::optional<JobId> id;  // of a cluster's job; see is_older()
 };
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.

@@ -7,6 +7,7 @@
 
 #include "export/earlier_export.hpp"
 #include "export/unnamed_inputs.hpp"
+#include "job/inputs.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -129,6 +130,13 @@ Result<> for_each_first_record(const job::Job& job, const Select& select, job::T
   return selection.trajectories.size() == 0 ? Result<>() : failure("some particles have no record yet");
 }
 
+// No fewer than for_each_start() gives.
+std::uint64_t starts_max(const job::Job& job) {
+  const job::Seeding& seeding = job.seeding;
+  return seeding.releases.empty() ? job.seed_rows()
+                                  : seeding.releases.size() + seeding.continued * job.field.members;
+}
+
 // Those that the job was given, and did not draw.
 Result<> for_each_start(const job::Job& job, const Select& select, const TakeStart& take) {
   const job::Seeding& seeding = job.seeding;
@@ -148,14 +156,15 @@ Result<> for_each_start(const job::Job& job, const Select& select, const TakeSta
 
 }  // namespace
 
-Result<> check_gave_no_start(const fs::path& out, const job::Job& job, const Select& select) {
+Result<> check_gave_no_start(const fs::path& out, const job::Job& job, JobId id, const Select& select) {
   const fs::path path = out.has_filename() ? out : out.parent_path();
   if (std::error_code ignored; !may_have_unnamed_inputs(job) || !fs::exists(path, ignored)) return {};
   EarlierExport earlier;
   const auto unwanted = [&](const EarlierExport& found) { return earlier = found, false; };
   // What is no export of trajectories is left to check_is_no_unnamed_input().
   if (!read_earlier_export(path, unwanted, {}) || earlier.kind != EarlierExport::Kind::trajectories ||
-      (!job.sampled_seeds.empty() && earlier.seeds == mark_of_seeds(job)))
+      (!job.sampled_seeds.empty() && earlier.seeds == mark_of_seeds(job)) ||
+      (is_older(job) && earlier.seeds == mark_of_older_job(id)))
     return {};
 
   std::vector<Place> starts;
@@ -164,18 +173,31 @@ Result<> check_gave_no_start(const fs::path& out, const job::Job& job, const Sel
     Lot lot(starts);
     TW_TRY(read_earlier_export(
         path, [&](const EarlierExport&) { return lot.is_telling(); },
-        [&](std::uint64_t row, const field::Vec& at) {
-          lot.take(row, {at[0], at[1]}, !earlier.is_selection);
+        [&](std::uint64_t row, const field::Vec& at, bool is_at_start) {
+          lot.take(row, {at[0], at[1]}, !earlier.is_selection || (is_at_start && is_older(job)));
         }));
     has_found = lot.is_telling() && lot.has_found_them(!earlier.is_selection);
     starts.clear();
     return has_found ? failure("found") : Result<>();
   };
+  std::vector<field::Vec> sample;
+  std::uint64_t row = 0, nth = 0;
   const Result<> sought = for_each_start(job, select, [&](Place start) {
+                            if (row++ == job::sampled_row(starts_max(job), nth)) {
+                              ++nth;
+                              if (std::isfinite(start[0] + start[1]))
+                                sample.push_back({start[0], start[1], NAN});
+                            }
                             if (std::isfinite(start[0] + start[1])) starts.push_back(start);
                             return starts.size() < starts_at_once ? Result<>() : seek();
                           }).and_then(seek);
-  if (sought) return {};
+  if (sought && is_older(job)) {  // with the sample that a newer job brings along
+    job::Job sampled = job;
+    sampled.sampled_seeds = std::move(sample);
+    sampled.seeds_hash = id;
+    has_found = !check_is_no_unnamed_input(path, sampled);
+  }
+  if (sought && !has_found) return {};
   return bad_input(fmt::format(
       "-o {}: {}, so it may be the job's own input; remove it, or choose another name", out.string(),
       has_found ? "its trajectories lead to this job's seeds"

@@ -13,6 +13,7 @@ namespace tidewright::exports {
 using Select = std::function<job::TrackSource(job::Selection)>;
 
 // Bad input, if a particle of the job goes on from one in that file, or if its records cannot tell.
-Result<> check_gave_no_start(const std::filesystem::path& out, const job::Job& job, const Select& select);
+Result<> check_gave_no_start(const std::filesystem::path& out, const job::Job& job, JobId id,
+                             const Select& select);
 
 }  // namespace tidewright::exports

@@ -108,11 +108,15 @@ class Search {
 
 }  // namespace
 
-bool may_have_unnamed_inputs(const job::Job& job) {
-  return job.has_unnamed_inputs || (!job.engine.empty() && strverscmp(job.engine.c_str(), "0.13.0") < 0);
+bool is_older(const job::Job& job) {
+  return !job.engine.empty() && strverscmp(job.engine.c_str(), "0.13.0") < 0;
 }
 
+bool may_have_unnamed_inputs(const job::Job& job) { return job.has_unnamed_inputs || is_older(job); }
+
 std::string mark_of_seeds(const job::Job& job) { return fmt::format("{:016x}", job.seeds_hash); }
+
+std::string mark_of_older_job(JobId id) { return fmt::format("{:016x}", id); }
 
 Result<> check_is_no_unnamed_input(const fs::path& path, const job::Job& job) {
   if (!may_have_unnamed_inputs(job) || !holds_data(path)) return {};
@@ -128,7 +132,9 @@ Result<> check_is_no_unnamed_input(const fs::path& path, const job::Job& job) {
         earlier = found;
         return may_hold_seeds();
       },
-      [&](std::uint64_t row, const field::Vec& place) { search.take(row, place, !earlier.is_selection); });
+      [&](std::uint64_t row, const field::Vec& place, bool is_at_start) {
+        search.take(row, place, !earlier.is_selection || (is_at_start && is_older(job)));
+      });
   if (!read || earlier.kind == EarlierExport::Kind::none)
     return bad_input(
         "it holds data that may be the job's own input, since arrays do not say where they came from");

@@ -229,13 +229,14 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
                    "this row holds the totals or the means of those above it; remove it, or if it is a "
                    "seed, put it first");
     };
-    std::optional<std::uint32_t> suspect;  // the line of the latest seed, if it must be repeated
+    std::optional<std::uint32_t> suspect;  // the line of a seed that must be repeated
+    int repeats_owed = 0;                  // two, since a grand total repeats a subtotal
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
-      if (const auto before = std::exchange(suspect, {});
-          before &&
+      if (suspect &&
           (seed->position[0] != seeds.back().position[0] || seed->position[1] != seeds.back().position[1]))
-        refuse_summary(*before);
+        refuse_summary(*suspect);
+      if (suspect && --repeats_owed == 0) suspect.reset();
       const Totals::Row row = totals.judge(seed->position, line == table.line() ? &table : nullptr);
       unused.note_place(seed->position);
       if (const double z = seed->position[2]; z >= 1 && z <= columns.level_numbers && z == std::floor(z))
@@ -244,7 +245,10 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
                                        z, job.field.axes[2].units));
       if (const std::string why = bounds.why_outside(seed->position); why.empty()) {
         if (row == Totals::Row::summary) refuse_summary(line);
-        if (row == Totals::Row::summary_unless_repeated) suspect = line;
+        if (row == Totals::Row::summary_unless_repeated) {
+          suspect = line;
+          repeats_owed = 2;
+        }
         if (job.field.vertical.has_uneven_walls())
           lines_and_numbers.push_back({line, static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));

@@ -12,7 +12,7 @@ namespace tidewright::job {
 
 class Totals {
  public:
-  // Without a label, only its place speaks against a row. If the next has that place too, it is a site.
+  // Without a label, only its place speaks against a row. If the next two have that place too, it is a site.
   enum class Row { seed, summary, summary_unless_repeated };
 
   // For each row in turn. `table` is at that row, unless the row is packed.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -83,10 +84,15 @@ std::string temperature_scale_in(const std::string& units) {
 }
 
 // 1 toward the east or the north, -1 toward the west or the south, and 0 if it does not say.
-int sense_of(const std::string& units) {
+int sense_of(const std::string& given) {
+  // Words and marks that say no more. Any other, as in "degrees (west negative)", may change the sense.
+  static const std::regex idle(
+      R"(decimal|arc|longitude|latitude|of[ _]+(greenwich|(the[ _]+)?equator)|[.,()[\]\s])",
+      std::regex::icase);
   static const std::regex forward("(deg(ree)?s?|°)[ _]*(e|east|n|north)", std::regex::icase),
       backward("(deg(ree)?s?|°)[ _]*(w|west|south)|(deg(ree)?s?[ _]+|degrees|° *)s", std::regex::icase);
-  if (units.size() > letters_max) return 0;
+  if (given.size() > letters_max) return 0;
+  const std::string units = boost::trim_copy_if(std::regex_replace(given, idle, " "), boost::is_any_of(" _"));
   if (std::regex_match(units, backward) || units == "degreeS" || units == "degS") return -1;
   return std::regex_match(units, forward) ? 1 : 0;
 }
@@ -94,6 +100,16 @@ int sense_of(const std::string& units) {
 }  // namespace
 
 bool are_other_degrees(const std::string& given, const std::string& needed) {
+  // In a rate or a gradient, a kelvin is a degree Celsius.
+  static const std::regex per(R"((degC|K)( */ *| +per +| +(?=[A-Za-z]+(\^|\*\*)?-\d))[A-Za-z].*)");
+  const auto as_rate = [](const std::string& units) {
+    const std::string text = respelt(units);
+    return text.size() <= letters_max && std::regex_match(text, per)
+               ? boost::replace_first_copy(text, "degC", "K")
+               : "";
+  };
+  if (const std::string one = as_rate(given), other = as_rate(needed); !one.empty() && !other.empty())
+    return ratio_of_units(one, other).value_or(1) != 1;
   const std::string theirs = temperature_scale_in(given), ours = temperature_scale_in(needed);
   if (!theirs.empty() && !ours.empty() && theirs != ours) return true;
   if (sense_of(given) != 0 && (sense_of(given) < 0) != (sense_of(needed) < 0)) return true;

@@ -222,3 +222,15 @@ def test_python_keeps_the_folder_of_further_inputs(job, monkeypatch, guard):
     with job_file(job, guard | {"physics.source": with_a_table, "field.files": ["wind0.nc"]}) as written:
         assert "own input" in refused(victim, "reference", written, "-o", victim)
     assert victim.read_bytes() == before
+
+
+def test_nor_a_file_that_a_list_among_the_parameters_names(tmp_path):
+    (table := tmp_path / "table.nc").write_text("1.5")
+
+    @tw.physics(a=0.0)
+    def physics(p, field, dt, tables=()):
+        p.a = len(tables)
+
+    job = {"field": GYRE, "time": {"start": 0, "end": 1, "step": 0.25}, "particles": {"count": 1}}
+    with job_file(job | {"physics": {"source": physics, "parameters": {"tables": [str(table)]}}}) as path:
+        assert "own input" in refused(table, "reference", path, "-o", table)

@@ -388,6 +388,11 @@ def test_a_frames_units_count_for_the_columns_that_they_can_mean(sound, other):
         ("psu", "PSU", "percent"),
         ("degrees", "degrees_east", "degrees_west"),
         ("degrees_north", "DEGREES", "degrees_S"),
+        ("degrees", "decimal degrees east", "decimal_degrees_west "),
+        ("degrees", "degrees (west negative)", "degrees (west) longitude"),
+        ("degrees", "deg. N", "deg. S"),
+        ("degC/day", "degK/day", "degK/s"),
+        ("degC day-1", "degK day-1", "degF day-1"),
     ],
 )
 def test_units_may_be_spelt_as_pint_does(ours, sound, other):
@@ -447,3 +452,9 @@ def test_grams_are_not_recorded_as_kilograms():
     assert traced("g", 1e-3) == 2
     with pytest.raises(tw.BadInput, match="records those numbers"):
         traced("g", 1)
+
+
+def test_a_total_that_repeats_a_subtotal(either):
+    assert len(either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 3)) == 13
+    with pytest.raises(tw.BadInput, match="totals"):
+        either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 2)
