@@ -214,7 +214,7 @@ Trials were made on 0.11.0, on 0.12.0 as of 7efe912d, or on 0.13.0 as of 66222eb
 | known-65 | `EPSG:3857` in a bundle and hosts that resolve only to `::1` are refused, and a scalar coordinate with a time zone raises `ValueError`. | For the time zone: **Fixed:** [reader-16](bugs/bug-reader-16-failures-in-python-that-are-no-tidewrighterror.md). For `::1`: **Fixed:** [leads-07](bugs/bug-leads-07-a-name-for-the-loopback-of-ipv6.md). `EPSG:3857` is still refused where the machine lacks PROJ's database, with the remedy. That **breaks no promise**: the manual asks for WKT, a PROJ string or CF's parameters. |
 | python-29, durable-71 (rest) | An interrupted slow `tw.trace` may leave its job submitted, and SIGKILL can leave `run`'s cluster behind. | For a `submit` that is killed: **Open:** [left-11](bugs/bug-left-11-a-killed-submit-leaves-its-job.md). SIGKILL to `run` left nothing. Sent to its cleaning child too, it left the cluster running, which no page promises against. |
 | science-20 (rest) | Where a file system cannot exchange folders, an export that is killed between two renames leaves no store at OUT until the next export. | Repeats only if the export's child is killed too (1 run each on 0.13.0, `reference -o`, the exchange refused by strace). The earlier store then lay in the draft, as [the manual](../docs/exports.md) says, and the next export succeeded. If only the export was killed, OUT was put back. |
-| known-66 | The brief's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried**: no such machines were at hand. |
+| known-66 | The design's 4,096 machines, and going on from two billion particles, have never been run. | **Not tried**: no such machines were at hand. |
 | known-67 | The simulator's trial now puts back seeds that have no copy left, after 4 of the first 300 seeds hung; that befalls 45 of 2,000, and could hide a real loss. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
 | known-68 | The simulator's judge demands only two copies of seeds at acknowledgement, even with `copies = 3`, and none once any disk is damaged. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |
 | known-69 | Only three of the six stalling seeds have a test, any nonzero exit satisfies it, and `make test` runs the same first few thousand seeds, of which none is passed over. | **Fixed:** [what the simulator destroys](what-the-simulator-destroys.md). |

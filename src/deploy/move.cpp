@@ -127,9 +127,9 @@ class LockedFolder final : public store::IdleFolder {
     ::rmdir((path_ / "cache").c_str());
     std::error_code ignored;
     fs::remove(generation_folder(path_, cluster), ignored);
-    fs::remove(opening_mark(path_, cluster), ignored);
     for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(path_), {}))
       if (is_worthless(entry.filename())) ::unlink(entry.c_str());
+    if (!is_data_folder(path_)) fs::remove(opening_mark(path_, cluster), ignored);
     ::rmdir(path_.c_str());
   }
 
@@ -184,9 +184,6 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   TW_TRY(surveyed);
   const std::vector<fs::path>& paths = *surveyed;
 
-  ClusterFile last_served = old;
-  last_served.opening = cluster.opening;  // FILE.before may be from before that
-
   platform::allow_many_descriptors();
   std::map<std::size_t, LockedFolder> folders;
   const auto take = [&](std::size_t index) -> Result<> {
@@ -195,7 +192,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
     if (is_backup) TW_TRY(drop_linked_lock(paths[index]));
     Result<Locks> locks = lock(paths[index]);
     TW_TRY(locks);
-    if (!is_backup) TW_TRY(check_same_opening(paths[index], last_served));
+    if (!is_backup) TW_TRY(check_same_opening(paths[index], old));
     const Result<std::int64_t> served = generation_of(paths[index], cluster);
     TW_TRY(served);
     cluster.generation = std::max(cluster.generation, *served + 1);
@@ -278,12 +275,14 @@ Result<> move_cluster(const Move& move) {
   if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
+  ClusterFile last_served = *old;
   if (const auto successor = successor_of(file, *old)) {
     const auto& [its_file, later] = *successor;
     if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
     if (move.data.empty()) next->deleted = client::known_deletions(its_file, later);
     next->generation = later.generation + 1;
     next->opening = later.opening;
+    if (later.opening != old->opening) last_served = later;  // this file is from before that opening
   }
   if (move.is_backup) next->opening = next->credentials.cluster_id();
   if (::access(file.parent_path().c_str(), W_OK) != 0)
@@ -298,7 +297,7 @@ Result<> move_cluster(const Move& move) {
   if (move.is_backup) TW_TRY(root.and_then(drop_linked_lock));
   const Result<Locks> locks = root.and_then(lock);
   TW_TRY(locks);
-  TW_TRY(deal_folders(*root, move.is_backup, *old, *next));
+  TW_TRY(deal_folders(*root, move.is_backup, last_served, *next));
   return write_files();
 }
 

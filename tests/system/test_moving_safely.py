@@ -151,6 +151,38 @@ def test_no_folder_goes_between_a_cluster_and_its_opened_backup(tmp_path, nodes)
     assert backup.read(job) == records
 
 
+def test_nor_does_one_by_a_move_from_the_file_before_the_opening(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    live.trace(write_job(tmp_path))
+    live.kill()
+    shutil.copytree(live.folder, backup.folder, ignore=shutil.ignore_patterns("etcd"))
+    backup.deal("--backup")
+    backup.file = backup.file.with_suffix(".toml.before")
+    (backup.root / "1").rename(tmp_path / "own")
+    (live.root / "1").rename(backup.root / "1")
+    assert "was not in the back-up" in backup.deal(expect=2).stderr
+    shutil.rmtree(backup.root / "1")
+    (tmp_path / "own").rename(backup.root / "1")
+    backup.deal()
+
+
+def test_an_opened_backup_takes_the_folder_that_its_last_move_could_not_empty(tmp_path, nodes):
+    live, backup = nodes(3).init().start(), nodes(3, name="backup")
+    job = live.trace(write_job(tmp_path))
+    until(lambda: all(any((live.root / name).glob(f"{job}*.job")) for name in "012"), "every node has the deed")
+    live.kill()
+    shutil.copytree(live.folder, backup.folder, ignore=shutil.ignore_patterns("etcd"))
+    backup.deal("--backup")
+    backup.addresses.pop()
+    kept = [backup.root / "2.emptied" / path.name for path in (backup.root / "2").glob(f"{job}*.job")]
+    unreadable = ["strace", "-o", "/dev/null", *(f"-P{path}" for path in kept), "-e", "inject=read,pread64:error=EIO"]
+    move = ["move", "--cluster", backup.file, "--data", backup.root, "--etcd", backup.addresses[0], "--nodes", "2"]
+    subprocess.run([*unreadable, BINARY, *move], check=True)
+    assert any(path.exists() for path in kept)
+    backup.deal()
+    backup.start().wait(job)
+
+
 def test_a_backup_of_hard_links_does_not_share_its_clusters_locks(tmp_path, nodes, monkeypatch):
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "nfs.so", ROOT / "tests/system/nfs.c"], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "nfs.so"))
