@@ -90,10 +90,12 @@ Worst class first. Each entry names its test in full.
 | [leads-02](bug-leads-02-move-removes-the-only-readable-deed.md) | `move` removes the only deed that it can read | lost data | `system/test_odd_machines.py` | fixed |
 | [porter-05](bug-porter-05-python-loses-the-folder-of-a-jobs-inputs.md) | Python loses the folder of a job's `inputs` | lost data | `system/test_inputs_kept.py` | fixed |
 | [usher-03](bug-usher-03-drain-gives-up-an-older-versions-unfinished-job.md) | `drain` gives up an unmounted disk with an older version's unfinished job | lost data | `unit/control/vanished_files_test.cpp` | fixed |
-| [seventeenth-01](bug-seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.md) | an older job's export replaces the result behind seeds that are 32-bit floats | lost data | `bugs/seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.py` | open |
+| [seventeenth-01](bug-seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.md) | an older job's export replaces the result behind seeds that are 32-bit floats | lost data | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `bugs/sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.py` | open |
-| [eighteenth-01](bug-eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.md) | a move from FILE.before takes a folder of the original | lost data | `bugs/eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.py` | open |
+| [eighteenth-01](bug-eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.md) | a move from FILE.before takes a folder of the original | lost data | `system/test_moving_safely.py` | fixed |
 | [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `bugs/eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.py` | open |
+| [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
+| [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -530,10 +532,11 @@ Worst class first. Each entry names its test in full.
 | [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
 | [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `bugs/fifteenth-07-a-redirect-that-head-does-not-show.py` | open |
 | [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `bugs/fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.py` | open |
-| [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `bugs/seventeenth-03-decimal-degrees-west-pass-for-east.py` | open |
+| [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
 | [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
 | [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `bugs/eighteenth-04-news-from-before-etcd-went-back-outranks-all.py` | open |
+| [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -916,9 +919,10 @@ Worst class first. Each entry names its test in full.
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
 | [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
 | [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | open |
-| [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `bugs/seventeenth-02-an-older-job-cannot-repeat-a-selection.py` | open |
+| [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
 | [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `system/test_moving_safely.py` | fixed |
-| [eighteenth-03](bug-eighteenth-03-an-opened-back-up-refuses-its-own-emptied-folder.md) | an opened back-up refuses its own emptied folder | other promise | `bugs/eighteenth-03-an-opened-back-up-refuses-its-own-emptied-folder.py` | open |
+| [eighteenth-03](bug-eighteenth-03-an-opened-back-up-refuses-its-own-emptied-folder.md) | an opened back-up refuses its own emptied folder | other promise | `system/test_moving_safely.py` | fixed |
 | [sixteenth-05](bug-sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.md) | five members wait for ever behind one that reaches both holders | other promise | `bugs/sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.py` | open |
+| [exports-04](bug-exports-04-kelvins-a-day-are-refused-for-degrees-a-day.md) | `degK/day` is refused for `degC/day` | other promise | `system/test_seed_meanings.py` | fixed |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |
