@@ -121,29 +121,35 @@ std::size_t closing_quote(std::string_view text, std::size_t start) {
   return text.npos;
 }
 
-// Nothing shows where a URL ends in a comment, so its parameters may reach to the end of the line.
-std::string without_secrets_to_its_end(std::string comment) {
-  const auto url = std::min(boost::ifind_first(comment, "http://").begin(),
-                            boost::ifind_first(comment, "https://").begin());
-  if (url == comment.end()) return comment;
-  const std::size_t start = comment.find("://", url - comment.begin()) + 3;
-  const std::size_t sign = comment.find_first_of("?#;", start);
-  if (sign != comment.npos &&
-      (comment.find('=', sign) != comment.npos || comment.find("...", sign) != comment.npos))
-    comment.replace(sign + 1, comment.npos, "...");
-  const std::size_t login = comment.rfind('@', comment.find('/', start));
-  if (login != comment.npos && login > start &&
-      comment.find(':', start) < std::min(login, comment.find(' ', start)))
-    comment.erase(start, login + 1 - start);
+// A password in a comment may have any sign. If it could as well be a port and a path, or parameters, then
+// nothing shows where the host begins.
+std::string without_logins(std::string comment) {
+  const std::size_t last = comment.rfind('@');
+  for (std::size_t at = comment.find("://"); last != comment.npos && at < last;
+       at = comment.find("://", at + 1)) {
+    const std::size_t start = at + 3;
+    if (comment.find_first_of(":@", start) > comment.find_first_of("/ ", start)) continue;
+    if (comment.find_first_of("/?#;", start) < last) return comment.replace(start, comment.npos, "...");
+    return comment.erase(start, last + 1 - start);
+  }
   return comment;
 }
 
+// Nothing shows where a URL ends in a comment, so its parameters may reach to the end of the line.
+std::string without_secrets_to_its_end(std::string comment) {
+  const std::size_t sign = comment.find_first_of("?#;", comment.find("://"));
+  if (sign != comment.npos &&
+      (comment.find('=', sign) != comment.npos || comment.find("...", sign) != comment.npos))
+    comment.replace(sign + 1, comment.npos, "...");
+  return without_logins(std::move(comment));
+}
+
 // Those of TOML.
-std::string without_secrets_in_comments(std::string text) {
+std::string with_comments_changed(std::string text, std::string (*change)(std::string)) {
   for (std::size_t at = 0; (at = text.find_first_of("#\"'", at)) != text.npos;) {
     const std::size_t line_end = std::min(text.find_first_of("\r\n", at), text.size());
     if (text[at] == '#') {
-      const std::string comment = without_secrets_to_its_end(text.substr(at, line_end - at));
+      const std::string comment = change(text.substr(at, line_end - at));
       text.replace(at, line_end - at, comment);
       at += comment.size();
       continue;
@@ -203,6 +209,9 @@ Result<> check_pattern(const std::string& pattern) {
 }
 
 std::string without_secrets(std::string text) {
+  if (text.find("://") == text.npos) return text;
+  // First, since the "@" may go with what seems to be parameters.
+  text = with_comments_changed(std::move(text), without_logins);
   std::size_t quote = text.npos;  // braces may hold several URLs before it
   for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
     const std::string_view before = std::string_view(text).substr(0, at);
@@ -219,7 +228,7 @@ std::string without_secrets(std::string text) {
     text.replace(start, end - start, url);
     if (is_quoted) quote = start + url.size();
   }
-  return text.find("://") == text.npos ? text : without_secrets_in_comments(std::move(text));
+  return with_comments_changed(std::move(text), without_secrets_to_its_end);
 }
 
 std::string as_one_word(std::string url) {

@@ -293,6 +293,8 @@ def test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line(job, server, tmp_pa
     path = job(url := f"{server.url}/wind/w.nc?run=a")
     others = [f"{url} b&k={WORD}", f"{url}&k=my {WORD}", f"'{url}'b'&k={WORD}'", f"http://host/a b.nc?k={WORD}"]
     others.append(f"HTTPS://me:my {WORD}@host/w.nc")
+    others += [f"https://me:12/{WORD}@host/w.nc", f"https://me:{WORD}#1@host/w.nc?run=1", f"s3://ID:{WORD}@bucket/w.nc"]
+    others += [f"{url} or ftp://me:{WORD}@host/w.nc", f"http://host:80/w.nc?user=me@home&k={WORD}"]
     path.write_text("".join(f"# It's from {each}\n" for each in others) + path.read_text() + f"#{others[0]}")
     tidewright("reference", path, "-o", tmp_path / "out.nc")
     text = xr.load_dataset(tmp_path / "out.nc").tidewright_job
