@@ -156,6 +156,7 @@ Result<> check_for_padding(platform::Objects& objects, const field::Description&
     const auto column = read_line(objects, field, snapshot, heights.terms, point, 2);
     TW_TRY(column);
     const auto is_missing = [](double height) { return std::isnan(height); };
+    if (std::ranges::all_of(*column, is_missing)) continue;  // it is masked
     if (std::ranges::count_if(*column, is_missing) != 1) return {};
     point[2] = static_cast<std::int32_t>(std::ranges::find_if(*column, is_missing) - column->begin());
     if (padded && (*padded)[2] != point[2]) return {};

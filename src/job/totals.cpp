@@ -12,14 +12,15 @@ constexpr double rounding = 0.005;         // a spreadsheet may show two decimal
 constexpr double unlabelled_rows_min = 8;  // a few round places may add up to another by chance
 constexpr double labels_noted_max = 100;   // rows
 constexpr auto sum_words = std::to_array<std::string_view>(
-    {"total", "totals", "subtotal", "sum", "all", "summe", "gesamt", "somme", "suma"});
+    {"total", "totals", "subtotal", "sum", "all", "summe", "gesamt", "somme", "suma", "gesamtergebnis",
+     "gesamtsumme", "totale", "totales", "totaal", "eindtotaal"});
 constexpr auto mean_words =
     std::to_array<std::string_view>({"total", "totals", "mean", "average", "avg", "mittelwert", "moyenne"});
 
 // With only these, a label names nothing but a summary.
 constexpr std::string_view summary_words =
     "total totals subtotal sub sum all summe gesamt somme suma mean average avg mittelwert moyenne grand "
-    "overall "
+    "gesamtergebnis gesamtsumme totale totales totaal eindtotaal complessivo overall "
     "general of the in row rows";
 
 }  // namespace

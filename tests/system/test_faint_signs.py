@@ -2,6 +2,7 @@
 
 import itertools
 import os
+from datetime import timedelta
 
 import closed_forms
 import eccodes
@@ -214,8 +215,14 @@ def test_cams_means_keep_their_dates_through_xarray(bench):
         data.convert_calendar("standard"),
         data.assign_coords(time=dates),
         data.assign_coords(time=dates - np.timedelta64(12, "h")),
+        data.assign_coords(time=dates - np.timedelta64(1, "h")),
+        data.assign_coords(time=dates - np.timedelta64(1, "D")),
     ):
         assert end(field) == blown_east(5)
+    climatology = data.assign_coords(time=data.time.copy(data=data.time.values - timedelta(hours=12))).copy(deep=True)
+    climatology.time_bnds.values[:, 0] -= timedelta(days=365)
+    climatology.time_bnds.values[:, 1] += timedelta(days=30)
+    assert end(climatology) == blown_east(5)
     for field in data.assign_coords(time=dates)[["U", "V"]], data.assign_coords(time=dates + np.timedelta64(1, "D")):
         with pytest.raises(tw.BadInput, match="time_coordinate"):
             end(field)
@@ -258,6 +265,7 @@ def test_the_order_of_altitudes_does_not_make_them_heights(bench, comment):
     ],
 )
 def test_a_plain_comment_makes_heights_altitudes(bench, comment):
+    assert bench.end(over_hills(description=comment), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
     assert bench.end(over_hills(comment=comment), (10, 0, 500)) == blown_east(10, (10, 0, 1364))
 
 
@@ -267,6 +275,8 @@ def test_a_plain_comment_makes_heights_altitudes(bench, comment):
         {"comment": "Site: Lindenberg; elevation: 98 m above sea level"},
         {"comment": "add the orography to get the height above sea level"},
         {"description": "the mast stands 120 m above sea level"},
+        {"description": "station elevation above sea level: 98 m"},
+        {"comment": "the model top is given above sea level"},
     ],
 )
 def test_any_other_mention_of_the_sea_is_left_to_the_job(bench, said):

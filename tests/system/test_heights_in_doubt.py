@@ -40,6 +40,8 @@ def test_half_levels_that_xarray_joined_with_the_full_ones(tmp_path):
     data = icon().drop_vars("z_ifc")
     joined = xr.merge([data.drop_dims("height_2"), data[["w"]].rename(height_2="height")], join="outer")
     assert "half levels are joined" in complaint(tmp_path, [joined])
+    corner = (joined.lon < joined.lon.quantile(0.6)) | (joined.lat < joined.lat.quantile(0.6))
+    assert "half levels are joined" in complaint(tmp_path, [joined.where(corner)])
 
 
 def test_merged_heights_of_another_run(tmp_path):

@@ -67,6 +67,10 @@ REFUSED = {
         f"lon,lat,z,site\n4,11,500,Total refinery\n7,13,500,{second}\n11,24,500,{last}": "total"
         for second, last in [("Total depot", "Grand Total"), ("farm", "Total:"), ("farm", "Total emissions")]
     },
+    **{
+        f"lon,lat,z,site\n4,11,500,mill\n7,13,500,farm\n11,24,500,{last}": "total"
+        for last in ("Gesamtergebnis", "Totale complessivo", "Totaal")
+    },
     "lon,lat,z,q\n10,20,500,W\n11,20,500,E": "hemisphere",
     **{
         f"lon,lat,z,{name}\n10,20,500,W": "hemisphere"

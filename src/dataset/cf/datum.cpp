@@ -39,6 +39,9 @@ bool names_the_ground(const std::string& text) {
 // It has only words with which heights tell their own datum and order, so it can speak of nothing else.
 bool is_plain(const std::string& sentence) {
   std::string words = boost::replace_all_copy(words_of(sentence), " the ", " ");
+  if (has_any_of(words,
+                 {" model top ", " model s top ", " grid top ", " top of model is ", " top of grid is "}))
+    return false;
   for (const char* phrase : {" from top ", " from bottom ", " from sea ", " from mean ", " interpolated to "})
     boost::replace_all(words, phrase, " ");
   std::vector<std::string> all;
@@ -172,6 +175,10 @@ std::optional<Datum> datum_of_levels(const Array& level) {
   const std::string meaning = level.text("standard_name"),
                     names = level.text("long_name") + " " + level.text("description");
   if (datum == Datum::sea && (meaning.empty() || meaning == "height") && gives_an_altitude(names))
+    return datum_in_prose(level);
+  // A description is as free a text as a comment, so only a plain one overrules the standard name.
+  if (datum == Datum::sea && meaning == "height" && !datum_in(level.text("long_name")) &&
+      names_the_sea(level.text("description")))
     return datum_in_prose(level);
   const std::string all = names + " " + level.text("comment");
   return !datum && names_the_sea(all) && names_the_ground(all) ? datum_in_prose(level) : datum;
