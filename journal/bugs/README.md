@@ -523,15 +523,15 @@ Worst class first. Each entry names its test in full.
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
 | [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
 | [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `sim/stories/reading_test.cpp` | fixed |
-| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | open |
-| [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `bugs/fifteenth-02-a-mask-hides-icons-joined-half-levels.py` | open |
+| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | fixed in part |
+| [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `system/test_field_audit.py` | fixed |
-| [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `bugs/fifteenth-05-a-description-still-makes-heights-altitudes.py` | open |
+| [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
 | [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `bugs/books-05-cams-means-are-late-without-source.py` | open |
 | [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
 | [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `bugs/fifteenth-07-a-redirect-that-head-does-not-show.py` | open |
-| [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `bugs/fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.py` | open |
+| [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
 | [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
@@ -915,10 +915,10 @@ Worst class first. Each entry names its test in full.
 | [suspect-03](bug-suspect-03-init-takes-a-wildcard.md) | `init` takes 0.0.0.0 | other promise | `system/test_moving_safely.py` | fixed |
 | [suspect-04](bug-suspect-04-a-move-from-the-file-before.md) | a move from `FILE.before` gives a file that nodes refuse | other promise | `system/test_moving_safely.py` | fixed |
 | [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `unit/control/who_stays_test.cpp` | fixed |
-| [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `bugs/fifteenth-03-a-password-in-a-comment-is-exported.py` | open |
+| [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `system/test_credentials_stay.py` | fixed |
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
 | [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
-| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | open |
+| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | fixed in part |
 | [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
 | [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `system/test_moving_safely.py` | fixed |
