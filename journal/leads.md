@@ -46,6 +46,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 
 ## Not settled
 
+- Once, the script of sixteenth-04 paused the coordinator of three nodes, beside the only member of etcd, and `status` did not show two ready nodes with a new coordinator within 30 s. Twenty other trials of that step did. Its logs were not kept.
 - By reading, under strict overcommit a busy machine's `std::bad_alloc` is still blamed on the physics (guest-49).
 - A particle was once seen stranded at eORCA1's fold. 40,000 particles there did not repeat it, and the case is lost.
 - On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. That was not run again, nor were the slow jobs on 102 machines, which cannot be.
