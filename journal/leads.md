@@ -71,3 +71,17 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - By reading, a check of the disk that takes over a minute at the start may cause needless copying, and third copies of many jobs may take a disk past half full.
 - With 4,790 kept jobs on crowded cores the lead changed 70 times, and jobs ended five times more slowly. All ended.
 - Five large uploads at once, with room on etcd's disks for one, were all refused, and kept their room for ten minutes.
+
+## Seen by independent tests of 0.13.0's last fixes
+
+These have no entry or test of their own.
+
+- An export can replace a file that is named only in a numpy array among a physics' parameters.
+- A seed's `degC/day` is refused for a keyword in `K/day`.
+- With a weak ETag or none, any redirect changes a wind's fingerprint, as in fifteenth-06.
+- An export over a selection that an older version wrote can be refused, if it shows later releases or particles at rest. Removing the file clears it.
+- Kilograms pass for grams beside a threshold, if `record` computes the decay.
+- A node that lacks only ecCodes's folder `grib2` fails a sound job.
+- Winds along an azimuthal equidistant map of an ellipsoid, given with its points, are 0.05° off.
+- `init` takes `0:7400` and `[::ffff:0.0.0.0]:7400`.
+- By reading: `drain` ignores the missing seeds of a queued or running job on a node with an old copy of its folder, and new nodes count towards a move's `--nodes`.

@@ -96,6 +96,7 @@ Worst class first. Each entry names its test in full.
 | [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `bugs/eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.py` | open |
 | [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
 | [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
+| [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `bugs/nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -523,7 +524,7 @@ Worst class first. Each entry names its test in full.
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
 | [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
 | [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `sim/stories/reading_test.cpp` | fixed |
-| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | fixed in part |
+| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | open |
 | [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `system/test_field_audit.py` | fixed |
 | [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
@@ -537,6 +538,10 @@ Worst class first. Each entry names its test in full.
 | [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
 | [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `bugs/eighteenth-04-news-from-before-etcd-went-back-outranks-all.py` | open |
 | [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `bugs/nineteenth-03-a-rate-per-decade-passes-for-one-per-year.py` | open |
+| [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `bugs/nineteenth-04-a-done-job-fails-while-nodes-are-awaited.py` | open |
+| [twentieth-01](bug-twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.md) | CAM's means that were centred by CDO are refused or moved | wrong answer | `system/test_faint_signs.py` | fixed |
+| [twentieth-02](bug-twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.md) | a pivot table's means in other words are a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -574,6 +579,7 @@ Worst class first. Each entry names its test in full.
 | [leads-04](bug-leads-04-slurm-uses-another-users-state.md) | the Slurm script uses another user's STATE | security | `system/test_slurm.py` | fixed |
 | [pages-07](bug-pages-07-a-worker-reads-its-nodes-cache.md) | a C++ physics can read other jobs' wind in its node's cache | security | `system/test_promises_kept_in_part.py` | open |
 | [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `bugs/books-03-a-folder-under-an-open-one-is-taken.py` | open |
+| [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -918,11 +924,16 @@ Worst class first. Each entry names its test in full.
 | [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `system/test_credentials_stay.py` | fixed |
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
 | [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
-| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | fixed in part |
+| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | open |
 | [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
 | [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `system/test_moving_safely.py` | fixed |
 | [eighteenth-03](bug-eighteenth-03-an-opened-back-up-refuses-its-own-emptied-folder.md) | an opened back-up refuses its own emptied folder | other promise | `system/test_moving_safely.py` | fixed |
 | [sixteenth-05](bug-sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.md) | five members wait for ever behind one that reaches both holders | other promise | `bugs/sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.py` | open |
 | [exports-04](bug-exports-04-kelvins-a-day-are-refused-for-degrees-a-day.md) | `degK/day` is refused for `degC/day` | other promise | `system/test_seed_meanings.py` | fixed |
+| [nineteenth-01](bug-nineteenth-01-a-move-takes-the-opening-of-the-file-before.md) | a move takes the opening of FILE.before, and the original refuses its own folders | other promise | `system/test_moving_safely.py` | fixed |
+| [nineteenth-02](bug-nineteenth-02-a-salinity-in-cfs-units-is-refused.md) | a salinity in CF's units is refused | other promise | `system/test_seed_meanings.py` | fixed |
+| [nineteenth-06](bug-nineteenth-06-an-unused-file-before-hides-the-deletions.md) | an unused FILE.before hides the deletions from a move | other promise | `system/test_moving_safely.py` | fixed |
+| [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
+| [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `bugs/twentieth-04-hiding-a-login-cuts-the-exports-job-file.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

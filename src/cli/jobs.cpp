@@ -7,11 +7,8 @@
 #include "cli/commands.hpp"
 #include "cli/earlier_ends.hpp"
 #include "cli/progress.hpp"
-#include "dataset/parallel.hpp"
 #include "physics/prepare.hpp"
 #include "platform/real/files.hpp"
-#include "platform/real/objects/objects.hpp"
-#include "platform/sample.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -23,36 +20,11 @@ struct Options {
   std::optional<int> priority;
 };
 
-// A web server's file is pinned with a sample only behind a redirect, which may come and go. This gives each
-// a sample, however it was found. The pins of Zarr stores and of joined files are left as they are.
-Result<> sample_alike(field::Description& field) {
-  constexpr std::size_t threads_max = 16;
-  std::vector<platform::Object*> on_web;
-  if (field.files.format == field::Format::zarr) return {};
-  for (field::File& file : field.files.files)
-    if (platform::is_url(file.object.path) && !platform::is_in_bucket(file.object.path) &&
-        file.object.stamp != 0 && file.joined.empty() && file.pins.empty())
-      on_web.push_back(&file.object);
-  if (on_web.empty()) return {};
-  const std::uint64_t share = platform::whole_samples_bytes_max / field.files.files.size();
-  const auto objects = platform::make_objects();
-  const auto sample = [&](std::size_t n) -> Result<> {
-    platform::Object& object = *on_web[n];
-    const bool is_whole = object.bytes <= share;
-    if (!object.sample || (is_whole && object.is_sample_whole != true))
-      TW_TRY(platform::add_sample(*objects, object, is_whole));
-    object.edition &= ~platform::Object::by_count;
-    return {};
-  };
-  return dataset::try_in_parallel(on_web.size(), threads_max, sample, 1);
-}
-
 // Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
-Result<std::string> fingerprint_of(const job::Submission& submission) {
+std::string fingerprint_of(const job::Submission& submission) {
   job::Job job = submission.job;
   job.inputs.clear();         // a file that a parameter names may come and go
   job.physics.trial.clear();  // whether there is one depends on the machine's speed
-  TW_TRY(sample_alike(job.field));
   std::uint64_t hash = 0;
   const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
   add(wire::encode(job));
@@ -77,9 +49,7 @@ Result<> submit(Options options) {
   TW_TRY(client);
   const JobId drawn = (*client)->connection().random();
   if (!options.ids_folder.empty()) {
-    const Result<std::string> fingerprint = fingerprint_of(*submission);
-    TW_TRY(fingerprint);
-    TW_TRY(platform::write_private(std::filesystem::path(options.ids_folder) / *fingerprint,
+    TW_TRY(platform::write_private(std::filesystem::path(options.ids_folder) / fingerprint_of(*submission),
                                    control::job_id_text(drawn) + "\n"));
   }
   const Result<JobId> id = (*client)->submit(std::move(*submission), drawn);
@@ -91,9 +61,7 @@ Result<> submit(Options options) {
 Result<> print_fingerprint(const Options& options) {
   const auto submission = prepare(options);
   TW_TRY(submission);
-  const Result<std::string> fingerprint = fingerprint_of(*submission);
-  TW_TRY(fingerprint);
-  fmt::print("{}\n", *fingerprint);
+  fmt::print("{}\n", fingerprint_of(*submission));
   return {};
 }
 

@@ -159,13 +159,14 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
 // may have run with it, and marked their folders.
 std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, const ClusterFile& old) {
   std::optional<std::pair<fs::path, ClusterFile>> last;
-  const auto consider = [&](const fs::path& other) {
+  const auto consider = [&](const fs::path& other, bool may_be_opened) {
     const Result<ClusterFile> later = check_private(other).and_then([&] { return ClusterFile::load(other); });
+    if (later && !may_be_opened && later->opening != old.opening) return;
     if (later && later->id() == old.id() && later->generation > (last ? last->second : old).generation)
       last = {other, *later};
   };
-  consider(file.string() + ".before");
-  while (file.extension() == ".before") consider(file.replace_extension());
+  consider(file.string() + ".before", false);  // if it has opened a back-up, that is another cluster
+  while (file.extension() == ".before") consider(file.replace_extension(), true);
   return last;
 }
 
@@ -279,7 +280,10 @@ Result<> move_cluster(const Move& move) {
   if (const auto successor = successor_of(file, *old)) {
     const auto& [its_file, later] = *successor;
     if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
-    if (move.data.empty()) next->deleted = client::known_deletions(its_file, later);
+    if (move.data.empty()) {
+      for (const JobId job : client::known_deletions(its_file, later))
+        if (std::ranges::count(next->deleted, job) == 0) next->deleted.push_back(job);
+    }
     next->generation = later.generation + 1;
     next->opening = later.opening;
     if (later.opening != old->opening) last_served = later;  // this file is from before that opening

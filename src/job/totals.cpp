@@ -15,7 +15,8 @@ constexpr auto sum_words = std::to_array<std::string_view>(
     {"total", "totals", "subtotal", "sum", "all", "summe", "gesamt", "somme", "suma", "gesamtergebnis",
      "gesamtsumme", "totale", "totales", "totaal", "eindtotaal"});
 constexpr auto mean_words =
-    std::to_array<std::string_view>({"total", "totals", "mean", "average", "avg", "mittelwert", "moyenne"});
+    std::to_array<std::string_view>({"total", "totals", "mean", "average", "avg", "mittelwert", "moyenne",
+                                     "gesamtergebnis", "totale", "totales", "totaal", "eindtotaal"});
 
 // With only these, a label names nothing but a summary.
 constexpr std::string_view summary_words =

@@ -302,6 +302,15 @@ def test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line(job, server, tmp_pa
     assert tomllib.loads(text)["time"] == tomllib.loads(path.read_text())["time"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="twentieth-05: nothing shows that it is a login")
+@pytest.mark.parametrize("login", [f"Jo Bloggs:{WORD}", f"tok/{WORD}"])
+def test_so_is_a_login_whose_name_has_a_space_or_a_slash(job, server, tmp_path, login):
+    path = job(f"{server.url}/wind/w.nc")
+    path.write_text(f"# https://{login}@host/w.nc\n" + path.read_text())
+    tidewright("reference", path, "-o", tmp_path / "out.nc")
+    assert WORD not in xr.load_dataset(tmp_path / "out.nc").tidewright_job
+
+
 @pytest.mark.parametrize("first", ["run='a'", "run=my run"])
 def test_a_space_or_an_apostrophe_does_not_end_what_is_hidden(job, server, start_cluster, tmp_path, first):
     cluster = start_cluster(2)

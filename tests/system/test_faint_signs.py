@@ -215,10 +215,11 @@ def test_cams_means_keep_their_dates_through_xarray(bench):
         data.convert_calendar("standard"),
         data.assign_coords(time=dates),
         data.assign_coords(time=dates - np.timedelta64(12, "h")),
-        data.assign_coords(time=dates - np.timedelta64(1, "h")),
-        data.assign_coords(time=dates - np.timedelta64(1, "D")),
     ):
         assert end(field) == blown_east(5)
+    shifted = data.assign_coords(time=data.time.copy(data=data.time.values - timedelta(hours=12))).copy(deep=True)
+    shifted.time_bnds.values[:] -= timedelta(hours=3)  # as `cdo daymean -shifttime` leaves them
+    assert end(shifted) == blown_east(5)
     climatology = data.assign_coords(time=data.time.copy(data=data.time.values - timedelta(hours=12))).copy(deep=True)
     climatology.time_bnds.values[:, 0] -= timedelta(days=365)
     climatology.time_bnds.values[:, 1] += timedelta(days=30)

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 
 import pytest
 import wind_files
@@ -236,6 +237,32 @@ def test_a_move_heeds_the_file_before_if_that_has_been_moved_since(tmp_path, nod
     cluster.kill()
     cluster.move()
     cluster.start().wait(job)
+
+
+def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_successor(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    job = live.trace(write_job(tmp_path))
+    live.kill()
+    shutil.copytree(live.root, backup.root, ignore=shutil.ignore_patterns("etcd"))
+    live.deal()
+    backup.file = live.file.with_suffix(".toml.before")
+    backup.deal("--backup")
+    live.deal()
+    live.start().wait(job)
+
+
+def test_a_move_keeps_the_deletions_of_both_files(tmp_path, nodes):
+    cluster = nodes().init()
+    cluster.move()
+    first = cluster.file
+    cluster.file = first.with_suffix(".toml.before")
+    cluster.move()
+    cluster.file = first
+    job = cluster.start().trace(write_job(tmp_path))
+    cluster("delete", job)
+    cluster.kill()
+    cluster.move()
+    assert job in tomllib.loads(first.read_text())["move"]["deleted"]
 
 
 def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):

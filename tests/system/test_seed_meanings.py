@@ -71,6 +71,10 @@ REFUSED = {
         f"lon,lat,z,site\n4,11,500,mill\n7,13,500,farm\n11,24,500,{last}": "total"
         for last in ("Gesamtergebnis", "Totale complessivo", "Totaal")
     },
+    **{
+        f"lon,lat,z,site\n4,11,400,mill\n8,13,600,farm\n6,12,500,{last}": "total"
+        for last in ("Gesamtergebnis", "Totale complessivo", "Eindtotaal")
+    },
     "lon,lat,z,q\n10,20,500,W\n11,20,500,E": "hemisphere",
     **{
         f"lon,lat,z,{name}\n10,20,500,W": "hemisphere"
@@ -456,6 +460,18 @@ def test_grams_are_not_recorded_as_kilograms():
     assert traced("g", 1e-3) == 2
     with pytest.raises(tw.BadInput, match="records those numbers"):
         traced("g", 1)
+
+
+@pytest.mark.parametrize("given, recorded", [("1", "psu"), ("psu", "1")])
+def test_a_practical_salinity_has_either_units(given, recorded):
+    physics = tw.physics(tw.rk4, salt=0.0)
+
+    @physics.record
+    def record(p, field):
+        return {"salt": (p.salt, recorded)}
+
+    salt = xr.DataArray([35.0], attrs={"units": given})
+    assert tw.trace(physics, globe(), lon=10, lat=20, z=500, salt=salt, **RUN, **QUIET)["salt"][0, 0] == 35
 
 
 def test_a_total_that_repeats_a_subtotal(either):

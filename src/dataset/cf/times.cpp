@@ -605,15 +605,6 @@ Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
   return {};
 }
 
-// A climatology's bounds do not, and their middle may lie in another season.
-bool abuts_a_neighbour(const Times& times, std::size_t t) {
-  const auto abuts = [&](std::size_t first) {
-    const Times::Bounds &one = times.means[first], &next = times.means[first + 1];
-    return std::abs(one.end - next.begin) <= 1 + times.rounding_s;
-  };
-  return (t > 0 && abuts(t - 1)) || (t + 1 < times.means.size() && abuts(t));
-}
-
 // A mean stands for the middle of its period. Says whether it moved them there.
 Result<bool> centre_means(const Variable& variable, const Array& dates, Times& times) {
   const std::string_view model = late_dater_of(variable, dates, times);
@@ -631,14 +622,10 @@ Result<bool> centre_means(const Variable& variable, const Array& dates, Times& t
   bool has_moved = false;
   for (std::size_t t = 0; t < times.means.size(); ++t) {
     const auto [begin, end] = times.means[t];
-    const double slack_s = 0.01 * (end - begin) + 1 + times.rounding_s;
-    if (!(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s))
+    if (const double slack_s = 0.01 * (end - begin) + 1 + times.rounding_s;
+        !(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s))
       return refuse("its times lie outside their bounds", "change both alike");
-    const bool is_at_end =
-        std::abs(end - times.seconds[t])<0.01 * (end - begin),
-                                         is_off_middle = std::abs((begin + end) / 2 - times.seconds[t])>
-            slack_s;
-    if (!is_at_end && !(is_off_middle && abuts_a_neighbour(times, t))) continue;
+    if (!(std::abs(end - times.seconds[t]) < 0.01 * (end - begin))) continue;
     times.seconds[t] = std::round((begin + end) / 2);
     has_moved = true;
   }

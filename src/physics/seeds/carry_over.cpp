@@ -50,6 +50,7 @@ Result<> check_seeds(const job::Submission& submission,
     if (theirs == submission.undeclared_units.end() || theirs->second.empty() || column.units.empty() ||
         job::ratio_of_units(theirs->second, column.units).value_or(1) == 1)
       continue;
+    if (theirs->second == "1" || column.units == "1") continue;  // CF's for practical salinity, and much else
     const std::size_t value = std::ranges::find(names, column.name) - names.begin();
     const auto seed = std::ranges::find_if(submission.seeds, [&](const job::Seed& each) {
       return std::isnormal(each.values[value]);  // 0 is the same in all units
