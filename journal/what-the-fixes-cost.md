@@ -4,8 +4,31 @@ A fix is kept even if it costs speed or availability. This records how much.
 
 ## Time
 
-f18a6377 (0.11.0) and 83973168 (0.13.0, before its last dozen or so fixes) ran three times in turn. [performance.md](../docs/performance.md#0130-is-slower) has the commands and every run.
+f18a6377 (0.11.0) and b56a2515 (0.13.0, before its last few changes to moves, readers and `fingerprint`) ran four times in turn. [performance.md](../docs/performance.md#0130-is-slower) has the commands and every run.
+Both versions ran under the originals from which `bench/member` and `bench/dispersion` were copied.
+
+The machine's cores waited for their host for 3 to 5 s in each of the first three rounds. In the fourth they waited for 22 s under 0.11.0, and for 45 s under 0.13.0.
+By the medians, the main job took 1.32 times as long, and 365 s of processor time for 272. A kill added 1.2 s to 0.11.0 and 1.4 s to 0.13.0, and a pause 2.1 and 2.5 s.
+Both versions read 3.4 to 3.8 GB in every run. They sent 5.2 to 5.3 GB without a fault, and 5.4 to 5.8 with one.
+
+So the earlier 1.50, below, was mostly noise. [0.12.0's ratios](passes-that-miscompile.md) were 1.27 and 1.28 for the main job, 1.47 and 1.55 with mixing, and 1.19 and 1.23 for `co2` in Python. They are now 1.32, 1.64 and 1.33.
+The later fixes may therefore have added a little. 0.12.0 did not run beside these, so that is not shown.
+
+## Time, earlier and on a noisy host
+
+f18a6377 (0.11.0) and 83973168 (0.13.0, before its last dozen or so fixes) ran three times in turn, with the same commands.
 The runs with faults used the original from which `bench/member` was copied.
+
+| Measured, each run | 0.11.0 | 0.13.0 | Ratio of medians |
+|---|---|---|---|
+| The main job's `slice`, s | 9.54, 10.67, 9.67 | 21.60, 14.51, 12.40 | **1.50** |
+| With one node of four killed, s | 12.36, 11.16, 11.07 | 17.85, 16.55, 14.29 | **1.48** |
+| With one paused, s | 13.94, 11.75, 11.45 | 16.92, 15.16, 14.60 | **1.29** |
+| Dispersion with RK4 alone, s | 1.45, 1.43, 1.39 | 1.46, 1.52, 1.49 | 1.04 |
+| With mixing, s | 3.64, 3.65, 3.85 | 5.76, 5.50, 5.33 | **1.51** |
+| With mixing and a grid, s | 4.63, 4.97, 4.93 | 8.67, 7.79, 8.21 | **1.67** |
+| `co2` in C++, ns a step | 22.9, 24.1, 21.1 | 31.6, 34.4, 25.8 | **1.38** |
+| `co2` in Python, ns a step | 24.5, 22.0, 23.4 | 34.1, 31.5, 27.7 | **1.35** |
 
 **The main job's medians are uncertain.** The machine's cores waited for their host for 90, 13 and 6 s in the three rounds of 0.11.0, and for 359, 71 and 4 s in those of 0.13.0, whose times fall in the same order.
 The quiet third pair agrees with [0.12.0's ratio](passes-that-miscompile.md), which suggests that the later fixes added little. One pair does not prove it, and 0.12.0 did not run beside these.
@@ -15,13 +38,13 @@ Dispersion first gave no figures for either version, as our set-up lacked netCDF
 
 ## Answers
 
-Every timed run of the main job matched `reference` on 16 sampled trajectories. Dispersion's small check job had one digest in all six runs.
-The whole digest was compared on a smaller job, `slice --hours 24 --threads 1 --field-gib 4 --set particles.count=200000`, at 83973168. It was the reference's, once with a kill and once with a pause.
+Every timed run of the main job matched `reference` on 16 sampled trajectories. Dispersion's small check job had one digest in all eight runs of the later measurement, and one in all six of the earlier.
+The whole digest was compared on a smaller job, `slice --hours 24 --threads 1 --field-gib 4 --set particles.count=200000`, at 83973168 and at b56a2515. At each it was the reference's, once with a kill and once with a pause.
 These winds are made by the benchmark's server, and are not real files.
 
 ## Availability
 
-These are the chief costs of the fixes for lost data and hangs, from the bugs' entries. They were not measured here.
+These are the chief costs of the fixes for lost data, wrong answers and hangs, from the bugs' entries. They were not measured here.
 
 | When | Cost | Entry |
 |---|---|---|
@@ -39,3 +62,16 @@ These are the chief costs of the fixes for lost data and hangs, from the bugs' e
 | A node lacks the wind | The job is `paused` for two or three seconds first. | [stall-06](bugs/bug-stall-06-one-node-without-the-mesh-pauses-the-job.md) |
 | Dear steps hold a node's threads | Other jobs share one thread until those batches end. | [stall-02](bugs/bug-stall-02-dear-steps-hold-every-other-job.md) |
 | A user may not look into `HOME` | The paths of the cloud's configuration must be set to `/dev/null`. | [cloud-10](bugs/bug-cloud-10-an-unreadable-aws-config-changes-the-server.md) |
+| A job has lost chunks or seeds for good, even a cancelled one | No node that has started since can be drained until the job is deleted. | [left-18](bugs/bug-left-18-drain-gives-up-a-cancelled-jobs-unmounted-disk.md) |
+| etcd has lost a job that no living node can give back | Every drain waits until it is back or deleted. | [audit-01](bugs/bug-audit-01-drain-gives-up-a-done-job-that-a-move-has-not-restored.md) |
+| Too few nodes would stay after a drain, as one is dead | The refusal comes 12 s later. | [suite-01](bugs/bug-suite-01-drain-gives-up-on-a-moments-absence.md) |
+| Nodes are awaited after a move | `read` of an unfinished job from before it exits 1, until they come or are forgotten. | [audit-02](bugs/bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) |
+| A moved cluster has no coordinator for a few seconds | `read` of such a job exits 1, even if all nodes have come. | [sixteenth-01](bugs/bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) |
+| A data folder of an opened back-up was copied before the opening, or wiped under its node | It is refused until `move --backup` takes it. | [audit-04](bugs/bug-audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.md) |
+| A node's lock file cannot be opened | The node does not start. | [suspect-01](bugs/bug-suspect-01-a-failed-lock-passes-for-a-free-one.md) |
+| A new cluster is asked for an unknown job | It takes up to 5 s to deny it. | [usher-02](bugs/bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) |
+| A job has lost every disk | `wait` lasts until its timeout. | [usher-02](bugs/bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) |
+| All machines are short of memory under strict overcommit | A physics that really leaks pauses its job, and does not fail it. | [leads-08](bugs/bug-leads-08-strict-overcommit-fails-a-sound-job.md) |
+| A wind lies behind a redirect | `submit` reads up to 256 MiB twice, and nodes read more to compare. | [left-16](bugs/bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) |
+| An export would replace another run's | It is refused while some first records are missing, as early in a job. | [left-01](bugs/bug-left-01-a-later-export-replaces-the-result-behind-a-few-seeds.md) |
+| Slurm's `STATE` belongs to a colleague | The script exits 2. | [leads-04](bugs/bug-leads-04-slurm-uses-another-users-state.md) |
