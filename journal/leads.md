@@ -74,14 +74,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 
 ## Seen by independent tests of 0.13.0's last fixes
 
-These have no entry or test of their own.
+Nine of these repeated, and are [filer-01 to filer-09](bugs/README.md). This is what is left.
 
-- An export can replace a file that is named only in a numpy array among a physics' parameters.
-- A seed's `degC/day` is refused for a keyword in `K/day`.
-- With a weak ETag or none, any redirect changes a wind's fingerprint, as in fifteenth-06.
-- An export over a selection that an older version wrote can be refused, if it shows later releases or particles at rest. Removing the file clears it.
-- Kilograms pass for grams beside a threshold, if `record` computes the decay.
-- A node that lacks only ecCodes's folder `grib2` fails a sound job.
-- Winds along an azimuthal equidistant map of an ellipsoid, given with its points, are 0.05° off.
-- `init` takes `0:7400` and `[::ffff:0.0.0.0]:7400`.
-- By reading: `drain` ignores the missing seeds of a queued or running job on a node with an old copy of its folder, and new nodes count towards a move's `--nodes`.
+- Did not repeat: by reading, `drain` ignores the missing seeds of a queued or running job on a node with an old copy of its folder. In one run of each, `drain` waited, and named the seeds. The running job was `paused` by then.
+- Not tried: an export over an older version's selection that shows later releases. The script of filer-08 has particles at rest.

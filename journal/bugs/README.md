@@ -97,6 +97,7 @@ Worst class first. Each entry names its test in full.
 | [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
 | [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `bugs/nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.py` | open |
+| [filer-01](bug-filer-01-an-export-replaces-a-file-in-an-array-of-parameters.md) | an export replaces a file that an array among the parameters names | lost data | `bugs/filer-01-an-export-replaces-a-file-in-an-array-of-parameters.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -542,6 +543,9 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `bugs/nineteenth-04-a-done-job-fails-while-nodes-are-awaited.py` | open |
 | [twentieth-01](bug-twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.md) | CAM's means that were centred by CDO are refused or moved | wrong answer | `system/test_faint_signs.py` | fixed |
 | [twentieth-02](bug-twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.md) | a pivot table's means in other words are a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
+| [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `bugs/filer-02-kilograms-become-grams-if-record-computes-the-decay.py` | open |
+| [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `bugs/filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.py` | open |
+| [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `bugs/filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -936,4 +940,9 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-06](bug-nineteenth-06-an-unused-file-before-hides-the-deletions.md) | an unused FILE.before hides the deletions from a move | other promise | `system/test_moving_safely.py` | fixed |
 | [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
 | [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `bugs/twentieth-04-hiding-a-login-cuts-the-exports-job-file.py` | open |
+| [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `bugs/filer-04-degrees-a-day-are-refused-for-kelvins-a-day.py` | open |
+| [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `bugs/filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.py` | open |
+| [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
+| [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `bugs/filer-07-another-mirror-changes-a-winds-fingerprint.py` | open |
+| [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `bugs/filer-08-an-older-versions-selection-cannot-be-written-again.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |
