@@ -276,6 +276,11 @@ Result<> move_cluster(const Move& move) {
   if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
+  // It is about to be overwritten, and may be the only file of a back-up that was opened with it.
+  const fs::path before = file.string() + ".before";
+  if (const auto other = check_private(before).and_then([&] { return ClusterFile::load(before); });
+      other && other->generation > old->generation && other->opening != old->opening)
+    TW_TRY(check_stopped(before, {}));
   ClusterFile last_served = *old;
   if (const auto successor = successor_of(file, *old)) {
     const auto& [its_file, later] = *successor;
@@ -293,7 +298,7 @@ Result<> move_cluster(const Move& move) {
     return bad_input(platform::system_failure("write in", file.parent_path()).value().message +
                      "; `move` replaces the cluster file, so copy that to a folder of your own");
   const auto write_files = [&]() -> Result<> {
-    TW_TRY(old->write(file.string() + ".before"));
+    TW_TRY(old->write(before));
     return next->write(file);
   };
   if (move.data.empty()) return write_files();

@@ -247,6 +247,9 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
     live.deal()
     backup.file = live.file.with_suffix(".toml.before")
     backup.deal("--backup")
+    backup.start()
+    assert "is running" in live.deal(expect=1).stderr, "that would overwrite the back-up's only file"
+    backup.kill()
     live.deal()
     live.start().wait(job)
 

@@ -474,6 +474,18 @@ def test_a_practical_salinity_has_either_units(given, recorded):
     assert tw.trace(physics, globe(), lon=10, lat=20, z=500, salt=salt, **RUN, **QUIET)["salt"][0, 0] == 35
 
 
+def test_millionths_are_not_recorded_as_a_fraction():
+    physics = tw.physics(tw.rk4, co2=0.0)
+
+    @physics.record
+    def record(p, field):
+        return {"co2": (p.co2, "1")}
+
+    co2 = xr.DataArray([420.0], attrs={"units": "1e-6"})
+    with pytest.raises(tw.BadInput, match="records those numbers"):
+        tw.trace(physics, globe(), lon=10, lat=20, z=500, co2=co2, **RUN, **QUIET)
+
+
 def test_a_total_that_repeats_a_subtotal(either):
     assert len(either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 3)) == 13
     with pytest.raises(tw.BadInput, match="totals"):

@@ -38,6 +38,11 @@ Result<> compare(const job::Job& job, const std::string& name, const std::string
       fmt::format("the physics takes up '{}' but does not record it, so nothing shows in what units", name));
 }
 
+// CF has given a practical salinity both "1e-3" and "1", for the same numbers.
+bool may_be_salinities(const std::string& one, const std::string& other) {
+  return one == "1" && job::ratio_of_units(other, "1e-3").value_or(0) == 1;
+}
+
 // A seed's value may be in any units that the physics expects, unless its very number is recorded in others.
 Result<> check_seeds(const job::Submission& submission,
                      const std::function<Result<Findings>(Trajectory)>& probe) {
@@ -50,7 +55,8 @@ Result<> check_seeds(const job::Submission& submission,
     if (theirs == submission.undeclared_units.end() || theirs->second.empty() || column.units.empty() ||
         job::ratio_of_units(theirs->second, column.units).value_or(1) == 1)
       continue;
-    if (theirs->second == "1" || column.units == "1") continue;  // CF's for practical salinity, and much else
+    if (may_be_salinities(theirs->second, column.units) || may_be_salinities(column.units, theirs->second))
+      continue;
     const std::size_t value = std::ranges::find(names, column.name) - names.begin();
     const auto seed = std::ranges::find_if(submission.seeds, [&](const job::Seed& each) {
       return std::isnormal(each.values[value]);  // 0 is the same in all units
