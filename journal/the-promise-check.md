@@ -361,6 +361,36 @@ The last row was run by hand: no fault test has a grid large enough for the plan
 | The ledger's and the overlay's tests; grids in the judge and the soak | Stricter. They only add checks and jobs. |
 | The supply's tests take half of the memory for slabs, as the nodes now do | As strict: the room for slabs and the assertions are the same. But with the old figure a node has 3.1 snapshots, not 2.5, and one test reads the files 1.08 times. It does so under the old pacing too, so more memory can mean more reading, and no test says so. `bench/reading once` still gives 1.00. |
 
+## The check of 0.13.0
+
+An independent test ran `tests/promises/check` with fresh seeds, three runs at a time on a shared machine. Each had `--owners 2`, and 8 minutes of faults, but the last had 2.5.
+Two runs, marked *, used a separate check that is not in the repository. It also judges Parquet, grids of records and `share_stepped`.
+No record was wrong or lost. One promise about status was broken.
+
+| Commit | Seed | Options | Faults | Jobs (done) | Records | Broken |
+|---|---|---|---|---|---|---|
+| 33454935 | 913001 | `--nodes 7 --zones 3 --copies 3 --rounds moved,backed_up,drained_apart,retired,lost_at_submit,asked_apart,etcd_lost` | 92 | 330 (314) | 142 million | None |
+| 33454935 | 913002 | `--nodes 5 --etcd 5 --rounds storm,blackout --faults half_alive,dead_disk,full_disk,slow_disk,frozen_disk,files_away,rot,old_disk,kill,power,split` | 99 | 207 (193) | 96 million | None |
+| 33454935 | 913003* | `--nodes 6 --zones 3` | 86 | 489 (448) | 107 million | **P214**: [final-03](bugs/bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) |
+| 33454935 | 913004 | `--nodes 6 --rounds moved,backed_up` | 54 | 447 (436) | 169 million | None |
+| 33454935 | 913005 | `--nodes 8 --etcd 5 --zones 2 --copies 3` | 63 | 435 (411) | 158 million | None |
+| 33454935 | 913006* | `--nodes 4 --etcd 1` | 73 | 355 (320) | 92 million | None |
+| 8774a7c9 | 913007 | `--nodes 7 --zones 3 --rounds moved,backed_up,storm,drained_apart` | 21 | 86 (79) | 33 million | None |
+
+They had 19 faults of half-alive nodes, 22 moves, 16 back-ups and 23 drains. Deeds and seeds were counted on the disks 38 times after a drain, and 93 times in a back-up.
+`--plant` on 913001 caught 30 defects, and had no place for four that need a blackout or a lost zone. No run had more than eight nodes, or `--alone`.
+
+**A small main job on real winds.** The physics of `bench/fleet/co2.cpp` ran with a grid on five nodes of `up`, with seed 913010. One node was killed and another paused for 8 s: on 33454935 as the job began, and on 8774a7c9 with a sixth of it stored.
+Both times `verify` passed, `read` printed the very bytes of 33454935's plain `reference`, and the grid had the bits of `reference --fast`.
+
+| Wind | Trajectories | Hours | Records |
+|---|---|---|---|
+| ERA5 on hybrid levels over the Alps, as NetCDF | 200,000 | 12 | 2,552,334 |
+| Ten members of ERA5, as GRIB 2 | 80,000 | 36 | 2,960,000 |
+
+**Reading the fixes in 33454935** found [final-01](bugs/bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) and [final-02](bugs/bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md). 8774a7c9 mends what was new in each.
+The scripts of the six bugs that 33454935 mends pass, as do those of sixteenth-03 and eighteenth-01.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.

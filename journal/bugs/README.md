@@ -546,7 +546,7 @@ Worst class first. Each entry names its test in full.
 | [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `bugs/filer-02-kilograms-become-grams-if-record-computes-the-decay.py` | open |
 | [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `bugs/filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.py` | open |
 | [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `bugs/filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.py` | open |
-| [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `bugs/final-01-grams-per-kilogram-are-recorded-as-a-fraction.py` | open |
+| [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `bugs/final-01-grams-per-kilogram-are-recorded-as-a-fraction.py` | fixed in part |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -947,6 +947,6 @@ Worst class first. Each entry names its test in full.
 | [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `bugs/filer-07-another-mirror-changes-a-winds-fingerprint.py` | open |
 | [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `bugs/filer-08-an-older-versions-selection-cannot-be-written-again.py` | open |
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `bugs/closing-01-opening-a-back-up-overwrites-a-running-clusters-file.py` | open |
-| [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `bugs/final-02-a-move-overwrites-the-file-of-a-running-back-up.py` | open |
+| [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |
 | [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `bugs/final-03-a-restored-job-is-done-and-99-percent-stepped.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

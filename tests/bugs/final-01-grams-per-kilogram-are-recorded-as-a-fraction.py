@@ -3,8 +3,8 @@ runs, and the result is 100 or 1,000 times too large. So it is with mole fractio
 controls "kg/kg" stands for "1", and the job is refused; or the physics converts the value, and it is taken.
 
 Promises: P70, and docs/python.md: an array is refused "whose very numbers the physics records in other units".
-Cause: check_seeds (src/physics/seeds/carry_over.cpp) passes every pair of units of which one is "1", for the sake of salinities.
-And ratio_of_units (src/job/unit_spellings.cpp) knows no factor between "1" and "g/kg", "%" or "ppm".
+Cause: check_seeds (src/physics/seeds/carry_over.cpp) asks ratio_of_units (src/job/unit_spellings.cpp), which knows no factor between
+"1" and "g/kg", "%" or "ppm". It also passed "1e-6" for "1", for the sake of salinities, which is fixed.
 """
 
 from client_lib import *
