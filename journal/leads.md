@@ -78,3 +78,5 @@ Nine of these repeated, and are [filer-01 to filer-09](bugs/README.md). This is 
 
 - Did not repeat: by reading, `drain` ignores the missing seeds of a queued or running job on a node with an old copy of its folder. In one run of each, `drain` waited, and named the seeds. The running job was `paused` by then.
 - Not tried: an export over an older version's selection that shows later releases. The script of filer-08 has particles at rest.
+- Seen, with no test: any value in `1e-3` passes for `1`, as a salinity may (see final-01), and `1.0` is refused for `psu`.
+- By reading: `move` overwrites the only file of a stopped back-up, if that is `FILE.before`. If a back-up is opened with `FILE` while the original keeps `FILE.before`, the original's next move may take the back-up's opening. A move from `FILE.before` may give an opened back-up the original's deletions.

@@ -391,6 +391,15 @@ Both times `verify` passed, `read` printed the very bytes of 33454935's plain `r
 **Reading the fixes in 33454935** found [final-01](bugs/bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) and [final-02](bugs/bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md). 8774a7c9 mends what was new in each.
 The scripts of the six bugs that 33454935 mends pass, as do those of sixteenth-03 and eighteenth-01.
 
+**After the last fix,** another independent test ran the check on 8774a7c9. It broke no promise. No run drew `without_etcd` or `cancelled_and_kept`, and none counted copies for P172. Reading that fix found [closing-01](bugs/bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md).
+
+| Seed | Shape | Minutes | Faults | Jobs (done) | Records |
+|---|---|---|---|---|---|
+| 920211 | 5 nodes | 9 | 55 | 574 (536) | 176 million |
+| 920212 | 6 nodes, 3 zones, 5 members of etcd | 9 | 42 | 467 (437) | 160 million |
+| 920213 | 4 nodes; `backed_up`, `blackout`, `etcd_lost` | 9 | 39 | 396 (360) | 141 million |
+| 920214 | 5 nodes; `moved` | 1.2 | 8 | 136 (135) | 32 million |
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
