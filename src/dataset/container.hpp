@@ -50,6 +50,10 @@ class Container {
   // `array` is one of arrays(), of numbers and with no refusal, and the selections lie within it.
   // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged.
   virtual Result<> read(Means means, const Array& array, std::span<const Selection> selections) const = 0;
+  // The stored number that is read where nothing was written, unless that is always a missing value.
+  virtual std::optional<double> fill_of(const Array&) const { return std::nullopt; }
+  // Whether any piece that the selections touch was written.
+  virtual Result<bool> is_written(Means, const Array&, std::span<const Selection>) const { return true; }
   // The strings in an array of text, one for each place along its first dimension. None if they cannot be
   // made out.
   virtual Result<std::vector<std::string>> labels(Means, const Array&) const { return {}; }

@@ -59,6 +59,8 @@ class Describer {
       : objects_(objects), request_(request), wider_(wider), names_(request.wind) {
     names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
     field_.files.format = request.format;
+    field_.fastest = request.fastest;
+    if (request.calm) field_.calm = true;
     field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
   }
 

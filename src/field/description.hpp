@@ -179,7 +179,9 @@ struct Description {
   Files files;
   // With this, the points of x and y only count its columns and rows. Their units are still a position's.
   std::optional<Mesh> mesh;
-  std::optional<Rings> rings;  // what the files have, if x and y are only what that is spread over
+  std::optional<Rings> rings;     // what the files have, if x and y are only what that is spread over
+  std::optional<double> fastest;  // [field] fastest, in m/s
+  std::optional<bool> calm;       // [field] calm: a snapshot that has no wind is at rest, and no gap
   Decisions decisions;
 
   bool has_faces_across(int axis) const {
@@ -215,6 +217,8 @@ struct Description {
     visit.compressed(12, files);  // a job may name 100,000 files, and they are much alike
     visit(13, mesh);
     visit(20, rings);
+    visit(30, fastest);
+    visit(31, calm);
   }
 };
 

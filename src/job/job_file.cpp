@@ -170,6 +170,8 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
   read_levels(field, request);
   request.uneven_axes = field.flag("uneven_axes");
+  if (field.has("fastest")) request.fastest = field.positive("fastest", "600");
+  request.calm = field.flag("calm");
   if (field.has("healpix_order")) {
     const std::string order = field.text("healpix_order", "\"nested\"");
     if (order != "nested" && order != "ring") field.refuse("healpix_order", R"(must be "nested" or "ring")");
@@ -369,7 +371,8 @@ std::vector<std::string_view> field_keys() {
           "longest_interval", "pair_members",  "w_positive",
           "level_one",        "z_positive",    "shared_levels",
           "healpix_order",    "level_heights", "ground_height",
-          "uneven_axes",      "z_above"};
+          "fastest",          "calm",          "uneven_axes",
+          "z_above"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -51,6 +51,9 @@ struct Request {
   std::optional<double> longest_interval;    // in seconds; without it, the run's snapshots must be even
   bool members_by_place = false;             // whatever their numbers or labels
 
+  std::optional<double> fastest;  // in m/s; overrules the usual bound on the wind
+  bool calm = false;              // a snapshot that has no wind is at rest, and no gap
+
   bool steady = false;                // a variable's only snapshot holds at all times
   std::optional<bool> land_is_still;  // these three overrule what is usual, or what the files say
   std::optional<Staggering> staggering;
