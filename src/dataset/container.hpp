@@ -32,7 +32,8 @@ struct Needed {
   std::uint64_t first = 0, last = 0;
   std::size_t pin_bytes_max = 0;
   bool wants_samples = false;  // it is read long after it is pinned
-  std::uint64_t whole_samples_bytes_max = 0;
+  std::uint64_t checksummed_bytes_max = 0;  // an array that costs no more to read gets checksums instead
+  std::uint64_t checksums_max = 0;          // beyond one for each object
 };
 
 class Container {

@@ -107,7 +107,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
     needed.wants_samples = true;
-    needed.whole_samples_bytes_max = platform::whole_samples_bytes_max / files / names.size();
+    needed.checksummed_bytes_max = platform::whole_samples_bytes_max / files / names.size();
     if (request.format == field::Format::zarr)
       TW_TRY(zarr::check_range({objects, pages}, **container, *array, needed, path));
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);

@@ -32,6 +32,8 @@ struct File {
     visit(100, object.edition);
     visit(101, object.sample);
     visit(102, object.is_sample_whole);
+    object.checksums.visit_as(103, visit);
+    visit(104, object.sighting);
   }
 };
 

@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,6 +18,46 @@
 #include "base/result.hpp"
 
 namespace tidewright::platform {
+
+// A checksum for each block of an object: see checksums.hpp. Copies share them.
+class Checksums {
+ public:
+  Checksums() = default;
+  explicit Checksums(Bytes sums) {
+    if (sums.empty()) return;
+    for (const std::byte part : sums) digest_ = (digest_ ^ std::to_integer<unsigned>(part)) * 0x100000001b3;
+    digest_ |= 1;
+    sums_ = std::make_shared<const Bytes>(std::move(sums));
+  }
+
+  explicit operator bool() const { return sums_ != nullptr; }
+  ByteView bytes() const { return sums_ ? ByteView(*sums_) : ByteView(); }
+  std::uint64_t digest() const { return digest_; }  // 0 if there are none
+
+  bool operator==(const Checksums& other) const { return digest_ == other.digest_; }
+  void visit_as(std::uint32_t number, auto& visit) {
+    std::optional<Bytes> stored = sums_ ? std::optional(*sums_) : std::nullopt;
+    visit(number, stored);
+    if (stored && !sums_) *this = Checksums(std::move(*stored));
+  }
+
+ private:
+  std::shared_ptr<const Bytes> sums_;
+  std::uint64_t digest_ = 0;
+};
+
+// When and where `submit` looked at a file. With these a node tells a copy that was made beforehand from a
+// file that has been changed or replaced since: see real/objects/copies.hpp.
+struct Sighting {
+  std::int64_t time = 0;          // in nanoseconds since 1970
+  std::uint64_t file_system = 0;  // 0 if it is unknown
+
+  bool operator==(const Sighting&) const = default;
+  void fields(auto& visit) {
+    visit(1, time);
+    visit(2, file_system);
+  }
+};
 
 // An object as it was when it was found.
 struct Object {
@@ -32,8 +73,10 @@ struct Object {
   static constexpr std::uint32_t by_count = 4;  // a redirect led to it, and its ETag could be any file's
   std::optional<std::uint32_t>
       sample;  // of a file's bytes, which any other edition must match: see sample.hpp
-  std::optional<bool>
-      is_sample_whole;  // unknown in old jobs, and not kept if false where files share an edition
+  // True only in jobs of 0.13.0 and before. It is not kept where files share an edition.
+  std::optional<bool> is_sample_whole;
+  Checksums checksums;  // every read is held against them, so the object needs no sample or edition
+  std::optional<Sighting> sighting;
 
   void set_edition(std::uint32_t hash);  // but for those bits
   bool needs_sample() const;             // another may well have its size and stamp
@@ -46,6 +89,8 @@ struct Object {
     visit(100, edition);
     visit(101, sample);
     visit(102, is_sample_whole);
+    checksums.visit_as(103, visit);
+    visit(104, sighting);
   }
 };
 
@@ -113,8 +158,10 @@ class Objects {
     TW_TRY(read(object, offset, to));
     return to.size();
   }
-  // The object as this machine finds it now: a file gets its present edition.
+  // The object as this machine finds it now: a file gets its present edition, unless read() would refuse it.
   virtual Result<Object> as_it_is_here(const Object& object) { return object; }
+  // Of the file or folder, now. Nothing for a URL.
+  virtual std::optional<Sighting> sight(const std::string& /*path*/) { return std::nullopt; }
   // What was read of the object makes no sense, so a cache must not serve it again.
   virtual void distrust(const Object&) {}
   // The caller goes on without what this error hides, and has made sure that no wrong answer can follow.

@@ -30,6 +30,7 @@ struct Request {
   double radius = 6'371'229;                 // used if the grid is in longitude and latitude
   std::optional<field::Date> start, end;     // in either order; without a start, the run begins with the data
   field::Format format = field::Format::netcdf;
+  bool pins_bytes = false;  // the files get checksums, however large they are
   bool ignore_projection = false;
   bool uneven_axes = false;                   // a lone wide cell is no gap
   bool levels_as_labelled = false;            // they are pressures or heights, whatever hints at hybrid ones

@@ -231,7 +231,7 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
     TW_TRY(found);
     std::uint64_t bytes = 0;
     for (const Found& object : *found) bytes += object ? object->bytes : 0;
-    const bool are_whole = pin.group_size_ == 0 && count <= batch && bytes <= needed.whole_samples_bytes_max;
+    const bool are_whole = pin.group_size_ == 0 && count <= batch && bytes <= needed.checksummed_bytes_max;
     if (needed.wants_samples)
       TW_TRY(add_samples(objects, to_sample(*found, pin.group_size_, are_whole), are_whole));
     for (std::size_t i = 0; i < found->size(); ++i) {
