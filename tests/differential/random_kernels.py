@@ -71,8 +71,8 @@ def physics(seed):
 namespace tw = tidewright;
 struct Kernels {{
   struct Pair {{ double u, v; }};
-  struct Part {{ double a[{WIDTH}], b[{WIDTH}]; Pair pairs[{WIDTH}]; std::uint64_t hash; }};
-  struct State {{ Part parts[{KERNELS}]; }};
+  struct Part {{ double a[{WIDTH}], b[{WIDTH}]; std::array<Pair, {WIDTH}> pairs; std::uint64_t hash; }};
+  struct State {{ std::array<Part, {KERNELS}> parts; }};
   [[gnu::noinline]] static void renew(double& value, std::uint64_t& hash) {{
     hash = std::rotl(hash ^ std::bit_cast<std::uint64_t>(value), 23) * 6364136223846793005u + 1;
     value = double(hash >> 11) * 0x1p-52 - 1;

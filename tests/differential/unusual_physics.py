@@ -114,7 +114,11 @@ KEEPSAKES = [
         "std::fill_n(s.history, 700, 0); s.history[n * 2 + 100] = n",
         "std::accumulate(s.history, s.history + 700, 0.0)",
     ),
-    ("struct { char pad; double value; } pairs[3] = {{}, {}, {0, 5}};", "s.pairs[2].value = n", "s.pairs[2].value"),
+    (
+        "struct Pair { char pad; double value; }; std::array<Pair, 3> pairs = {{{}, {}, {0, 5}}};",
+        "s.pairs[2].value = n",
+        "s.pairs[2].value",
+    ),
     (
         "double payload = std::bit_cast<double>(0x7ff8000000000005);",
         "s.payload = std::bit_cast<double>(0x7ff8000000000000 + n)",

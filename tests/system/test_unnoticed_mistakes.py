@@ -16,7 +16,7 @@ def test_a_repeated_step_is_compared_whatever_else_the_state_holds(cluster, tmp_
 @pytest.mark.parametrize("unrecorded", ["next", "landed_at", "parts[1].mass"])
 def test_even_what_is_not_recorded_is_compared(cluster, tmp_path, unrecorded):
     step = f"static long calls = 0; if (p.time > 0.1) p.state.{unrecorded} = ++calls"
-    state = "double next; std::optional<double> landed_at; struct { std::optional<int> kind; float mass; } parts[2]"
+    state = "double next; std::optional<double> landed_at; struct Part { std::optional<int> kind; float mass; }; std::array<Part, 2> parts"
     job = write_mine(tmp_path, step, SHORT, state=state)
     assert "step() is not deterministic" in cluster("wait", cluster.submit(job), expect=1).stderr
 
@@ -89,7 +89,7 @@ TIDEWRIGHT_PHYSICS(P)
 @pytest.mark.parametrize(
     ("state", "write"),
     [
-        ("{ double mass; tw::Vec trail[4]; }", "s.trail[n] = {7, 8, 9}"),
+        ("{ double mass; std::array<tw::Vec, 4> trail; }", "s.trail.data()[n] = {7, 8, 9}"),
         ("{ double mass, bins[4]; }", "fill(s.bins, n)"),
         (": Base { std::array<double, 4> bins; }", "fill(s.bins.data(), n)"),
     ],
@@ -111,9 +111,28 @@ def test_a_batch_that_stays_within_its_arrays_is_done(cluster, tmp_path):
 
 
 def test_one_particles_write_beyond_its_state_fails_the_job(cluster, tmp_path):
-    step = "p.state.trail[3 + (p.id == 7 && p.time > 0.1)][1] = 0"
-    job = write_mine(tmp_path, step, SHORT, state="tw::Vec trail[4]")
+    step = "p.state.trail.data()[3 + (p.id == 7 && p.time > 0.1)][1] = 0"
+    job = write_mine(tmp_path, step, SHORT, state="std::array<tw::Vec, 4> trail")
     assert "an index beyond its array" in cluster("wait", cluster.submit(job), expect=1).stderr
+
+
+@pytest.mark.parametrize(
+    "state",
+    [
+        "tw::Vec trail[4]; double mass",
+        "struct Track { struct { double x, y; } points[2][2]; }; std::array<Track, 2> tracks; double mass",
+    ],
+)
+def test_a_plain_array_of_structs_is_refused(tmp_path, state):
+    job = write_mine(tmp_path, "", SHORT, state=state)
+    assert "write `std::array<tw::Vec, 4> trail`" in tidewright("reference", job, expect=2).stderr
+
+
+@pytest.mark.parametrize("write", ["[1] = 7", " = {7, 8, 9}", ".fill(7)"])
+def test_an_index_beyond_a_std_array_of_structs_fails_the_job(tmp_path, write):
+    step = f"p.state.trail[3 + (p.id == 7 && p.time > 0.1)]{write}"
+    job = write_mine(tmp_path, step, SHORT, state="std::array<tw::Vec, 4> trail; tw::Vec next")
+    assert "an index beyond its array" in tidewright("reference", job, expect=1).stderr
 
 
 def test_the_address_of_an_end_may_be_taken(tmp_path):

@@ -267,7 +267,7 @@ struct Adapter {
   }
 
   static void mark(const void* state, std::span<unsigned char> bytes) {
-    if constexpr (!can_try<State, 7>) Marking{state, bytes}.mark(*static_cast<const State*>(state));
+    if constexpr (!can_try<State, 16>) Marking{state, bytes}.mark(*static_cast<const State*>(state));
   }
 
   static void create(void* physics, const Parameters& parameters, const void* /*shared*/) {
@@ -360,6 +360,9 @@ constexpr Entry entry_of() {
                 "State travels as bytes, so it must be trivially copyable: use numbers and arrays, "
                 "not std::vector or std::string");
   static_assert(sizeof(State) <= 65536 && alignof(State) <= 64, "State may have 64 KiB at most");
+  static_assert(!has_plain_array_of_objects<State>(),
+                "State has a plain array of structs, whose index cannot be checked: for `tw::Vec trail[4]`, "
+                "write `std::array<tw::Vec, 4> trail`");
   static_assert((std::is_default_constructible_v<P> && !std::is_constructible_v<P, Parameters&> &&
                  !std::is_constructible_v<P, Parameters&&>) ||
                     requires(const Parameters& given) { new P(given); },

@@ -23,13 +23,11 @@ concept can_try = requires {
 };
 
 // The compiler refuses those casts of a type that holds a pointer, or a union as std::optional does. It also
-// refuses a long double with ones beyond its first 7 bytes.
+// refuses a long double with ones beyond its first 7 bytes. No byte of such a type is known here.
 template <class State>
 constexpr std::array<bool, sizeof(State)> compared_bytes() {
   if constexpr (can_try<State, 16>)
     return bytes_kept<State>(16);
-  else if constexpr (can_try<State, 7>)
-    return bytes_kept<State>(7);
   else
     return {};
 }
@@ -145,6 +143,30 @@ constexpr bool may_have_arrays() {
     return std::is_aggregate_v<T> || sizeof(T) > sizeof(Vec);
 }
 
+// g++ takes `objects[n] = x` and `objects[n].f()` for uses of the address &objects[n], and so lets n be one
+// too large. It checks a plain array of numbers, and any std::array.
+template <class T>
+constexpr bool has_plain_array_of_objects();
+
+struct AskingForArraysOfObjects {
+  template <class... Members>
+  auto operator()(const Members&...) const {
+    return std::bool_constant<(has_plain_array_of_objects<std::remove_cv_t<Members>>() || ...)>();
+  }
+};
+
+template <class T>
+constexpr bool has_plain_array_of_objects() {
+  if constexpr (std::is_array_v<T>)
+    return !std::is_scalar_v<std::remove_all_extents_t<T>>;
+  else if constexpr (is_std_array<T> || is_optional<T>)
+    return has_plain_array_of_objects<typename T::value_type>();
+  else if constexpr (shows_members<T>)
+    return decltype(detail::with_members(std::declval<const T&>(), AskingForArraysOfObjects()))::value;
+  else
+    return false;
+}
+
 // As compared_bytes(), member by member, for a State that has no such constant. An empty std::optional holds
 // whatever was on the stack, so this depends on the State's value.
 struct Marking {
@@ -160,12 +182,15 @@ struct Marking {
     } else if constexpr (is_optional<T>) {
       mark_byte(&part, sizeof(typename T::value_type));  // whether it has a value
       if (part) mark(*part);
-    } else if constexpr (can_try<T, 7>) {
-      static constexpr std::array<bool, sizeof(T)> its = compared_bytes<T>();
-      for (std::size_t i = 0; i < sizeof(T); ++i)
-        if (its[i]) mark_byte(__builtin_addressof(part), i);
-    } else if constexpr (shows_members<T>) {
-      detail::with_members(part, *this);
+    } else if constexpr (std::is_same_v<T, long double>) {
+      for (std::size_t i = 0; i < 10; ++i) mark_byte(&part, i);  // x86's has 80 bits
+    } else {
+      if constexpr (can_try<T, 7>) {
+        static constexpr std::array<bool, sizeof(T)> its = bytes_kept<T>(can_try<T, 16> ? 16 : 7);
+        for (std::size_t i = 0; i < sizeof(T); ++i)
+          if (its[i]) mark_byte(__builtin_addressof(part), i);
+      }
+      if constexpr (!can_try<T, 16> && shows_members<T>) detail::with_members(part, *this);
     }
   }
 

@@ -6,7 +6,7 @@ struct Budget {
     double gained, lost;
   };
   struct State {
-    Bin bins[4];
+    std::array<Bin, 4> bins;
     double net;
   };
   void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
@@ -21,7 +21,7 @@ struct Budget {
     p.state.net = net;
   }
   void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
-    const Bin* b = p.state.bins;
+    const Bin* b = p.state.bins.data();
     out("t0", b[0].lost), out("t1", b[0].gained), out("t2", b[1].lost), out("t3", b[1].gained);
     out("t4", b[2].lost), out("t5", b[2].gained), out("t6", b[3].lost), out("t7", b[3].gained);
     out("net", p.state.net);

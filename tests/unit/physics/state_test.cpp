@@ -22,9 +22,11 @@ Layout draw_layout(std::mt19937& random, const std::string& path, int depth) {
     Layout inner{numbers[random() % numbers.size()], fmt::format("each({});", element)};
     if (depth < 2 && random() % 2 == 0) {
       inner = draw_layout(random, element, depth + 1);
-      inner.members = fmt::format("struct {{ {} }}", inner.members);
+      layout.members += fmt::format("struct T{0}{1} {{ {2} }}; std::array<T{0}{1}, {3}> m{1}; ", depth, i,
+                                    inner.members, count);
+    } else {
+      layout.members += fmt::format("{} m{}[{}]; ", inner.members, i, count);
     }
-    layout.members += fmt::format("{} m{}[{}]; ", inner.members, i, count);
     layout.visit +=
         fmt::format("for (int i{0} = 0; i{0} < {1}; ++i{0}) {{ {2} }}", depth, count, inner.visit);
   }
@@ -79,10 +81,19 @@ Result<Outcome> trace_changing(const std::string& members, const std::string& ch
 }
 
 TEST(State, ThatDiffersBetweenRunsIsNoticedWhateverItsPadding) {
-  for (const char* members : {"double x; int n;", "struct { double m; int n; } bins[8]; bool wet; float x;",
-                              "char c; long double x;", "char c; int x : 20;"}) {
+  for (const char* members :
+       {"double x; int n;", "struct Bin { double m; int n; }; std::array<Bin, 8> bins; bool wet; float x;",
+        "char c; long double x;", "char c; int x : 20;"}) {
     const Result<Outcome> outcome = trace_changing(members, "s.x = ++calls + 0.1L");
     EXPECT_TRUE(mentions(outcome ? "done" : outcome.error().message, {"not deterministic"})) << members;
+  }
+}
+
+TEST(State, ThatDiffersBesideALongDoubleIsNoticedInAnyByte) {
+  for (int byte = 0; byte < 8; ++byte) {
+    const Result<Outcome> outcome = trace_changing("long double total; double age; long x;",
+                                                   fmt::format("s.x = long(++calls % 100) << {}", 8 * byte));
+    EXPECT_TRUE(mentions(outcome ? "done" : outcome.error().message, {"not deterministic"})) << byte;
   }
 }
 
