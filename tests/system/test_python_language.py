@@ -641,12 +641,22 @@ def classed(tmp_path, base, method, body):
     return load(written(tmp_path, HEAD + head + textwrap.indent(body, "    ") + "\n"))
 
 
-@pytest.mark.parametrize("choice", [each for each in CHOICES if each != "constant"])
+@pytest.mark.parametrize("choice", [each for each in CHOICES if each not in ("constant", "keyword")])
 @pytest.mark.parametrize("base", ["float", "int", "np.float64"])
 def test_a_number_that_is_chosen_per_particle_loses_no_method(tmp_path, base, choice):
     for method, use in USES.items():
         with pytest.raises(tw.BadInput, match=f"its own {method}"):
             traced(classed(tmp_path, base, method, f"{CHOICES[choice]}\n{use}"))
+
+
+@pytest.mark.parametrize("base", ["float", "int", "np.float64"])
+def test_a_keyword_keeps_no_method_until_the_next_step(tmp_path, base):
+    for method, use in USES.items():
+        physics = classed(tmp_path, base, method, f"{CHOICES['keyword']}\n{use}")
+        try:
+            assert_same_bits(traced(physics), traced(physics, plain=True))
+        except tw.BadInput as error:  # it is how the number would be stored
+            assert f"its own {method}" in str(error) and method in ("__float__", "__int__")
 
 
 @pytest.mark.parametrize("method", USES)

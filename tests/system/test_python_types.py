@@ -49,7 +49,7 @@ def test_a_generated_program_of_mixed_types_does_what_python_does(tmp_path, seed
         ("p.a = (REALS[0] * p.x > -1) + True", 1),
         ("p.a = math.isfinite(p.x) + bool(LAND[p.id % 3]) + sum(LAND)", 4),
         ("x = LAND[0] if p.id else 0.5\np.a = x + x", 1),
-        ("p.a = p.kept + p.kept\np.kept = np.isfinite(p.x)", 1),
+        ("p.a = p.kept + p.kept\np.kept = np.isfinite(p.x)", 2),
         ("p.a = ~(LAND[0] if p.id else 5)", 0),
         ("p.a = math.atan2(-max(0, p.x - 9), -1.0)", math.pi),
         ("p.a = math.atan2(-max(0.0, p.x - 9), -1.0)", -math.pi),
@@ -63,7 +63,7 @@ def test_a_generated_program_of_mixed_types_does_what_python_does(tmp_path, seed
         ("p.a = (2**53 + p.id - 2) / 3", (2**53 + 1) / 3),
         ("root = (p.x - 9) ** 0.5 * 2\np.a = root if p.x > 9 else 7", 7),
         ("p.a = np.isnan((np.sqrt(p.x) - 9) ** 0.5)", 1),
-        ("p.a = np.isnan(p.kept ** 0.5)\np.kept = np.sqrt(p.x) - 9", 1),
+        ("p.kept = np.sqrt(p.x) - 9\np.a = np.isnan(p.kept ** 0.5)", 1),
         ("p.a = (-2.0) ** float(p.id)", -8),
         ("p.a = documented(p.id)", -6),
         ("p.a = scaled(p.id)", -9),
@@ -83,7 +83,7 @@ def test_a_number_is_of_the_type_that_python_gives_it(tmp_path, body, expected):
         (f"p.a = max(0.5, {LARGE}) % 1000", "every digit"),
         ("p.a = [0.5, 2**60 + 1][p.id % 2] % 1000", "every digit"),
         ("p.a = [0.5, 2**53 + 1][p.id % 2] - 2**52", "every digit"),
-        (f"key, p.kept = p.kept, {LARGE} if p.id else 0.5\np.a = key % 1000", "every digit"),
+        ("p.kept, root = np.sqrt(p.x) - 9, p.kept ** 0.5\np.a = abs(root)", "complex"),
         ("p.a = abs((p.x - 9) ** 0.5)", "complex"),
         ("root = 1.0\nif p.id:\n    root = -pow(p.x - 9, p.y) + 1\np.a = abs(root)", "complex"),
         ("p.a = LAND[p.id % 3] - ICE[p.id % 3]", "numpy refuses"),
@@ -94,16 +94,6 @@ def test_what_cannot_be_held_fails_with_its_line(tmp_path, body, said):
     with pytest.raises(tw.TidewrightError, match=said) as failure:
         traced(with_body(tmp_path, body), count=4)
     assert f'mine.py", line {len((HEAD + body).splitlines())}\n' in str(failure.value)
-
-
-def test_a_keyword_of_a_condition_keeps_its_type(tmp_path, cluster):
-    @tw.condition(was=0)
-    def is_numpys(p):
-        twice, p.was = p.was + p.was, np.isfinite(p.x)
-        return twice == 1
-
-    job = tw.Cluster(cluster.file).submit(write_job(tmp_path, physics={"name": "rk4"}, particles={"count": 5}))
-    assert job.wait(progress=False).scan(is_numpys).trajectory.size == 5
 
 
 def test_a_physics_whose_keywords_change_type_goes_on(tmp_path):
@@ -158,74 +148,6 @@ class Steps:
 def test_a_parameter_reaches_every_step_that_names_it(step, plain):
     result = traced(tw.physics(takes_it, step, a=0.0, b=0.0), count=1, parameters={"scale": 5.0}, plain=plain)
     assert (result.a[0, -1], result.b[0, -1]) == (5, 5)
-
-
-def in_two_legs(physics):
-    earlier = traced(physics, count=1, end=0.5, step=0.25)
-    return traced(physics, count=None, start=0.5, end=1.0, step=0.25, continue_from=earlier).a[0, -1]
-
-
-@pytest.mark.parametrize(
-    ("body", "expected"),
-    [
-        ("p.a += p.kept + p.kept\np.kept = np.isfinite(p.x)", 3),
-        ("p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = bool(np.isfinite(p.x))", 6),
-        ("p.a += math.copysign(1, -p.kept)\np.kept = 0.0 * abs(p.x)", -2),
-        ("if p.time:\n    p.a += 1 / (p.kept * p.kept)\np.kept = max(1, p.x - 9)", 3),
-        ("if p.time:\n    p.a += 1 / (2 * p.kept**3)\np.kept = max(1, p.x - 9)", 1.5),
-        ("p.a += 1 / (2 * p.kept) if p.kept > 0 else 1\np.kept = max(0, p.x - 9)", 4),
-        ("p.a += 1 / (1 + -p.kept * 2.0 + 1)\np.kept = max(0, p.x - 9)", 2),
-        ("p.a += math.copysign(1, -p.kept)\np.kept = max(0, 0.5 + 0 * p.x)", -2),
-        ("p.a += math.copysign(1, -p.kept)\nif p.x < 9:\n    p.kept = 0\nelse:\n    p.kept = 0.5", 4),
-    ],
-)
-def test_going_on_keeps_the_type_that_a_step_left(tmp_path, body, expected):
-    assert in_two_legs(with_body(tmp_path, body)) == expected
-
-
-def test_going_on_fails_if_nothing_tells_whose_truth_a_keyword_held(tmp_path):
-    physics = with_body(tmp_path, "p.a += p.kept + p.kept\nif p.time < 0.1:\n    p.kept = np.isfinite(p.x)")
-    with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
-        in_two_legs(physics)
-
-
-@pytest.mark.parametrize("use", ["math.atan2(-p.kept, -1.0)", "math.copysign(1, p.kept * -2)"])
-def test_going_on_fails_if_nothing_tells_the_sign_of_a_zero(tmp_path, use):
-    with pytest.raises(tw.TidewrightError, match="cannot go on with `kept`"):
-        in_two_legs(with_body(tmp_path, f"p.a += {use}\np.kept = max(0, p.x - 9)"))
-
-
-def test_a_keyword_that_is_negated_or_zeroed_goes_on(tmp_path):
-    body = "p.a += 1\nif p.time > 0.4:\n    p.kept = -p.kept\nelif p.x < 9:\n    p.kept = 0\nelse:\n    p.kept = p.x"
-    assert in_two_legs(with_body(tmp_path, body)) == 4
-
-
-def test_a_particle_that_took_no_step_has_no_steps_type(tmp_path):
-    step = "p.a = math.copysign(1, -p.b)\n    p.b = max(0, p.x - 9)\n"
-    physics = load(written(tmp_path, HEAD.replace("kept=0", "b=0.0") + "    " + step))
-    gyre = {"source": "double-gyre", "cells": [16, 8], "interval": 0.25}
-    run = {"step": 0.25, "record_every": 0.25, "progress": False, "threads": 1}
-    earlier = tw.trace(physics, gyre, {"x": [0.3], "y": [0.5], "time": [0.5]}, start=0, end=0.5, **run)
-    with pytest.raises(tw.TidewrightError, match="cannot go on with `b`"):
-        tw.trace(physics, gyre, start=0.5, end=0.75, continue_from=earlier, **run)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="physics-01")
-def test_plain_python_goes_on_with_the_type_that_a_step_left(tmp_path):
-    physics = with_body(tmp_path, "p.a = max(0, p.x - 9) if p.time < 0.6 else -p.a")
-    earlier = traced(physics, count=1, end=0.75, step=0.25, plain=True)
-    later = traced(physics, count=None, start=0.75, end=1.0, step=0.25, continue_from=earlier, plain=True)
-    assert repr(float(later.a[0, -1])) == "0.0"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rest-04")
-def test_going_on_keeps_the_sign_of_a_division_by_zero(tmp_path):
-    physics = with_body(tmp_path, "p.a += math.atan(1.0 / -p.kept)\np.kept = min(1, 0.0 * abs(p.x))")
-    try:
-        assert in_two_legs(physics) == traced(physics, count=1, end=1.0, step=0.25).a[0, -1]
-    except tw.TidewrightError as error:
-        if "cannot go on" not in str(error):
-            raise
 
 
 def test_a_conditions_keyword_may_be_complex_until_it_ends(cluster, tmp_path):

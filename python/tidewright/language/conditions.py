@@ -11,14 +11,15 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ..command import BadInput
+from . import keyword_types
 from .api import ALIASES, IDENTITY, Misuse, Record
-from .arithmetic import plain, widest
+from .arithmetic import widest
 from .builder import Kind, Value, kind_of
 from .compiler import Compiler
 from .complex_keywords import ComplexKeywords
-from .keyword_marks import KeywordMarks
 from .physics import Function
-from .program import encoded, used_in
+from .program import encoded
+from .subclasses import value_of
 
 HISTORY_MAX = 900
 HISTORIES_MAX = 3600  # records in all, each of which takes a keyword of the program
@@ -36,7 +37,7 @@ def condition(**keywords: float) -> Callable[[Function], Condition]:
     for name, value in keywords.items():
         if kind_of(value) is None:
             raise BadInput(f"@tw.condition({name}=...): a keyword is one number")
-    return lambda function: Condition(function, {name: plain(value) for name, value in keywords.items()})
+    return lambda function: Condition(function, {name: value_of(value) for name, value in keywords.items()})
 
 
 @dataclass
@@ -44,7 +45,6 @@ class _Needs:
     """What a condition has been found to use."""
 
     keywords: dict[str, Kind]
-    marks: KeywordMarks
     records: dict[str, int] = field(default_factory=dict)  # by variable: how many before this one
     firsts: list[str] = field(default_factory=list)
 
@@ -73,9 +73,6 @@ class _Test:
             with self.b.block() as end:
                 self.b.leave(end, self.b.truth(result), when=False)
                 self.b.emit("stop", [])
-        self.keywords += needs.marks.hidden()
-        if not needs.marks.settled(used_in([self.code])):
-            raise _NeedsMore
 
     def _keyword(self, name: str, kind: Kind) -> Value:
         self.keywords.append(name)
@@ -103,9 +100,9 @@ class _Test:
             for earlier in (f"{name} {back}" for back in range(1, count + 1)):
                 self._next[earlier] = later
                 later = self._values[earlier] = lasting(earlier, self._values[name])
-        for name, kept in {name: self._keyword(name, kind) for name, kind in needs.keywords.items()}.items():
-            kept = needs.marks.loaded(self.b, name, kept, len(self.keywords))
-            self.b.names[name] = self.b.select(has_begun, kept, self._given.keywords[name])
+        for name, kind in needs.keywords.items():
+            default = self._given.keywords[name]
+            self.b.names[name] = keyword_types.loaded(self.b, lasting(name, self.b.value(default, kind)), default)
 
     def _store(self) -> None:
         kinds = self._needs.keywords
@@ -113,12 +110,11 @@ class _Test:
         if wider := {name: widest(value) for name, value in own.items() if widest(value) > kinds[name]}:
             kinds |= wider
             raise _NeedsMore
+        held = {name: self.b.value(value, widest(value)) for name, value in self._next.items()}
         for name, value in own.items():
-            self._needs.marks.note(name, value)
-        self._needs.marks.store(self.b, own, len(self.keywords))
-        for name, value in (self._next | own).items():
-            stored = self.b.value(value, kinds.get(name, widest(value)))
-            self.b.emit("set_keyword", [], stored, literal=self.keywords.index(name))
+            held[name] = keyword_types.stored(self.b, name, value, kinds[name], self._given.keywords[name])
+        for name, value in held.items():
+            self.b.emit("set_keyword", [], value, literal=self.keywords.index(name))
 
     def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
         raise Misuse("a condition only looks at records; it cannot move or stop a particle, or draw a random number")
@@ -162,7 +158,7 @@ def compile_condition(given: Condition | Function, recorded: Mapping[str, bool])
     for name in given.keywords.keys() & {*recorded, *_OTHER_NAMES, *IDENTITY, "time", *dir(Record)}:
         raise BadInput(f"@tw.condition({name}=...): that name is taken; choose another")
     kinds = {name: Kind.INT if is_whole else Kind.FLOAT for name, is_whole in recorded.items()}
-    needs = _Needs({name: widest(value) for name, value in given.keywords.items()}, KeywordMarks(given.keywords))
+    needs = _Needs({name: widest(value) for name, value in given.keywords.items()})
     while True:
         try:
             test = _Test(given, kinds, needs)

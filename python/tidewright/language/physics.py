@@ -135,7 +135,7 @@ def _checked(name: str, value: Any) -> bool | int | float:
         raise BadInput(
             f"@tw.physics({name}=...): a keyword is one number, or a number and its units; give each particle its own among the seeds"
         )
-    return value if isinstance(value, bool | int) else float(value)
+    return value if isinstance(value, bool) else int(value) if isinstance(value, int) else float(value)
 
 
 def parameters_for(function: Function, given: Mapping[str, Any], skip: int) -> dict[str, Any]:

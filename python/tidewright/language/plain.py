@@ -6,7 +6,6 @@ the physics, and answers its questions meanwhile: src/physics/program/conversati
 
 import contextlib
 import json
-import numbers
 import operator
 import struct
 from collections.abc import Iterable, Mapping
@@ -17,6 +16,7 @@ import numpy as np
 from ..command import TidewrightError
 from .api import POSITION, Field, Misuse, Particle
 from .builder import Kind, bits_of, kind_of
+from .keyword_types import WHOLE_MAX, as_declared
 from .physics import Physics, check_parameters, parameters_for
 from .program import columns_in
 
@@ -37,7 +37,7 @@ class Conversation:
         self._physics, self._parameters = physics, parameters
         self._names: dict[str, Any] = {}
         self._recording = False
-        # The tracer holds a place in this list, so that it can undo a step, and each keyword keeps its type.
+        # The tracer holds a place in this list, so that it can undo a step.
         self._states: list[dict[str, Any]] = []
 
     def serve(self, incoming: IO[str], outgoing: IO[str]) -> None:
@@ -52,30 +52,33 @@ class Conversation:
 
     def _answer(self, order: Mapping[str, Any]) -> dict[str, Any]:
         physics, routine, place = self._physics, order["routine"], (*POSITION, "time")
-        self._recording = routine == "record"
+        self._recording, defaults = routine == "record", physics.keywords()
         self._names = dict(zip(place, map(_float_of, order["place"]))) | {"id": order["id"], "member": order["member"]}
         if routine == "seed":
-            self._names |= physics.keywords()
+            self._names |= defaults
             for name, bits in order["starting"].items():
-                value, declared = _float_of(bits), type(self._names[name])
-                self._names[name] = declared(value) if value.is_integer() and declared(value) == value else value
+                self._names[name] = as_declared(_float_of(bits), defaults[name])
+                if (
+                    order["goes_on"]
+                    and not isinstance(defaults[name], float)
+                    and WHOLE_MAX < abs(_float_of(bits)) < np.inf
+                ):
+                    raise TidewrightError(
+                        f"the record of `{name}` may have lost an integer's digits; declare it as a float"
+                    )
         else:
             self._names |= self._states[order["state"]]
         if self._recording:
             return {"columns": [column for each in physics.records() for column in self._columns(each)]}
         # An earlier job's particle is seeded only for the keywords that it did not bring.
         brought = {name: self._names[name] for name in order["starting"] if order["goes_on"]}
-        seeds = [] if order["goes_on"] and len(brought) == len(physics.keywords()) else physics.seeds()
+        seeds = [] if order["goes_on"] and len(brought) == len(defaults) else physics.seeds()
         with contextlib.suppress(_FillValue):
             for function in seeds if routine == "seed" else physics.steps():
                 self._run(function, *([_float_of(order["dt"])] if routine == "step" else []))
         self._names |= brought
-        self._states.append({name: self._names[name] for name in physics.keywords()})
-        answer = {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
-        if isinstance(mass := self._names.get("mass"), numbers.Real):
-            with contextlib.suppress(OverflowError):
-                answer["mass"] = bits_of(float(mass))
-        return answer
+        self._states.append({name: as_declared(self._names[name], default) for name, default in defaults.items()})
+        return {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]

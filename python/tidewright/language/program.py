@@ -6,15 +6,14 @@ from typing import Any
 
 import numpy as np
 
+from . import keyword_types
 from .api import IDENTITY, POSITION, Field, Misuse, Particle
 from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, own_of
 from .compiler import Compiler
 from .arithmetic import widest
 from .complex_keywords import ComplexKeywords
 from .constancy import changed_keywords, personal_columns, varying_columns
-from .keyword_marks import KeywordMarks
 from .physics import Physics, check_parameters, parameters_for
-from .subclasses import Methods
 
 VERSION = 1
 _KINDS = {"f": Kind.FLOAT, "i": Kind.INT, "b": Kind.BOOL}
@@ -23,23 +22,15 @@ _KINDS = {"f": Kind.FLOAT, "i": Kind.INT, "b": Kind.BOOL}
 class _Routines:
     """The Engine that emits code."""
 
-    def __init__(
-        self,
-        physics: Physics,
-        parameters: Mapping[str, Any],
-        kinds: dict[str, Kind],
-        owns: dict[str, Methods],
-        marks: KeywordMarks,
-        skips_printing: bool,
-    ) -> None:
+    def __init__(self, physics: Physics, parameters: Mapping[str, Any], kinds: dict[str, Kind], skips_printing: bool) -> None:
         self._physics, self._parameters, self.compiler = physics, parameters, Compiler(skips_printing)
         self.compiler.has_a_seed = bool(physics.seeds())
         self.b, self.kinds = self.compiler.b, dict(kinds)
-        self.owns = dict(owns)  # by keyword, as in Value.own
+        self._defaults = physics.keywords()
         self.columns: list[dict[str, Any]] = []
         self.sampled: list[Value] = []
         self._complex = ComplexKeywords(self.b)
-        self._marks, self._recording = marks, False
+        self._recording = False
         with self.compiler.explaining():
             self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
 
@@ -72,50 +63,35 @@ class _Routines:
 
         self.b.names |= {name: load("position", Kind.FLOAT, axis) for axis, name in enumerate(POSITION)}
         self.b.names |= {"time": load("time", Kind.FLOAT)} | {name: load(name, Kind.INT) for name in IDENTITY}
-        self.b.names |= {name: load("keyword", kind, place) for place, (name, kind) in enumerate(self.kinds.items())}
-        self.b.names |= {name: self.b.having(self.b.names[name], own) for name, own in self.owns.items()}
-        self.b.names |= {name: self._marks.loaded(self.b, name, self.get(name), len(self.kinds)) for name in self.kinds}
+        for place, (name, kind) in enumerate(self.kinds.items()):
+            self.b.names[name] = keyword_types.loaded(self.b, load("keyword", kind, place), self._defaults[name])
         return dict(self.b.names)
 
     def _store(self, loaded: dict[Any, Any]) -> None:
-        for operation, names in (("set_position", POSITION), ("set_keyword", self.kinds)):
-            for place, name in enumerate(names):
-                if (value := self.b.names[name]) is loaded[name]:
-                    continue
-                if name in self.kinds:
-                    self.kinds[name] = max(self.kinds[name], widest(value))
-                    self.owns[name] |= own_of(value)
-                    self._marks.note(name, value)
-                self.b.emit(operation, [], self.b.value(value, self.kinds.get(name, Kind.FLOAT)), literal=place)
-        self._marks.store(self.b, self.b.names, len(self.kinds))
+        for axis, name in enumerate(POSITION):
+            if (value := self.b.names[name]) is not loaded[name]:
+                self.b.emit("set_position", [], self.b.value(value, Kind.FLOAT), literal=axis)
+        for place, (name, default) in enumerate(self._defaults.items()):
+            if (value := self.b.names[name]) is not loaded[name]:
+                self.kinds[name] = max(self.kinds[name], widest(value))
+                held = keyword_types.stored(self.b, name, value, self.kinds[name], default)
+                self.b.emit("set_keyword", [], held, literal=place)
 
     def _run(self, function: Any, *more: Any) -> Any:
         arguments = [Particle(self), Field(self), *more]
         return self.compiler.call(function, arguments, parameters_for(function, self._parameters, len(arguments)))
 
-    def _as_declared(self, x: Value, kind: Kind) -> Any:
-        """A starting value has its keyword's type, if that can hold it."""
-        if kind == x.kind:
-            return x
-        if kind == Kind.BOOL:
-            fits = self.b.either(self.b.compare("==", x, 0), self.b.compare("==", x, 1))
-        else:
-            fits = self.b.compare("==", self.b.binary("-", x, self.b.floats("floor", x)), 0)
-        return self.b.mark(x, is_int=fits, is_truth=kind == Kind.BOOL and fits)
-
     def _seed(self) -> Block:
         with self.b.routine() as routine:
             loaded = self._load()
-            for place, (name, value) in enumerate(self._physics.keywords().items()):
+            for place, (name, value) in enumerate(self._defaults.items()):
                 kind = self.kinds[name]
                 operation = "starting_float" if kind == Kind.FLOAT else f"starting_{kind.name.lower()}"
                 starting = self.b.checked(operation, kind, self.b.value(value, kind), literal=place)
-                self.b.names[name] = self.b.having(self._as_declared(starting, widest(value)), own_of(value))
+                self.b.names[name] = keyword_types.loaded(self.b, starting, value)
             for function in self._physics.seeds():
                 self._run(function)
             self._complex.make_real()
-            for place, name in enumerate(self.kinds):
-                self.b.names[name] = self._marks.as_brought(self.b, name, self.get(name), place, self.kinds[name])
             self._store(loaded)
             self.b.emit("set_time", [], self.b.value(self.get("time"), Kind.FLOAT))
         return routine
@@ -126,7 +102,6 @@ class _Routines:
             for function in self._physics.steps():
                 self._run(function, self.b.pure("dt", Kind.FLOAT))
             self._complex.make_real()
-            self._marks.note_step({name: self.get(name) for name in self.kinds if self.get(name) is not loaded[name]})
             self._store(loaded)
         return routine
 
@@ -197,10 +172,6 @@ def _needed(code: list[Instruction]) -> set[Instruction]:
     return needed
 
 
-def used_in(routines: Iterable[Block]) -> set[Value]:
-    return {x for each in _needed([each for routine in routines for each in _flatten(routine)]) for x in each.results}
-
-
 def compile_physics(
     physics: Physics, parameters: Mapping[str, Any] = {}, floats: Collection[str] = (), skips_printing: bool = False
 ) -> str:
@@ -208,22 +179,16 @@ def compile_physics(
     check_parameters(physics, parameters)
     kinds = {name: Kind.FLOAT if name in floats else widest(value) for name, value in physics.keywords().items()}
     # A keyword that starts as an int stays one, unless it is ever given a float.
-    owns: dict[str, Methods] = dict.fromkeys(kinds, frozenset())
-    marks = KeywordMarks(physics.keywords())
-    while True:
-        routines = _Routines(physics, parameters, kinds, owns, marks, skips_printing)
-        seed, step, record = (list(_flatten(routine)) for routine in routines.code.values())
-        marks.note_code(seed + step + record, [*_flatten(routines.b.setup), *step])
-        if marks.settled(used_in(routines.code.values())) and (routines.kinds, routines.owns) == (kinds, owns):
-            break
-        kinds, owns = routines.kinds, routines.owns
+    while (routines := _Routines(physics, parameters, kinds, skips_printing)).kinds != kinds:
+        kinds = routines.kinds
 
+    step, record = (list(_flatten(routines.code[name])) for name in ("step", "record"))
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
     varying = varying_columns(record, changed_keywords(step) & set(range(len(kinds))), routines.sampled)
     personal = personal_columns(step, record, set(range(len(kinds))) - changed_keywords(step))
     for place, column in enumerate(routines.columns):
         column["varies"] = "perhaps" if place in varying and place in personal else place in varying
-    program |= {"keywords": [*kinds, *marks.hidden()], "columns": routines.columns}
+    program |= {"keywords": list(kinds), "columns": routines.columns}
     if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
         program["units"] = units
     return json.dumps(program, separators=(",", ":"))

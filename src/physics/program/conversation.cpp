@@ -82,7 +82,6 @@ void Conversation::run(Context& context, int lanes) const {
   for (std::size_t i = 0; i < (context.routine == Routine::seed ? 4 : 3); ++i)
     *place[i] = real_in(reply.at("place").at(i));
   state[0] = reply.at("state").get<Word>();
-  state[mass_word] = reply.value("mass", Word{0});
 }
 
 }  // namespace tidewright::physics::program

@@ -6,9 +6,8 @@
 //             "goes_on": false, "starting": {"mass": ...}}
 //   Python:  {"function": "wind", "arguments": [...], "text": ""}        as often as it likes
 //   We:      {"results": [...], "missing": false} or {"failure": "..."}
-//   Python:  {"place": [...], "state": 4, "mass": ...} or {"columns": [[name, type, units, value], ...]}
-// The State is one number, whose meaning Python keeps, and a copy of the keyword `mass` for
-// released_mass.hpp.
+//   Python:  {"place": [...], "state": 4} or {"columns": [[name, type, units, value], ...]}
+// The State is one number, whose meaning Python keeps.
 #pragma once
 
 #include "field/kernels/kernels.hpp"
@@ -19,7 +18,7 @@ namespace tidewright::physics::program {
 // It has a Machine's shape, but takes one particle at a time, and uses only the program's keywords.
 class Conversation {
  public:
-  static constexpr std::size_t state_words = 2, mass_word = 1;
+  static constexpr std::size_t state_words = 1;
 
   Conversation(const Program&, double dt, field::InstructionSet) : dt_(dt) {}
 

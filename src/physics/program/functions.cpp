@@ -451,9 +451,6 @@ constexpr Function functions[] = {
          [](Lane l, Word i) { return l.table()[index_of(i, std::ssize(l.table()))]; }, Literal::table),
     each("interpolate", anywhere, [](Lane l, double x) { return interpolate(l, x); }, Literal::table),
 
-    each("is_brought", only(Routine::seed), [](Lane l, Word keyword) -> Word {
-      return l.context.goes_on && keyword >= 0 && keyword < std::ssize(l.context.starting) && l.context.starting[keyword];
-    }),
     each("starting_float", only(Routine::seed),
          [](Lane l, double otherwise) { return l.context.starting[l.call.literal].value_or(otherwise); }, Literal::keyword),
     each("starting_int", only(Routine::seed),

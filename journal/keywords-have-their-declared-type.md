@@ -1,0 +1,24 @@
+# A keyword has its declared type between steps
+
+**The problem.** A Python keyword kept whatever type its last step left: an int on one path, a float on another, or one of numpy's truths. Hidden keywords carried that from step to step. A record holds only a double, so a job that went on from records could not know it.
+It shows: `-0` is 0 and `-0.0` is not, and numpy's truths add as `or`. Four fixes guessed the type from the program's constants, or refused where `atan2` could see a sign. left-07, physics-01 and rest-04 stayed open, since a division by that zero shows the sign too, and sound steps divide all the time.
+
+| Option | Verdict |
+|---|---|
+| Record the hidden types as a column | No. Exports would grow a variable that means nothing to anybody, and dropping it brings the bug back. |
+| Refuse to go on with any keyword of mixed type | No. `p.wet = max(0, x)` is ordinary. |
+| **Between steps a keyword is only its number** | Two legs equal one run by construction. |
+
+Declared as a float, it is a float. Declared as an int, it is one while it is whole. A declared bool is one while it is 0 or 1, and then an int. `keyword_types.py` has the rule twice, side by side: for Python itself, and compiled. Conditions share it.
+
+## Beyond 2^53
+
+A first trial made every whole number an int. But every float beyond 2^53 is whole, so `@tw.physics(n=0)` holding 6e23 molecules became an int with lost digits, and `p.n - p.m` failed the job. Such a float now stays a float.
+That leaves an int beyond 2^53 in a keyword that is also given floats. It would be rounded in silence, so storing it fails the job. Plain Python does not know whether a keyword is ever given a float, so it refuses to go on with any declared int of that size.
+
+## What changes
+
+A keyword that is declared as a float and given an int is a float in the next step. The bits differ only where a zero's sign shows. A stored truth of numpy's adds as an int, and a stored `np.float64` to a fractional power is complex as in Python, which fails the job.
+Two refusals of going on are gone, with `keyword_marks.py`, `zero_signs.py` and the function `is_brought`.
+
+`system/test_keyword_types.py` holds the property for three declarations and seven kinds of store, compiled and plain.
