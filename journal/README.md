@@ -155,6 +155,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [Auditing the finished field](auditing-the-field.md)
-- [Python's types in compiled physics](python-types.md)
+- [Python's types in compiled physics](python-types.md), and [a keyword has its declared type between steps](keywords-have-their-declared-type.md)
+- [Units are compared by their declarations](units-by-declaration.md)
+- [What a C++ State may hold](what-a-state-may-hold.md)
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)

@@ -407,7 +407,7 @@ Worst class first. Each entry names its test in full.
 | [rest-01](bug-rest-01-receptors-that-cpp-computes-are-taken-for-parts.md) | receptors that C++ works out, such as `p.id / 100`, are divided by the whole release. Set `class_is = "receptor"` | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [rest-02](bug-rest-02-an-optional-hides-a-difference-until-it-is-recorded.md) | with a `std::optional` in the State, a step that does not repeat is noticed only if `record` shows the difference at once | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [rest-03](bug-rest-03-a-write-through-a-pointer-changes-another-particle.md) | a write beyond an array through a pointer changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_python_types.py` | fixed in part |
+| [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_keyword_types.py` | fixed |
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
@@ -493,13 +493,13 @@ Worst class first. Each entry names its test in full.
 | [eleventh-04](bug-eleventh-04-the-word-top-makes-altitudes-heights.md) | the word "top" makes altitudes heights | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-01](bug-intake-01-an-interpolated-marker-passes-for-a-jet.md) | an interpolated marker passes for a jet | wrong answer | `system/test_faint_signs.py` | fixed |
 | [intake-03](bug-intake-03-heights-above-a-slope-are-still-traced.md) | an upward wind on heights above a slope is still traced | wrong answer | `system/test_faint_signs.py` | fixed |
-| [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_kinds_of_quantity.py` | fixed in part |
+| [intake-04](bug-intake-04-kilograms-become-grams-if-the-first-record-is-zero.md) | kilograms become grams if the first record is zero | wrong answer | `system/test_starting_units.py` | fixed |
 | [left-04](bug-left-04-kilograms-become-grams-in-plain-python.md) | kilograms become grams with `plain=True` | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [left-05](bug-left-05-a-receptor-that-is-not-probed-is-taken-for-a-part.md) | a receptor that is not probed is taken for a part | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [left-06](bug-left-06-a-union-hides-a-step-that-does-not-repeat.md) | a union hides a step that does not repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
-| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `bugs/left-07-going-on-flips-the-sign-of-a-recorded-zero.py` | open |
+| [left-07](bug-left-07-going-on-flips-the-sign-of-a-recorded-zero.md) | going on flips the sign of a recorded zero | wrong answer | `system/test_keyword_types.py` | fixed |
 | [left-08](bug-left-08-hemispheres-under-an-unknown-word-are-ignored.md) | hemispheres under an unknown word are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `bugs/left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.py` | open |
+| [left-12](bug-left-12-an-index-beyond-an-array-of-vecs-changes-the-next-member.md) | an index beyond an array of `tw::Vec` changes the State's next member | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [ninth-01](bug-ninth-01-an-empty-disk-lets-a-stale-member-go-on.md) | one empty disk lets a member of etcd that was left behind go on | wrong answer | `system/test_etcd_members.py` | fixed |
 | [sim-08](bug-sim-08-healthy-for-a-pulse-with-one-copy-of-seeds.md) | the cluster was healthy for one pulse, with one copy of some seeds | wrong answer | `sim/stories/health_test.cpp` | fixed |
 | [steward-03](bug-steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.md) | the Slurm script exports the job of an edit that was undone | wrong answer | `system/test_slurm.py` | fixed |
@@ -516,7 +516,7 @@ Worst class first. Each entry names its test in full.
 | [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `bugs/leads-10-a-server-gives-other-bytes-under-one-etag.py` | open |
 | [pages-08](bug-pages-08-wrfs-reversed-grid-without-its-angle.md) | WRF's winds blow backward on a reversed grid, if the file has lost COSALPHA | wrong answer | `system/test_field_audit.py` | fixed |
 | [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_faint_signs.py` | fixed in part |
-| [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_python_types.py` | open |
+| [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_keyword_types.py` | fixed |
 | [porter-01](bug-porter-01-cams-means-are-late-after-everyday-xarray.md) | CAM's means are late after everyday steps in xarray | wrong answer | `system/test_faint_signs.py` | fixed |
 | [porter-02](bug-porter-02-a-second-return-makes-receptors-parts.md) | a second `return` in a Python record makes receptors parts | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [porter-03](bug-porter-03-icons-w-is-half-a-level-off-after-a-join.md) | ICON's w is half a level off after xarray joins its files | wrong answer | `system/test_heights_in_doubt.py` | fixed |
@@ -539,14 +539,14 @@ Worst class first. Each entry names its test in full.
 | [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
 | [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `bugs/eighteenth-04-news-from-before-etcd-went-back-outranks-all.py` | open |
 | [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `bugs/nineteenth-03-a-rate-per-decade-passes-for-one-per-year.py` | open |
+| [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `system/test_starting_units.py` | fixed |
 | [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `bugs/nineteenth-04-a-done-job-fails-while-nodes-are-awaited.py` | open |
 | [twentieth-01](bug-twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.md) | CAM's means that were centred by CDO are refused or moved | wrong answer | `system/test_faint_signs.py` | fixed |
 | [twentieth-02](bug-twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.md) | a pivot table's means in other words are a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `bugs/filer-02-kilograms-become-grams-if-record-computes-the-decay.py` | open |
+| [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `system/test_starting_units.py` | fixed |
 | [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `bugs/filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.py` | open |
 | [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `bugs/filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.py` | open |
-| [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `bugs/final-01-grams-per-kilogram-are-recorded-as-a-fraction.py` | fixed in part |
+| [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `system/test_starting_units.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -941,7 +941,7 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-06](bug-nineteenth-06-an-unused-file-before-hides-the-deletions.md) | an unused FILE.before hides the deletions from a move | other promise | `system/test_moving_safely.py` | fixed |
 | [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
 | [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `bugs/twentieth-04-hiding-a-login-cuts-the-exports-job-file.py` | open |
-| [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `bugs/filer-04-degrees-a-day-are-refused-for-kelvins-a-day.py` | open |
+| [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `system/test_starting_units.py` | fixed |
 | [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `bugs/filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.py` | open |
 | [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
 | [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `bugs/filer-07-another-mirror-changes-a-winds-fingerprint.py` | open |

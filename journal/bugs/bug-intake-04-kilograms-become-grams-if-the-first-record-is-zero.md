@@ -1,8 +1,8 @@
 # intake-04: kilograms become grams if the first record is zero
 
 - Class: wrong answer
-- State: fixed in part: kilograms that C++ keeps as a share, or shows only late, are unseen
-- Test: `tests/system/test_kinds_of_quantity.py`, `test_a_mass_that_is_switched_on_later_must_be_converted_too` and `test_a_rate_must_be_converted_too`; `test_and_a_share` is expected to fail
+- State: fixed
+- Test: `tests/system/test_starting_units.py`
 - Found by: an independent test (intake)
 
 **How it showed.** A physics had its mass in grams, and recorded 0 until the particle was ten minutes old. A release of 2 kg was then recorded as 2 g. Without that switch the job is refused.
@@ -18,3 +18,5 @@ Promises: P86, P312.
 A rate is caught if it adds up to the release's very number in the steps that [fourteenth-05](bug-fourteenth-05-a-threshold-lets-kilograms-become-grams.md)'s trial takes.
 
 **What is left.** No program can catch the rest. A seed that keeps 2% of the kilograms by mistake, and one that rightly keeps 0.002% of the grams, both multiply by 0.02, and compile to the same library. So do kilograms a second over one hour and grams a second over 1,000. Judging such numbers by their size refused sound physics (tenth-04).
+
+**Fixed in 0.14.0.** Units are [compared by their declarations](../units-by-declaration.md).

@@ -1,8 +1,8 @@
 # rest-04: going on can flip the sign of a zero, if a keyword is an int on one path and a float on another
 
 - Class: wrong answer
-- State: fixed in part: a division by such a zero can give the other infinity
-- Test: `tests/system/test_python_types.py`, `test_going_on_fails_if_nothing_tells_the_sign_of_a_zero`; `test_going_on_keeps_the_sign_of_a_division_by_zero` is expected to fail
+- State: fixed
+- Test: `tests/system/test_keyword_types.py`
 - Found by: an independent test (rest)
 
 **How it showed.** A step leaves a keyword as the integer 0 on one path and as a float on another. In a job that goes on it is a float, so negating it
@@ -23,3 +23,5 @@ Elsewhere the declared type is still used. Then the only trace can be a 0.0 in p
 
 **What failed.** A second fix told the type from the value after `max(0, x)`, and otherwise worked out a twin of all that depends on the type, failing once the two differed. It was undone, being worse than the sign of a zero.
 It gave a wrong answer ([seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md)). And 8 of 12 ordinary steps that an independent test tried could not go on, though 0.11.0 ran them: `p.w = -p.w` on one path and `p.w = 0` on another, for one.
+
+**Fixed in 0.14.0.** A keyword [has its declared type between steps](../keywords-have-their-declared-type.md).

@@ -212,6 +212,7 @@ def _with_keywords(message: str, arguments: Mapping[str, str]) -> str:
         return spelt(keys[0], found[4], found[0]) if keys else found[0]
 
     message = re.sub(rf"under \[(\w+\.\w+)\], such as ({pair}(?:, {pair})*)", table, message)
+    message = message.replace("under [particles]:\n  units = ", "[particles] units = ")  # and not the field's
     message = re.sub(r"\bfield\.units\.(\w+)", r'units["\1"]', message)
     sections = "field|time|particles"
     return re.sub(rf"(?:\[({sections})\] |(?<![\w.])(?:({sections})\.)?)(\w+) = ({value})", line, message)

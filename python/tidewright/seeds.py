@@ -26,6 +26,7 @@ ALIASES = {
 _VALUES_JUDGED = 100  # of an unused column, as in src/job/unused_columns.cpp
 _ROWS_AT_ONCE = 8192
 _MEANINGS = ("standard_name", "long_name")  # they may say what a height is counted from
+_SALINITIES = ("sea_water_salinity", "sea_water_practical_salinity", "sea_surface_salinity")
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -82,6 +83,8 @@ def attributes_of(values: Any) -> dict[str, str]:
     if not isinstance(holder, pd.Series | pd.DataFrame):
         for key, theirs in (("units", "unit"), *((key, key) for key in ("units", "positive", *_MEANINGS))):
             found[key] = getattr(holder, theirs, found.get(key))
+    if str(found.get("standard_name")) in _SALINITIES and str(found.get("units")) in ("1", "1e-3", "0.001"):
+        found["units"] = "psu"  # CF has given it both, for the same numbers
     return {key: str(found[key]) for key in ("units", "positive", *_MEANINGS) if found.get(key) is not None}
 
 

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "job/carried_values.hpp"
 #include "job/grids.hpp"
+#include "job/same_units.hpp"
 
 namespace tidewright::exports {
 namespace {

@@ -5,9 +5,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "dataset/cf/datum.hpp"
-#include "job/carried_values.hpp"
 #include "job/grids.hpp"
-#include "job/unit_spellings.hpp"
+#include "job/same_units.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -31,10 +30,6 @@ constexpr std::pair<const char*, const char*> units_of_keys[] = {
     {"physics.parameters.half_life_days", "days"},
     {"physics.parameters.max_age_days", "days"}};
 
-bool are_degrees(const std::string& units) {
-  return boost::icontains(units, "deg") || units.starts_with("°");
-}
-
 // Empty if it has none.
 std::string attribute_of(const Section& particles, const std::string& name, const char* attribute) {
   const Section attributes = particles.section("attributes").section(name);
@@ -56,21 +51,6 @@ std::vector<std::string> variants_of(const Section& particles, const std::string
        next = fmt::format("{}#{}", name, names.size() + 1))
     names.push_back(next);
   return names;
-}
-
-void check_units_of_one(const Section& particles, const std::string& name, const std::string& units) {
-  const auto is_stated = [](const std::string& each) {
-    return !each.empty() && each != "1" && each != "dimensionless";
-  };
-  const std::string theirs = attribute_of(particles, name, "units");
-  if (is_stated(theirs) && is_stated(units) && !are_same_units(theirs, units) &&
-      !(are_degrees(theirs) && are_degrees(units) && !are_other_degrees(theirs, units)))
-    refuse(name, "units", theirs, units);
-  // Those of a whole table count only for the columns that they could be meant for.
-  const std::string shared = attribute_of(particles, name, "table_units");
-  if (is_stated(shared) && is_stated(units) &&
-      (are_degrees(units) ? shared.starts_with("rad") : ratio_of_units(shared, units).value_or(1) != 1))
-    refuse(name, "units", shared, units);
 }
 
 void check_datum(const Section& particles, const std::string& name, field::Datum ours) {
@@ -97,7 +77,15 @@ std::string units_given(const Section& particles, const std::string& name) {
 }
 
 void check_units(const Section& particles, const std::string& name, const std::string& units) {
-  for (const std::string& each : variants_of(particles, name)) check_units_of_one(particles, each, units);
+  if (units.empty()) return;
+  for (const std::string& each : variants_of(particles, name)) {
+    const std::string theirs = attribute_of(particles, each, "units");
+    if (!theirs.empty() && !are_same_units(theirs, units)) refuse(name, "units", theirs, units);
+    // Those of a whole table count only for the columns that they could be meant for.
+    const std::string shared = attribute_of(particles, each, "table_units");
+    if (are_convertible(shared, units) && !are_same_units(shared, units))
+      refuse(name, "units", shared, units);
+  }
 }
 
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,

@@ -67,7 +67,7 @@ std::vector<Seed> CarriedRows::read(std::uint64_t first, std::size_t count) cons
 }
 
 std::optional<std::uint64_t> CarriedRows::row_of_greatest(std::size_t value) const {
-  return columns_[value].flaw ? std::nullopt : columns_[value].greatest_row;
+  return value >= columns_.size() || columns_[value].flaw ? std::nullopt : columns_[value].greatest_row;
 }
 
 }  // namespace tidewright::job

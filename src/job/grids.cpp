@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dataset/cf/units.hpp"
+#include "job/same_units.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
@@ -207,8 +208,7 @@ double metres_in(std::string_view units) {
 bool has_units_of_axis(const Column& column, const field::Description& field, int axis) {
   const std::string& stated = field.axes[axis].units;
   const std::string units = axis < 2 && field.radius > 0 ? "degrees" : stated.empty() ? "1" : stated;
-  return column.units.empty() || dataset::cf::conversion(column.units, units) == 1 ||
-         (column.units.starts_with("deg") && units.starts_with("deg"));
+  return column.units.empty() || are_same_units(column.units, units);
 }
 
 }  // namespace tidewright::job

@@ -16,6 +16,7 @@
 #include "job/ocean.hpp"
 #include "job/seeds.hpp"
 #include "job/series.hpp"
+#include "job/starting_units.hpp"
 #include "job/times.hpp"
 #include "job/toml_text.hpp"
 #include "job/windows.hpp"
@@ -311,8 +312,6 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
                         "outside", "dropped", "packed", "columns", "units", "attributes", "offered"});
-  if (particles.has("units") && !particles.has("from"))
-    particles.refuse("units", "is only for the values that particles.from brings; remove it");
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
   tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "sum_parts"});
 
@@ -329,6 +328,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
   read_particles(root, folder, read_job, submission);
+  check_declared_units(particles, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
   job.inputs = inputs_in(root, file);

@@ -202,7 +202,6 @@ SeedColumns choose_columns(const Section& particles, const std::string& path, Ta
   }
   if (const std::optional<std::size_t> z = columns.place[2])
     columns.z_may_lack = field.axes[2].points.size() == 1 && table.names()[*z] != "z";
-  for (const auto& [keyword, units] : job.physics.keyword_units) check_units(particles, keyword, units);
   if (const std::optional<std::size_t> z = columns.place[2];
       z && boost::iequals(table.names()[*z], "level") && !named_by_the_job(particles, 2))
     columns.level_numbers = field.vertical.is_hybrid() ? model_levels_max

@@ -358,9 +358,6 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   const std::string path = folder / particles.text("file", "\"seeds.csv\"");
   std::vector<std::size_t> dropped;
   submission.seeds = read_seed_file(particles, path, job, dropped);
-  for (const std::string& name : seeding.columns)
-    if (!job.physics.keyword_units.contains(name))
-      submission.undeclared_units[name] = units_given(particles, name);
   report_dropped(particles, folder, dropped);
   if (particles.has("count") && seeding.count != submission.seeds.size()) {
     particles.refuse("count", fmt::format("is {}, but {} has {} rows; leave it out", seeding.count, path,

@@ -5,6 +5,7 @@
 #include "base/wire.hpp"
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
+#include "job/starting_units.hpp"
 #include "physics/builtin/builtin.hpp"
 #include "physics/compile/compiler.hpp"
 #include "physics/local_bricks.hpp"
@@ -12,7 +13,6 @@
 #include "physics/seeds/carry_over.hpp"
 #include "physics/seeds/footprint_classes.hpp"
 #include "physics/seeds/release_check.hpp"
-#include "physics/seeds/released_mass.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
@@ -158,17 +158,10 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
     return probe(of, of.job.seeding.continued, confinement, bricks, source, false).map_error(blame);
   };
   if (!is_native(physics) || findings->seeds_with_start) {
-    const auto first_record = [&](Trajectory trajectory) {
+    TW_TRY(job::check_recorded_units(submission, findings->values_taken));
+    TW_TRY(check_carry_over(submission, [&](Trajectory trajectory) {
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
-    };
-    TW_TRY(check_carry_over(submission, first_record));
-    const auto at_its_heaviest = [&](const job::Submission& of) -> Result<Findings> {
-      if (!is_native(physics)) return failure("its keywords have names, and tell enough");
-      const Trajectory first = of.job.seeding.continued;
-      const worker::ProbeRecord request{.trajectory = first, .row = row_of(of, first), .peak_of = "mass"};
-      return ask_worker(of.job, confinement, request, source, false).and_then(findings_in);
-    };
-    TW_TRY(check_released_mass(submission.job, first_released, at_its_heaviest));
+    }));
   }
   TW_TRY(job::complete_grids(submission.job));
   for (const auto& [name, value] : physics.parameters) {

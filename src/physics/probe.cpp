@@ -53,33 +53,6 @@ Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::S
   return findings();
 }
 
-Result<Findings> Probe::peak(Trajectory trajectory, const std::optional<job::Seed>& row,
-                             const std::string& column) {
-  constexpr std::uint32_t steps_max = 256, windows_max = 24;  // each window has snapshots to read
-  const job::Windows windows(job_);
-  Result<Findings> best = record(trajectory, row);
-  const std::uint32_t first_window = windows.containing(one_.step[0]);
-  for (std::uint32_t taken = 0; best && !has_ended_ && taken < steps_max; ++taken) {
-    if (!take_step() || !goes_on()) break;
-    if (Result<Findings> now = findings(); now && now->recorded(column) > best->recorded(column))
-      best = std::move(now);
-    has_ended_ = one_.stopped[0] || one_.step[0] == job_.timeline.steps ||
-                 windows.containing(one_.step[0]) >= first_window + windows_max;
-  }
-  return best;
-}
-
-// After a step: whether the particle is still in the air, and in focus again.
-bool Probe::goes_on() {
-  if (has_left_) return false;
-  if (job_.field.vertical.has_uneven_walls()) {
-    const Result<field::Sampler::Grounded> grounded = runner_.meet_ground(one_, 1);
-    if (!grounded || (grounded->left | grounded->missing) != 0) return false;
-  }
-  runner_.let_go();
-  return focus().has_value();
-}
-
 Result<Findings> Probe::findings() {
   const Result<ByteView> record = runner_.record(one_, 1);
   TW_TRY(record);
@@ -89,8 +62,7 @@ Result<Findings> Probe::findings() {
                   {asked.begin(), asked.end()},
                   runner_.seeds_with_start(),
                   runner_.values_taken(),
-                  Bytes(record->begin(), record->end()),
-                  Bytes(one_.state(0), one_.state(1))};
+                  Bytes(record->begin(), record->end())};
 }
 
 Result<> Probe::take_step() {
@@ -100,7 +72,7 @@ Result<> Probe::take_step() {
   Vec position = lane_of(one_.position, 0);
   if (!is_finite(position)) return failure("a NaN has no fixed bits");
   if (*missing == 0) {
-    has_left_ = !field::Edges(bricks_).settle(position);
+    field::Edges(bricks_).settle(position);
     set_lane(one_.position, 0, position);
     one_.time[0] = job_.timeline.time_at(++one_.step[0]);
   }

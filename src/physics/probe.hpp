@@ -13,12 +13,12 @@ struct Findings {
   std::vector<std::string> parameters_asked;
   bool seeds_with_start = false;
   std::vector<std::uint8_t> values_taken;  // for each starting value, whether seed() has asked `start` for it
-  Bytes record, state;
+  Bytes record;
 
   std::optional<double> recorded(const std::string& name) const;
 
   void serialize(auto& archive) {
-    archive(state_bytes, columns, parameters_asked, seeds_with_start, values_taken, record, state);
+    archive(state_bytes, columns, parameters_asked, seeds_with_start, values_taken, record);
   }
 };
 
@@ -50,9 +50,6 @@ class Probe {
   // from where and when that one starts.
   Result<Findings> record(Trajectory trajectory, const std::optional<job::Seed>& row,
                           const std::optional<OtherParticle>& in_place_of = {});
-  // Follows a particle for some steps, and records it where that column is greatest.
-  Result<Findings> peak(Trajectory trajectory, const std::optional<job::Seed>& row,
-                        const std::string& column);
   // A hash of what becomes of particle 0 in its first step.
   Result<std::uint64_t> step(const std::optional<job::Seed>& row);
 
@@ -61,7 +58,6 @@ class Probe {
   Result<> move_to(const OtherParticle& other);
   Result<> focus();
   Result<> take_step();
-  bool goes_on();
   Result<Findings> findings();
 
   const job::Job& job_;
@@ -70,7 +66,6 @@ class Probe {
   field::BrickProvider& provider_;
   Bunch one_;
   bool has_ended_ = false;  // at its release
-  bool has_left_ = false;   // the domain
 };
 
 }  // namespace tidewright::physics

@@ -575,7 +575,7 @@ def test_a_particle_that_has_none_of_it_does_not_hide_that(folder):
 
 def test_a_physics_that_takes_up_what_it_records_does_not_take_anothers_grams_for_kg(folder):
     job = gone_on(folder, IN_GRAMS, IN_GRAMS.replace("1000 * ", "").replace('"g"', '"kg"'))
-    assert 'is in "g", but the physics takes it up in "kg"' in tidewright("reference", job, expect=2).stderr
+    assert 'is in "g", but the physics records it in "kg"' in tidewright("reference", job, expect=2).stderr
 
 
 @pytest.mark.parametrize(

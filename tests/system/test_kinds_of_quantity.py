@@ -1,4 +1,4 @@
-"""A mass, an energy or a height is never taken for one of another kind."""
+"""An energy or a height is never taken for one of another kind."""
 
 import numpy as np
 import pytest
@@ -6,7 +6,6 @@ import tidewright as tw
 import xarray as xr
 
 PRESSURES = ([1000.0, 850, 700, 500, 200, 100], {"units": "hPa"})
-STACK = [{"name": "stack", "place": [10, 0, 500], "mass": 2.0, "count": 1}]
 ALTITUDE, HEIGHT = {"standard_name": "altitude"}, {"standard_name": "height"}
 
 
@@ -33,151 +32,6 @@ def cpp(folder, body):
     head = "#include <tidewright/atmosphere.hpp>\nnamespace tw = tidewright;\n"
     (folder / "mine.cpp").write_text(f"{head}struct Mine {{ {body} }};\nTIDEWRIGHT_PHYSICS(Mine)")
     return folder / "mine.cpp"
-
-
-@pytest.mark.parametrize("plain", [False, True])
-def test_a_releases_kilograms_are_no_grams(plain):
-    def released(physics):
-        return float(trace(physics, calm(), releases=STACK, step="1d", plain=plain).mass[0, 0])
-
-    def scaled(factor):
-        physics = tw.physics(tw.rk4, mass=(1.0, "g"))
-
-        @physics.seed
-        def _(p, field):
-            p.mass *= factor
-
-        return physics
-
-    assert [released(tw.physics(tw.rk4, mass=mass)) for mass in (1.0, (1.0, "kg"), (1.0, "kilogram"))] == [2, 2, 2]
-    assert released(scaled(1000)) == 2000
-    for physics in (tw.physics(tw.rk4, mass=(1.0, "g")), tw.physics(tw.rk4, mass=(1.0, "mol")), scaled(0.5)):
-        with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
-            released(physics)
-
-
-def first_mass(units, factor, own=0.0):
-    physics = tw.physics(tw.rk4, mass=(1.0, units))
-
-    @physics.seed
-    def _(p, field):
-        p.mass = factor * p.mass + own
-
-    return float(trace(physics, calm(), releases=STACK, step="1d").mass[0, 0])
-
-
-def test_a_mass_of_the_physics_own_or_in_kilograms_of_something_is_taken():
-    assert [first_mass("g", 0, own) for own in (0.02, 0.0)] == [0.02, 0]
-    assert [first_mass(units, 1) for units in ("kg CO2", "kgC", "Kg")] == [2, 2, 2]
-
-
-@pytest.mark.parametrize(("units", "ratio"), [("mg", 1e6), ("ug", 1e9), ("tonnes", 1e-3), ("g SO2", 1e3)])
-def test_a_share_of_a_mass_is_no_conversion(units, ratio):
-    assert first_mass(units, 0.5 * ratio) == ratio
-    with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
-        first_mass(units, 0.5)
-
-
-@pytest.mark.parametrize(("kind", "units"), [("python", "g"), ("python", "mol"), ("plain", "g"), ("float", "g")])
-def test_a_mass_that_is_switched_on_later_must_be_converted_too(tmp_path, kind, units):
-    @tw.physics(age=0.0, mass=(1.0, units))
-    def physics(p, field, dt):
-        p.age += dt
-
-    @physics.seed
-    def _(p, field, factor=1.0):
-        p.mass *= factor
-
-    @physics.record
-    def _(p, field):
-        return {"mass": (p.mass if p.age else 0.0, units)}
-
-    in_cpp = """struct State { float age, mass; };
-        double factor;
-        explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
-        void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
-          p.state.mass = factor * start.number("mass");
-        }
-        void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const { p.state.age += dt; }
-        void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
-          out("mass", p.state.age > 0 ? p.state.mass : 0, "g");
-        }"""
-    source = cpp(tmp_path, in_cpp) if kind == "float" else physics
-    run = {"releases": STACK, "plain": kind == "plain"}
-    assert trace(source, calm(), parameters={"factor": 1000.0}, **run).mass[0, -1] == 2000
-    with pytest.raises(tw.BadInput, match='is in "kg", but the physics takes it up in'):
-        trace(source, calm(), parameters={"factor": 1.0}, **run)
-
-
-GROWING = """struct State { double given, rate, mass; };
-    double factor;
-    explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
-    void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
-      p.state = {start.number("mass"), factor * start.number("mass"), 0};
-    }
-    void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { p.state.mass = 3600 * p.state.rate; }
-    void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const { out("mass", p.state.mass, "g"); }"""
-
-
-def test_a_converted_mass_may_be_kept_as_a_rate_or_a_share(tmp_path):
-    for share in (1, 0.02):
-        result = trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": share * 1000 / 3600})
-        assert float(result.mass[0, -1]) == pytest.approx(2000 * share)
-
-
-def test_a_rate_must_be_converted_too(tmp_path):
-    with pytest.raises(tw.BadInput, match='is in "kg"'):
-        trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": 1 / 3600})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="intake-04")
-def test_and_a_share(tmp_path):
-    with pytest.raises(tw.BadInput, match='is in "kg"'):
-        trace(cpp(tmp_path, GROWING), calm(), releases=STACK, parameters={"factor": 0.02 / 3600})
-
-
-def test_and_a_mass_beside_its_threshold(tmp_path):
-    physics = cpp(
-        tmp_path,
-        """struct State { double mass, least, age; };
-        double factor;
-        explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
-        void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
-          p.state = {factor * start.number("mass"), 0.01 * factor * start.number("mass"), 0};
-        }
-        void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const {
-          p.state.age += dt;
-          p.state.mass *= 0.99;
-        }
-        void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
-          out("mass", p.state.age > 7200 && p.state.mass > p.state.least ? p.state.mass : 0.0, "g");
-        }""",
-    )
-    result = trace(physics, calm(), releases=STACK, parameters={"factor": 1000})
-    assert float(result.mass[0, -1]) == pytest.approx(2000 * 0.99**144)
-    with pytest.raises(tw.BadInput, match='is in "kg"'):
-        trace(physics, calm(), releases=STACK, parameters={"factor": 1})
-
-
-def test_nor_are_they_in_cpp(tmp_path):
-    physics = cpp(
-        tmp_path,
-        """struct State { double mass; };
-        double factor;
-        explicit Mine(const tw::Parameters& given) : factor(given.number("factor")) {}
-        void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
-          p.state.mass = factor > 0 ? factor * start.number("mass") : 7;
-        }
-        void step(tw::Particle<State>& p, const tw::Field& f, double dt, tw::Random&) const { tw::rk4(p, f, dt); }
-        void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const { out("mass", p.state.mass, "g"); }""",
-    )
-
-    def released(factor):
-        return float(trace(physics, calm(), releases=STACK, parameters={"factor": factor}).mass[0, 0])
-
-    assert (released(1000), released(0)) == (2000, 7)
-    with pytest.raises(tw.BadInput, match='takes it up in "g"'):
-        released(1)
 
 
 @pytest.mark.parametrize("form", ["built in", "python", "plain", "particle", "batch"])

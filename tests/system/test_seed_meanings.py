@@ -381,40 +381,6 @@ def test_a_frames_units_count_for_the_columns_that_they_can_mean(sound, other):
 
 
 @pytest.mark.parametrize(
-    ("ours", "sound", "other"),
-    [
-        ("m2 s-1", "meter ** 2 / second", "centimeter ** 2 / second"),
-        ("kg m-3", "kilogram / meter ** 3", "gram / meter ** 3"),
-        ("K", "kelvin", "degC"),
-        ("K", "degK", "degrees C"),
-        ("degC", "Celsius", "degK"),
-        ("degC", "°C", "degF"),
-        ("degC/day", "degree_Celsius / day", "degC/s"),
-        ("um", "µm", "mm"),
-        ("ug m-3", "µg/m³", "mg/m³"),
-        ("%", "percent", "ppm"),
-        ("psu", "PSU", "percent"),
-        ("degrees", "degrees_east", "degrees_west"),
-        ("degrees_north", "DEGREES", "degrees_S"),
-        ("degrees", "decimal degrees east", "decimal_degrees_west "),
-        ("degrees", "degrees (west negative)", "degrees (west) longitude"),
-        ("degrees", "deg. N", "deg. S"),
-        ("degC/day", "degK/day", "degK/s"),
-        ("degC day-1", "degK day-1", "degF day-1"),
-    ],
-)
-def test_units_may_be_spelt_as_pint_does(ours, sound, other):
-    def traced(units):
-        amount = xr.DataArray([2.0], attrs={"units": units})
-        physics = tw.physics(tw.rk4, amount=(0.0, ours))
-        return tw.trace(physics, globe(), lon=10, lat=20, z=500, amount=amount, **RUN, **QUIET)
-
-    assert traced(sound).amount[0, -1] == 2
-    with pytest.raises(tw.BadInput, match="has units"):
-        traced(other)
-
-
-@pytest.mark.parametrize(
     ("arguments", "sound", "other"),
     [
         (
@@ -443,47 +409,6 @@ def test_a_site_whose_place_is_the_sum_of_the_seeds_above_it(either):
     assert len(either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" * 10)) == 20
     with pytest.raises(tw.BadInput, match="totals"):
         either("lon,lat,z\n" + "5,0,500\n" * 10 + "50,0,500\n" + "5,0,500\n")
-
-
-def test_grams_are_not_recorded_as_kilograms():
-    def traced(units, factor):
-        physics = tw.physics(tw.rk4, load=0.0)
-
-        @physics.record
-        def record(p, field):
-            return {"load": (p.load * factor, "kg")}
-
-        load = xr.DataArray([0.0, 2000.0], attrs={"units": units})
-        return tw.trace(physics, globe(), lon=10, lat=20, z=500, load=load, **RUN, **QUIET)["load"][1, 0]
-
-    assert traced("kilogram", 1) == 2000
-    assert traced("g", 1e-3) == 2
-    with pytest.raises(tw.BadInput, match="records those numbers"):
-        traced("g", 1)
-
-
-@pytest.mark.parametrize("given, recorded", [("1", "psu"), ("psu", "1")])
-def test_a_practical_salinity_has_either_units(given, recorded):
-    physics = tw.physics(tw.rk4, salt=0.0)
-
-    @physics.record
-    def record(p, field):
-        return {"salt": (p.salt, recorded)}
-
-    salt = xr.DataArray([35.0], attrs={"units": given})
-    assert tw.trace(physics, globe(), lon=10, lat=20, z=500, salt=salt, **RUN, **QUIET)["salt"][0, 0] == 35
-
-
-def test_millionths_are_not_recorded_as_a_fraction():
-    physics = tw.physics(tw.rk4, co2=0.0)
-
-    @physics.record
-    def record(p, field):
-        return {"co2": (p.co2, "1")}
-
-    co2 = xr.DataArray([420.0], attrs={"units": "1e-6"})
-    with pytest.raises(tw.BadInput, match="records those numbers"):
-        tw.trace(physics, globe(), lon=10, lat=20, z=500, co2=co2, **RUN, **QUIET)
 
 
 def test_a_total_that_repeats_a_subtotal(either):

@@ -1,20 +1,13 @@
 #include "dataset/cf/units.hpp"
 
-#include <udunits2.h>
-
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
-#include <memory>
-#include <mutex>
+
+#include "dataset/cf/udunits.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
 
-using Unit = std::unique_ptr<ut_unit, decltype(&ut_free)>;
-Unit own(ut_unit* unit) { return {unit, ut_free}; }
-
-// UDUNITS parses and converts, but we name the units: its own list is a set of XML files, which
-// every machine would need in a known place.
 class System {
  public:
   System() {
@@ -54,7 +47,7 @@ class System {
     }
   }
 
-  std::unique_ptr<ut_system, decltype(&ut_free_system)> system_{ut_new_system(), ut_free_system};
+  UnitSystem system_{ut_new_system(), ut_free_system};
 };
 
 std::optional<double> work_out(const std::string& from, const std::string& to, const char* per) {
@@ -64,8 +57,7 @@ std::optional<double> work_out(const std::string& from, const std::string& to, c
   // The library would also convert a unit to its reciprocal, so ask for the ratio instead.
   const Unit ratio =
       own(ut_divide(own(ut_multiply(source.get(), system.parse(per).get())).get(), target.get()));
-  const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
-      ut_get_converter(ratio.get(), system.parse("1").get()), cv_free);
+  const Converter converter(ut_get_converter(ratio.get(), system.parse("1").get()), cv_free);
   if (!converter) return std::nullopt;
   return cv_convert_double(converter.get(), 1);
 }
@@ -73,10 +65,9 @@ std::optional<double> work_out(const std::string& from, const std::string& to, c
 // Thousands of files ask the same few questions.
 std::optional<double> convert(const std::string& from, const std::string& to, const char* per) {
   constexpr std::size_t known_max = 1000, text_bytes_max = 100;
-  static std::mutex mutex;  // the library's parser has global state
   static std::map<std::array<std::string, 3>, std::optional<double>> known;
   if (from.size() > text_bytes_max || to.size() > text_bytes_max) return std::nullopt;
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(udunits_mutex);
   if (known.size() == known_max) known.clear();
   const auto [found, is_new] = known.try_emplace({from, to, per});
   if (is_new) found->second = work_out(from, to, per);

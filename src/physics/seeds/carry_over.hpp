@@ -1,4 +1,4 @@
-// Checks that a physics takes up the seeds' or an earlier job's values in the units that they have.
+// Checks that a trajectory does not jump where one job hands it to the next.
 #pragma once
 
 #include <functional>
@@ -7,8 +7,9 @@
 
 namespace tidewright::physics {
 
-// For each value whose units are not declared, it seeds a particle and records it. If the number comes back,
-// the physics takes it up in the units in which it records it. The job has its columns.
+// A physics that goes on must begin by recording what the earlier job last recorded, unless the job declares
+// how it takes that value up. This can only refuse: job/starting_units.hpp has judged the units. The job has
+// its columns.
 Result<> check_carry_over(const job::Submission& submission,
                           const std::function<Result<Findings>(Trajectory)>& probe);
 

@@ -74,8 +74,7 @@ struct ProbeRecord {
   Trajectory trajectory = 0;
   std::optional<job::Seed> row;
   std::optional<OtherParticle> in_place_of;
-  std::string peak_of;  // a column, for Probe::peak()
-  void serialize(auto& archive) { archive(trajectory, row, in_place_of, peak_of); }
+  void serialize(auto& archive) { archive(trajectory, row, in_place_of); }
 };
 struct ProbeStep {
   std::optional<job::Seed> row;

@@ -215,9 +215,9 @@ class Server {
   Result<Done> operator()(const ProbeRecord& probe) {
     Loans loans(owner_, stage_.bricks);
     Probe prober(job_, stage_.bricks, runner_, loans);
-    return (probe.peak_of.empty() ? prober.record(probe.trajectory, probe.row, probe.in_place_of)
-                                  : prober.peak(probe.trajectory, probe.row, probe.peak_of))
-        .map([](const Findings& found) { return Done{.findings = wire::encode(found)}; });
+    return prober.record(probe.trajectory, probe.row, probe.in_place_of).map([](const Findings& found) {
+      return Done{.findings = wire::encode(found)};
+    });
   }
 
   Result<Done> operator()(const ProbeStep& probe) {

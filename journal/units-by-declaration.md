@@ -1,0 +1,34 @@
+# Units are compared by their declarations
+
+**The problem.** Up to 0.13.0, `submit` ran a physics to learn the units in which it took a value up. It doubled a release's mass, searched the State's bytes for numbers that had doubled too, and followed a particle for 256 steps.
+Eight fixes in a row each moved the error: client-13, sixth-05, sixth-06, intake-04, left-04, tenth-04, fourteenth-05 and filer-02. The last two that stayed open show why. A seed that keeps 2% of the kilograms by mistake, and one that rightly keeps 0.002% of the grams, compile to the same library.
+
+Spellings had the same history. Any two units with "deg" passed unless a factor was known (nineteenth-03, filer-04), and `1` counted as no statement (final-01).
+
+## The rule
+
+A value with units must come in those that the physics takes up. `particles.units` says which, or else the keyword does, or else the column of that name. One function, `are_same_units`, compares two declarations.
+
+| Option | Verdict |
+|---|---|
+| Convert the value | No. A physics that converts in `seed` today would do so twice, in silence. |
+| Demand `particles.units` of every C++ physics | No. The usual one records the kilograms that it takes, and a line that everybody pastes says nothing. |
+| Ask whether the first particle's seed read the value, and compare only then | No. It is a trial again: particle 0 may be the one that does not. A C++ seed that takes `start` is held to read everything. |
+| Teach the wind's table of units mass and temperature | No. There `kt` is a knot and case is folded, so `Mg` would be `mg`. Values have a table of their own, and share the library and its lock. |
+| Load UDUNITS' own XML | No. Each machine would need it in a known place, and there `ppm`, `rad` and `psu` are all plain numbers. |
+
+Two things go beyond UDUNITS. It cancels `kg/kg` and `mol/mol` to the same 1, though for CO2 they differ by half. So two fractions that name their numerators must name the same kind. And `psu` passes for `1` and `1e-3`, as does an array with a salinity's standard name.
+
+## The one trial that stays
+
+The plan was to delete every probe. With that done, a wrong answer came back that 0.13.0 refuses. A physics holds kilograms, records `1000 * kg` as `g`, and goes on from its own result. Both declarations say `g`, and its seed reads them as kilograms, so the mass grows a thousandfold at each leg. The same happens with no units at all.
+
+So going on still checks that the first record repeats the earlier job's last. That compares two numbers, and infers no unit. It can only refuse, and `particles.units` turns it off.
+
+## What it costs
+
+A physics that converts in `seed`, or has a mass of its own in grams beside a release, needs one line. The refusal prints it. Spellings such as `kg CO2` for `kg`, or `degrees (west negative)`, are refused until the attribute or that line is set.
+
+The scripts of intake-04, filer-02, final-01, nineteenth-02, fourteenth-05, sixth-05 and tenth-04 had such a physics as their sound control, and now give no verdict. `system/test_starting_units.py` has their cases, refused without the line and right with it.
+
+`released_mass.cpp`, `unit_spellings.cpp`, `Probe::peak` and the copy of `mass` in plain Python's State are gone.

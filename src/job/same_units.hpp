@@ -1,0 +1,14 @@
+// Whether two declarations of units mean the same. They are of a user's own values, as CF or pint spells
+// them, and may be of kinds that no wind has.
+#pragma once
+
+#include <string>
+
+namespace tidewright::job {
+
+// Equal text, or a ratio of 1 by UDUNITS. All else differs, and so do units that it does not know.
+bool are_same_units(const std::string& one, const std::string& other);
+// Whether they are known to measure the same thing.
+bool are_convertible(const std::string& one, const std::string& other);
+
+}  // namespace tidewright::job
