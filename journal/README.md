@@ -160,3 +160,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [What a C++ State may hold](what-a-state-may-hold.md)
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
+- [A back-up and its cluster are independent](independent-back-ups.md)

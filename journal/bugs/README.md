@@ -93,7 +93,7 @@ Worst class first. Each entry names its test in full.
 | [seventeenth-01](bug-seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.md) | an older job's export replaces the result behind seeds that are 32-bit floats | lost data | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `bugs/sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.py` | open |
 | [eighteenth-01](bug-eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.md) | a move from FILE.before takes a folder of the original | lost data | `system/test_moving_safely.py` | fixed |
-| [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `bugs/eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.py` | open |
+| [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `system/test_backups.py` | fixed |
 | [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
 | [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `bugs/nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.py` | open |
@@ -411,7 +411,7 @@ Worst class first. Each entry names its test in full.
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
-| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | open |
+| [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | fixed |
 | [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [sixth-03](bug-sixth-03-an-index-beyond-an-array-of-vecs-changes-another-particle.md) | an index just beyond a plain array of `tw::Vec` changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
@@ -946,7 +946,7 @@ Worst class first. Each entry names its test in full.
 | [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
 | [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `bugs/filer-07-another-mirror-changes-a-winds-fingerprint.py` | open |
 | [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `bugs/filer-08-an-older-versions-selection-cannot-be-written-again.py` | open |
-| [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `bugs/closing-01-opening-a-back-up-overwrites-a-running-clusters-file.py` | open |
+| [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |
 | [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |
 | [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `bugs/final-03-a-restored-job-is-done-and-99-percent-stepped.py` | open |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

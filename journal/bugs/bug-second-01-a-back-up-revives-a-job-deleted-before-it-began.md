@@ -1,8 +1,8 @@
 # second-01: opening a back-up revives a job that was deleted before it began, while a node was down
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_moving_safely.py`, `test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion`, expected to fail
+- State: fixed
+- Test: `tests/system/test_moving_safely.py`
 - Found by: an independent test (second)
 
 **How it showed.** A job that was deleted before a back-up began is back once that is opened, if one node was down at the time.
@@ -15,7 +15,7 @@ Promises: P45, P144, P196 (a job stays deleted while any node's note survives), 
 
 **Cause.** The fix of keeper-01 took any folder that still had the job for one that was copied before the deletion.
 
-**No fix is possible.** Take a node X that is down, and these two histories:
+**No program can tell.** Take a node X that is down, and these two histories:
 
 1. The job is deleted. Then X's folder is copied, and then the others.
 2. X's folder is copied. Then the job is deleted, and then the others are copied.
@@ -27,3 +27,5 @@ P45 wants the job gone from the first, and P186 wants it whole in the second. No
 
 Keeping only jobs that are whole was rejected: in a small cluster the one absent node holds everything. So were the files' times, which change whenever a back-up is copied again.
 To have `delete` wait for every holder would break P45's "even one that was away".
+
+**Fix.** The program no longer chooses: it names the job, and exits 2 until it is given `--keep` or `--drop`. [The design](../independent-back-ups.md).

@@ -195,6 +195,13 @@ void add_etcd_option(CLI::App& command, std::vector<std::string>& nodes) {
       ->type_name("HOST:PORT");
 }
 
+void add_backup_options(CLI::App& command, bool& is_backup, deploy::Verdict& verdict, const char* help) {
+  CLI::Option* backup = command.add_flag("--backup", is_backup, help);
+  CLI::Option* keep =
+      command.add_flag("--keep", verdict.keep, "Keep the jobs that the back-up holds, but notes as deleted");
+  command.add_flag("--drop", verdict.drop, "Erase those")->needs(backup)->excludes(keep->needs(backup));
+}
+
 }  // namespace
 
 void add_up(CLI::App& app, Action& action) {
@@ -207,8 +214,8 @@ void add_up(CLI::App& app, Action& action) {
       "Example: tidewright up --dir /tmp/tw --nodes 8 && export TIDEWRIGHT_CLUSTER=/tmp/tw/cluster.toml");
   up.add_option("--dir", options->folder, "The cluster's folder")->required()->type_name("DIR");
   up.add_option("--nodes", options->nodes, "How many: at least 2. More than before adds nodes");
-  up.add_flag("--backup", options->is_backup,
-              "The folder is a back-up: keep the jobs that were deleted while it was copied");
+  add_backup_options(up, options->is_backup, options->verdict,
+                     "The folder is a back-up: make it a cluster of its own, with new keys");
   add_resource_options(up, *options, "Stepping threads in each node (default: its share of the cores)");
   when_chosen(up, action, [options] { return deploy::up(options->folder, *options); });
 }
@@ -253,8 +260,8 @@ void add_move(CLI::App& app, Action& action) {
   command
       .add_option("--data", move->data, "If one folder holds all the data folders: deal them to that many")
       ->type_name("DIR");
-  command.add_flag("--backup", move->is_backup,
-                   "The file and the folders are copies, whose cluster may still run. Needs --data");
+  add_backup_options(command, move->is_backup, move->verdict,
+                     "The file and the folders are copies, whose cluster may still run. Needs --data");
   when_chosen(command, action, [move] { return deploy::move_cluster(*move); });
 }
 

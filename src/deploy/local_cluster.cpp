@@ -14,7 +14,6 @@
 #include "deploy/etcd_program.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/local_settings.hpp"
-#include "deploy/move.hpp"
 #include "deploy/ports.hpp"
 #include "deploy/run_mark.hpp"
 #include "platform/real/files.hpp"
@@ -312,8 +311,10 @@ Result<> open_if_linked(const fs::path& folder, const Process::Census& census) {
   return set_etcd_aside(folder);
 }
 
-// etcd's files may have been copied after a deletion too.
-Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const Process::Census& census) {
+// etcd's files may have been copied after a deletion too. The keys are new, or each cluster's file would
+// reach the other, which has the same ports.
+Result<> open_backup(const fs::path& folder, ClusterFile& cluster, Verdict verdict,
+                     const Process::Census& census) {
   if (is_any_running(folder, census))
     return bad_input(folder.string() + " is up, and so is no back-up: leave out --backup");
   if (has_etcd_of_0_4_0(folder))
@@ -322,8 +323,11 @@ Result<> open_backup(const fs::path& folder, const ClusterFile& cluster, const P
   std::vector<fs::path> data_folders;
   for (const Process& node : processes_in(folder / "nodes"))
     if (fs::exists(node.data())) data_folders.push_back(node.data());
-  TW_TRY(keep_done_jobs(data_folders, cluster.id()));
-  return set_etcd_aside(folder);
+  const Result<ClusterFile> opened = open_folders(data_folders, cluster, verdict);
+  TW_TRY(opened);
+  TW_TRY(set_etcd_aside(folder));
+  cluster = *opened;
+  return cluster.write(cluster_file_in(folder));
 }
 
 Result<> end_all(const fs::path& folder) {
@@ -352,14 +356,15 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   const bool is_new = !fs::exists(cluster_file_in(folder));
   const auto settings = LocalSettings::update(folder, options);
   TW_TRY(settings);
-  const auto cluster = load_or_create_cluster_file(folder, *settings);
+  auto cluster = load_or_create_cluster_file(folder, *settings);
   TW_TRY(cluster);
 
   const Process::Census census = Process::take_census();
   for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
   TW_TRY(check_no_twin(folder, *cluster, *settings, census));
   TW_TRY(check_one_version(folder, *settings, census));
-  TW_TRY(options.is_backup ? open_backup(folder, *cluster, census) : open_if_linked(folder, census));
+  TW_TRY(options.is_backup ? open_backup(folder, *cluster, options.verdict, census)
+                           : open_if_linked(folder, census));
   TW_TRY(mark_as_up(folder));
   Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
   if (etcd || etcd.error().kind == Error::Kind::unavailable)

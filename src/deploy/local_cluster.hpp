@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/result.hpp"
+#include "deploy/move.hpp"
 
 namespace tidewright::deploy {
 
@@ -18,6 +19,7 @@ struct LocalOptions {
   std::optional<std::uint64_t> particle_memory_bytes;
   std::optional<std::uint64_t> cache_disk_bytes;
   bool is_backup = false;
+  Verdict verdict;
   bool ends_with_caller = false;  // the processes are killed if the calling thread ends first
 };
 

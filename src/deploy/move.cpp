@@ -155,32 +155,70 @@ Result<> check_stopped(const fs::path& cluster_file, const std::vector<std::stri
       "--backup");
 }
 
-// What another move wrote since: FILE if this is FILE.before, or FILE.before if that was moved itself. Nodes
-// may have run with it, and marked their folders.
-std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, const ClusterFile& old) {
+Result<ClusterFile> load_private(const fs::path& file) {
+  return check_private(file).and_then([&] { return ClusterFile::load(file); });
+}
+
+// What another move of this cluster wrote since: FILE if this is FILE.before, or FILE.before if that was
+// moved itself. Nodes may have run with it, and marked their folders. A file with another opening is another
+// cluster's, unless it has taken the very folders in `root`.
+std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, const ClusterFile& old,
+                                                             const fs::path& root) {
   std::optional<std::pair<fs::path, ClusterFile>> last;
-  const auto consider = [&](const fs::path& other, bool may_be_opened) {
-    const Result<ClusterFile> later = check_private(other).and_then([&] { return ClusterFile::load(other); });
-    if (later && !may_be_opened && later->opening != old.opening) return;
-    if (later && later->id() == old.id() && later->generation > (last ? last->second : old).generation)
-      last = {other, *later};
-  };
-  consider(file.string() + ".before", false);  // if it has opened a back-up, that is another cluster
-  while (file.extension() == ".before") consider(file.replace_extension(), true);
+  while (file.extension() == ".before") file.replace_extension();
+  for (std::error_code ignored; file.extension() != ".before" || fs::exists(file, ignored);
+       file += ".before") {
+    const Result<ClusterFile> later = load_private(file);
+    if (!later || later->id() != old.id() || later->generation <= (last ? last->second : old).generation)
+      continue;
+    if (later->opening == old.opening || (!root.empty() && fs::exists(generation_folder(root, *later))))
+      last = {file, *later};
+  }
   return last;
 }
 
-Result<> keep_and_name_done_jobs(store::IdleFolders folders, store::ClusterId cluster) {
-  const Result<std::set<JobId>> kept = store::keep_done_jobs(folders, cluster);
-  TW_TRY(kept);
-  for (const JobId job : *kept)
-    fmt::print(stderr, "tidewright: job {:016x} was deleted, but the back-up has it as done, and keeps it\n",
-               job);
-  return {};
+// FILE.before, with as many more suffixes as it takes to overwrite no cluster's only keys. A file may go if
+// it is the old one itself, or if `next` takes its cluster over.
+fs::path place_for_old_file(fs::path place, const ClusterFile& old, const ClusterFile& next) {
+  for (std::error_code ignored;;) {
+    place += ".before";
+    if (!fs::exists(place, ignored)) return place;
+    const Result<ClusterFile> other = load_private(place);
+    if (!other || other->id() != next.id()) continue;
+    if (other->credentials.key == old.credentials.key ||
+        (other->opening == next.opening && other->generation < next.generation && check_stopped(place, {})))
+      return place;
+  }
+}
+
+// The deletions that are to be in force once a back-up is opened. It changes nothing.
+Result<std::set<JobId>> deletions_of_backup(store::IdleFolders folders, const ClusterFile& old,
+                                            Verdict verdict) {
+  std::set<JobId> deleted;
+  for (const store::IdleFolder* folder : folders) {
+    Result<std::set<JobId>> noted = deletions_in(folder->name(), old);
+    TW_TRY(noted);
+    deleted.merge(*noted);
+  }
+  const Result<std::set<JobId>> disputed = store::stored_among(deleted, folders, old.id());
+  TW_TRY(disputed);
+  if (!disputed->empty() && !verdict.keep && !verdict.drop) {
+    return bad_input(fmt::format(
+        "the back-up holds results of jobs that it also notes as deleted, either during the copying, or "
+        "earlier and while a node was away: {:016x}; give --keep to keep them, or --drop to erase them",
+        fmt::join(*disputed, ", ")));
+  }
+  for (const JobId job : *disputed) {
+    fmt::print(stderr, "tidewright: job {:016x} is in the back-up, but was deleted: {} it\n", job,
+               verdict.keep ? "keeping" : "dropping");
+    if (verdict.keep) deleted.erase(job);
+  }
+  return deleted;
 }
 
 // Raises the file's generation above every folder's.
-Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& old, ClusterFile& cluster) {
+Result<> deal_folders(const fs::path& root, const Move& move, const ClusterFile& old, ClusterFile& cluster) {
+  const bool is_backup = move.is_backup;
   const Result<std::vector<fs::path>> surveyed = survey(root, cluster.nodes, old);
   TW_TRY(surveyed);
   const std::vector<fs::path>& paths = *surveyed;
@@ -202,6 +240,7 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   };
   // New folders are made only once nothing can be refused.
   std::vector<store::IdleFolder*> all;
+  Result<std::set<JobId>> deleted;
   for (const bool with_new_ones : {false, true}) {
     all.clear();
     for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -209,8 +248,8 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
       TW_TRY(take(index));
       all.push_back(&folders.at(index));
     }
-    if (!with_new_ones) TW_TRY(store::check_papers(all, cluster.id()));
-    if (!with_new_ones && is_backup) TW_TRY(store::check_backup(all, cluster.id()));
+    if (!with_new_ones) TW_TRY(store::check_papers(all, old.id(), old.opening));
+    if (!with_new_ones && is_backup) TW_TRY(deleted = deletions_of_backup(all, old, move.verdict));
   }
   for (auto& [index, folder] : folders) TW_TRY(folder.make_papers_own());
 
@@ -220,20 +259,20 @@ Result<> deal_folders(const fs::path& root, bool is_backup, const ClusterFile& o
   TW_TRY(enter_generation(root, cluster));
   for (const fs::path& path : paths) {
     TW_TRY(enter_generation(path, cluster));
-    TW_TRY(mark_opening(path, cluster));
+    TW_TRY(is_backup ? take_over(path, cluster, *deleted) : mark_opening(path, cluster));
   }
   for (std::size_t index = cluster.nodes; index < all.size(); ++index)
     TW_TRY(folders.at(index).begin_to_leave());
-  if (is_backup) TW_TRY(keep_and_name_done_jobs(all, cluster.id()));
   TW_TRY(store::regroup(std::span(all).first(cluster.nodes), std::span(all).subspan(cluster.nodes),
-                        cluster.id()));
+                        cluster.id(), cluster.opening));
   for (std::size_t index = cluster.nodes; index < all.size(); ++index) folders.at(index).leave(cluster);
   return {};
 }
 
 }  // namespace
 
-Result<> keep_done_jobs(const std::vector<fs::path>& data_folders, std::uint64_t cluster_id) {
+Result<ClusterFile> open_folders(const std::vector<fs::path>& data_folders, const ClusterFile& old,
+                                 Verdict verdict) {
   platform::allow_many_descriptors();
   std::list<LockedFolder> folders;
   std::vector<store::IdleFolder*> all;
@@ -243,16 +282,29 @@ Result<> keep_done_jobs(const std::vector<fs::path>& data_folders, std::uint64_t
     TW_TRY(locks);
     all.push_back(&folders.emplace_back(path, std::move(*locks)));
   }
-  TW_TRY(store::check_papers(all, cluster_id));
-  for (LockedFolder& folder : folders) TW_TRY(folder.make_papers_own());
-  return keep_and_name_done_jobs(all, cluster_id);
+  TW_TRY(store::check_papers(all, old.id(), old.opening));
+  const Result<std::set<JobId>> deleted = deletions_of_backup(all, old, verdict);
+  TW_TRY(deleted);
+  Result<ClusterFile> next = old.moved(old.etcd, 0);
+  TW_TRY(next);
+  next->opening = next->credentials.cluster_id();
+  for (LockedFolder& folder : folders) {
+    const Result<std::int64_t> served = generation_of(folder.name(), old);
+    TW_TRY(served);
+    next->generation = std::max(next->generation, *served + 1);
+  }
+  for (LockedFolder& folder : folders) {
+    TW_TRY(folder.make_papers_own());
+    TW_TRY(enter_generation(folder.name(), *next));
+    TW_TRY(take_over(folder.name(), *next, *deleted));
+  }
+  return next;
 }
 
 // The new file is written last. Until then nobody has its keys, so no node starts on folders that are half
 // dealt.
 Result<> move_cluster(const Move& move) {
-  TW_TRY(check_private(move.cluster_file));
-  const Result<ClusterFile> old = ClusterFile::load(move.cluster_file);
+  const Result<ClusterFile> old = load_private(move.cluster_file);
   TW_TRY(old);
   if (old->credentials.read_only) return tl::unexpected(control::may_only_read());
   if (old->etcd.front().node.empty())
@@ -276,13 +328,8 @@ Result<> move_cluster(const Move& move) {
   if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
-  // It is about to be overwritten, and may be the only file of a back-up that was opened with it.
-  const fs::path before = file.string() + ".before";
-  if (const auto other = check_private(before).and_then([&] { return ClusterFile::load(before); });
-      other && other->generation > old->generation && other->opening != old->opening)
-    TW_TRY(check_stopped(before, {}));
   ClusterFile last_served = *old;
-  if (const auto successor = successor_of(file, *old)) {
+  if (const auto successor = successor_of(file, *old, move.data)) {
     const auto& [its_file, later] = *successor;
     if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
     if (move.data.empty()) {
@@ -298,7 +345,11 @@ Result<> move_cluster(const Move& move) {
     return bad_input(platform::system_failure("write in", file.parent_path()).value().message +
                      "; `move` replaces the cluster file, so copy that to a folder of your own");
   const auto write_files = [&]() -> Result<> {
+    const fs::path before = place_for_old_file(file, *old, *next);
     TW_TRY(old->write(before));
+    if (before.stem() != file.filename())
+      fmt::print(stderr, "tidewright: {}.before may be in use, so the old file is kept as {}\n",
+                 file.string(), before.string());
     return next->write(file);
   };
   if (move.data.empty()) return write_files();
@@ -306,7 +357,7 @@ Result<> move_cluster(const Move& move) {
   if (move.is_backup) TW_TRY(root.and_then(drop_linked_lock));
   const Result<Locks> locks = root.and_then(lock);
   TW_TRY(locks);
-  TW_TRY(deal_folders(*root, move.is_backup, last_served, *next));
+  TW_TRY(deal_folders(*root, move, last_served, *next));
   return write_files();
 }
 

@@ -6,8 +6,15 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "platform/real/cluster_file.hpp"
 
 namespace tidewright::deploy {
+
+// What becomes of a job that a back-up both holds and notes as deleted. Its bytes are the same whether the
+// deletion came during the copying, or earlier and while a node was away. With neither set it is refused.
+struct Verdict {
+  bool keep = false, drop = false;
+};
 
 struct Move {
   std::filesystem::path cluster_file;
@@ -15,10 +22,12 @@ struct Move {
   std::uint32_t nodes = 0;
   std::filesystem::path data;  // holds all the data folders; empty if they lie on the machines' own disks
   bool is_backup = false;      // so the cluster that it was copied from may be running
+  Verdict verdict;
 };
 
 Result<> move_cluster(const Move& move);
-// Takes back the deletion of each job that one of a back-up's data folders has as done, and names it.
-Result<> keep_done_jobs(const std::vector<std::filesystem::path>& data_folders, std::uint64_t cluster_id);
+// For `up`. Gives the folders to a new cluster, at the old one's addresses, whose file is yet to be written.
+Result<platform::ClusterFile> open_folders(const std::vector<std::filesystem::path>& data_folders,
+                                           const platform::ClusterFile& old, Verdict verdict);
 
 }  // namespace tidewright::deploy

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "deploy/generation.hpp"
 #include "deploy/survey.hpp"
 #include "platform/real/files.hpp"
+#include "store/paper_files.hpp"
 
 namespace tidewright::deploy {
 namespace {
@@ -12,45 +15,105 @@ namespace {
 namespace fs = std::filesystem;
 using platform::ClusterFile;
 
+// Without it a mark is of 0.13.0 or before, which sealed every note with the id alone.
+constexpr std::string_view sealed_suffix = ".sealed";
+
 std::string mark_prefix(const ClusterFile& cluster) { return fmt::format("opened-{:016x}-", cluster.id()); }
 
-Result<std::vector<fs::path>> marks_in(const fs::path& data, const ClusterFile& cluster) {
-  std::vector<fs::path> marks;
+// Each with its opening.
+Result<std::map<fs::path, store::Opening>> marks_in(const fs::path& data, const ClusterFile& cluster) {
+  const std::string prefix = mark_prefix(cluster);
+  std::map<fs::path, store::Opening> marks;
   std::error_code error;
-  for (fs::directory_iterator at(data, error), end; !error && at != end; at.increment(error))
-    if (at->path().filename().string().starts_with(mark_prefix(cluster))) marks.push_back(at->path());
+  for (fs::directory_iterator at(data, error), end; !error && at != end; at.increment(error)) {
+    const std::string name = at->path().filename();
+    if (name.starts_with(prefix)) marks[at->path()] = std::strtoull(&name[prefix.size()], nullptr, 16);
+  }
   if (error) return failure("cannot list " + data.string() + ": " + error.message());
   return marks;
+}
+
+Result<std::string> notes_in(const fs::path& data) {
+  int reason = 0;
+  Result<std::string> text = platform::read_text(data / store::burials_name, reason);
+  if (text || reason == ENOENT) return text.value_or("");
+  return failure(text.error().message + "; it says which jobs were deleted, so mend that file, or remove it");
+}
+
+Result<> set_mark(const fs::path& data, const ClusterFile& cluster) {
+  auto marks = marks_in(data, cluster);
+  TW_TRY(marks);
+  if (marks->erase(opening_mark(data, cluster)) == 0 && cluster.opening != 0)
+    TW_TRY(platform::write_private(opening_mark(data, cluster), ""));
+  for (const auto& [other, opening] : *marks)
+    if (::unlink(other.c_str()) != 0) return platform::system_failure("remove", other);
+  return marks->empty() ? Result<>() : platform::sync_folder(data);
 }
 
 }  // namespace
 
 fs::path opening_mark(const fs::path& data, const ClusterFile& cluster) {
-  return data / fmt::format("{}{:016x}", mark_prefix(cluster), cluster.opening);
+  return data / fmt::format("{}{:016x}{}", mark_prefix(cluster), cluster.opening, sealed_suffix);
 }
 
 Result<> check_same_opening(const fs::path& data, const ClusterFile& cluster) {
   const auto marks = marks_in(data, cluster);
   TW_TRY(marks);
-  const bool is_ours = marks->empty() ? cluster.opening == 0 || fs::exists(generation_folder(data, cluster))
-                                      : std::ranges::count(*marks, opening_mark(data, cluster)) > 0;
-  if (is_ours || !is_data_folder(data)) return {};
-  return bad_input(fmt::format(
-      "{} {}, and its deletions would erase jobs here: use an empty folder; or to have it taken, put it with "
-      "the other data folders, and run `tidewright move` with --data and --backup",
-      data.string(),
-      marks->empty() ? "was not in the back-up from which this cluster was opened"
-                     : "belongs to another cluster, which was opened from a back-up"));
+  const bool has_served = cluster.generation > 0 && fs::exists(generation_folder(data, cluster));
+  const bool is_ours = marks->empty() ? cluster.opening == 0 : std::ranges::any_of(*marks, [&](auto& mark) {
+    return mark.second == cluster.opening;
+  });
+  if (has_served || is_ours || !is_data_folder(data)) return {};
+  if (marks->empty()) {
+    return bad_input(fmt::format(
+        "{} was not in the back-up from which this cluster was opened, and the deletions here would erase "
+        "its "
+        "jobs: use an empty folder; or to have it taken, put it with the other data folders, and open them "
+        "with --backup",
+        data.string()));
+  }
+  return bad_input(
+      fmt::format("{} belongs to another cluster, which was opened from a back-up, and the deletions here "
+                  "would erase its "
+                  "jobs: use an empty folder; or if only files were copied from there, remove {} and {}",
+                  data.string(), marks->begin()->first.filename().string(), store::burials_name));
 }
 
 Result<> mark_opening(const fs::path& data, const ClusterFile& cluster) {
-  Result<std::vector<fs::path>> marks = marks_in(data, cluster);
+  const auto marks = marks_in(data, cluster);
   TW_TRY(marks);
-  const bool is_marked = std::erase(*marks, opening_mark(data, cluster)) > 0;
-  for (const fs::path& other : *marks)
-    if (::unlink(other.c_str()) != 0) return platform::system_failure("remove", other);
-  if (is_marked || cluster.opening == 0) return {};
-  return platform::write_private(opening_mark(data, cluster), "");
+  const fs::path mark = opening_mark(data, cluster);
+  if (marks->contains(mark) || !marks->contains(fs::path(mark).replace_extension()))
+    return set_mark(data, cluster);
+  return deletions_in(data, cluster).and_then(std::bind_front(take_over, data, cluster));
+}
+
+Result<std::set<JobId>> deletions_in(const fs::path& data, const ClusterFile& cluster) {
+  const auto marks = marks_in(data, cluster);
+  TW_TRY(marks);
+  std::set<store::Opening> seals{cluster.opening};
+  if (marks->empty()) seals.insert(0);
+  if (!marks->contains(opening_mark(data, cluster)))
+    for (const auto& [mark, opening] : *marks) seals.insert(mark.extension() == sealed_suffix ? opening : 0);
+  const Result<std::string> notes = notes_in(data);
+  TW_TRY(notes);
+  std::set<JobId> jobs;
+  for (const store::Opening opening : seals)
+    jobs.merge(
+        store::burials_in(std::as_bytes(std::span(*notes)), store::burial_seal(cluster.id(), opening)));
+  return jobs;
+}
+
+// The notes have both seals while the mark changes.
+Result<> take_over(const fs::path& data, const ClusterFile& cluster, const std::set<JobId>& deleted) {
+  const Result<std::string> old = notes_in(data);
+  TW_TRY(old);
+  if (old->empty() && deleted.empty()) return set_mark(data, cluster);
+  const Bytes lines = store::burial_lines(deleted, store::burial_seal(cluster.id(), cluster.opening));
+  const std::string own(reinterpret_cast<const char*>(lines.data()), lines.size());
+  TW_TRY(platform::write_private(data / store::burials_name, *old + own));
+  TW_TRY(set_mark(data, cluster));
+  return platform::write_private(data / store::burials_name, own);
 }
 
 }  // namespace tidewright::deploy

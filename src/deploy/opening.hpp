@@ -1,9 +1,12 @@
-// An opened back-up has the id of its original, so each would obey the other's notes of deletions. Its data
-// folders are therefore marked, and none goes from one cluster to the other.
+// An opened back-up has the id of its original, so that it can read its jobs, and an `opening` of its own.
+// Notes of deletions are sealed with both, so no note of one cluster counts in another. A data folder's mark
+// says which cluster owns it, and thereby which seal its notes have.
 #pragma once
 
 #include <filesystem>
+#include <set>
 
+#include "base/ids.hpp"
 #include "platform/real/cluster_file.hpp"
 
 namespace tidewright::deploy {
@@ -11,10 +14,18 @@ namespace tidewright::deploy {
 // A file, so that a copy of the folder without its subfolders has it too.
 std::filesystem::path opening_mark(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 
-// Bad input if the folder has data from the other side of a `move --backup`.
+// Bad input if the folder has data from the other side of a `--backup`.
 Result<> check_same_opening(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 
-// Removes the marks of other openings.
+// For a folder that has passed that check. It reseals the notes of one that 0.13.0 or before opened.
 Result<> mark_opening(const std::filesystem::path& data, const platform::ClusterFile& cluster);
+
+// The deletions that a folder notes under the seal of its owner, which is `cluster` unless it is marked as
+// another's.
+Result<std::set<JobId>> deletions_in(const std::filesystem::path& data, const platform::ClusterFile& cluster);
+
+// Makes `cluster` the folder's owner, and these its only notes. If it is stopped, deletions_in() loses none.
+Result<> take_over(const std::filesystem::path& data, const platform::ClusterFile& cluster,
+                   const std::set<JobId>& deleted);
 
 }  // namespace tidewright::deploy

@@ -7,7 +7,7 @@ namespace tidewright::node {
 
 struct Node::Parts {
   Parts(platform::Platform platform, const Settings& settings)
-      : store(platform, settings.cluster_id, settings.particle_memory_bytes),
+      : store(platform, settings.cluster_id, settings.particle_memory_bytes, settings.opening),
         tracing(platform, settings, store),
         control(platform,
                 {.address = settings.address,

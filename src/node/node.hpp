@@ -22,7 +22,7 @@ struct Settings {
   std::string address;  // "host:port"
   std::string host;
   std::string zone;
-  std::uint64_t cluster_id = 0;
+  std::uint64_t cluster_id = 0, opening = 0;
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for homes, and particles that wait

@@ -77,6 +77,7 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   const auto vault = settings.seed_folder.empty() ? nullptr : make_seed_vault(loop, settings.seed_folder);
   settings.seed_vault = vault.get();
   settings.cluster_id = cluster.id();
+  settings.opening = cluster.opening;
   settings.visit_time_max = std::chrono::milliseconds(10);
   platform::Overlay overlay(*clock, **network, settings.address, 0);
   Threads threads(loop, *clock);

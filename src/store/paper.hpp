@@ -8,6 +8,8 @@ namespace tidewright::store {
 
 // The same for every founding of a cluster's registry, and for no other cluster.
 using ClusterId = std::uint64_t;
+// Tells an opened back-up from every other cluster with its id. The original's is 0.
+using Opening = std::uint64_t;
 
 // Of two records of one job, the one with the higher rank holds.
 enum class Rank : std::uint8_t {

@@ -19,8 +19,8 @@ JobId id_in(std::string_view text) {
 }
 
 // Each line checks itself, so damage costs only the lines that it touches.
-std::string burial_of(JobId job, ClusterId cluster) {
-  return fmt::format("{:016x}{:016x}\n", job, XXH3_64bits_withSeed(&job, sizeof job, cluster));
+std::string burial_of(JobId job, std::uint64_t seal) {
+  return fmt::format("{:016x}{:016x}\n", job, XXH3_64bits_withSeed(&job, sizeof job, seal));
 }
 
 // A job's file is a run of these, each behind a Head. After damage the next Head is searched for.
@@ -51,22 +51,22 @@ void add_page(Bytes& to, const Page& page) {
 
 }  // namespace
 
-Bytes burial_lines(const std::set<JobId>& jobs, ClusterId cluster) {
+Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
   Bytes lines;
   for (const JobId job : jobs) {
-    const std::string line = burial_of(job, cluster);
+    const std::string line = burial_of(job, seal);
     append(lines, std::as_bytes(std::span(line)));
   }
   return lines;
 }
 
-std::set<JobId> burials_in(ByteView bytes, ClusterId cluster) {
+std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal) {
   const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   std::set<JobId> jobs;
   for (std::size_t at = 0; at + burial_bytes <= text.size(); ++at) {
     if (text[at + burial_bytes - 1] != '\n') continue;
     const std::string_view line = text.substr(at, burial_bytes);
-    if (line == burial_of(id_in(line), cluster)) jobs.insert(id_in(line));
+    if (line == burial_of(id_in(line), seal)) jobs.insert(id_in(line));
   }
   return jobs;
 }

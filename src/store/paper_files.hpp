@@ -12,8 +12,10 @@ namespace tidewright::store {
 inline const std::string burials_name = "deleted.jobs";
 constexpr std::size_t burial_bytes = 33;
 
-Bytes burial_lines(const std::set<JobId>& jobs, ClusterId cluster);
-std::set<JobId> burials_in(ByteView bytes, ClusterId cluster);
+// A note counts only under the seal that it was written with.
+constexpr std::uint64_t burial_seal(ClusterId cluster, Opening opening) { return cluster ^ opening; }
+Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal);
+std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal);
 
 std::string deed_name(JobId job);
 std::optional<JobId> deed_named_by(const std::string& name);

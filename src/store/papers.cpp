@@ -45,10 +45,12 @@ bool has_lost(const Filed& before, const Filed& now) {
 
 }  // namespace
 
-Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed)
+Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, Opening opening,
+               std::function<void()> changed)
     : platform_(platform),
       shelf_(shelf),
       cluster_(cluster),
+      seal_(burial_seal(cluster, opening)),
       changed_(std::move(changed)),
       later_(platform.clock) {}
 
@@ -151,7 +153,7 @@ void Papers::finish() {
 
 void Papers::load_burials() {
   const auto take = [this](ByteView bytes) {
-    std::set<JobId> found = burials_in(bytes, cluster_);
+    std::set<JobId> found = burials_in(bytes, seal_);
     burials_size_ = bytes.size();
     if (!burials_unsure_) unrecorded_.clear();
     std::ranges::set_difference(buried_, found, std::inserter(unrecorded_, unrecorded_.end()));
@@ -174,7 +176,7 @@ void Papers::load_burials() {
   platform_.disk.sync(burials_name, [this, on_read](const Result<>& synced) {
     burials_unsure_ |= !synced;
     read_file(platform_.disk, burials_name, [this, on_read, is_synced = bool(synced)](const Salvage& got) {
-      if (!is_synced) unrecorded_.merge(burials_in(got.bytes, cluster_));
+      if (!is_synced) unrecorded_.merge(burials_in(got.bytes, seal_));
       on_read(got);
     });
   });
@@ -186,7 +188,7 @@ void Papers::write_burials() {
   if (unrecorded_.empty() || shelf_.log().failing() ||
       platform_.disk.all_free_bytes() < unrecorded_.size() * burial_bytes + room_left_bytes)
     return;
-  Bytes lines = burial_lines(unrecorded_, cluster_);
+  Bytes lines = burial_lines(unrecorded_, seal_);
   const std::size_t bytes = lines.size();
   append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
     if (burials_size_) *burials_size_ += bytes;

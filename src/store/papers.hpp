@@ -12,7 +12,8 @@ namespace tidewright::store {
 class Papers {
  public:
   // Papers of another cluster are left alone, and count for nothing.
-  Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed);
+  Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, Opening opening,
+         std::function<void()> changed);
 
   // Until then, more may be on the disk than filed() and buried() say.
   bool loaded() const { return loaded_; }
@@ -51,6 +52,7 @@ class Papers {
   platform::Platform platform_;
   Shelf& shelf_;
   const ClusterId cluster_;
+  const std::uint64_t seal_;  // of the notes of deletions
   std::function<void()> changed_;
   Later later_;
 

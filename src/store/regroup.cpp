@@ -57,14 +57,12 @@ Result<> add_to(const Listed& listed, const std::string& name, ByteView bytes) {
   return listed.unreadable.contains(name) ? Result<>() : listed.folder->append(name, bytes);
 }
 
-bool is_done(const Deed& deed) { return deed.stamp.rank == Rank::finished || deed.stamp.rank == Rank::done; }
-
 bool is_whole(const Deed& deed) { return !deed.definition.empty() && !deed.record.empty(); }
 
-Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, ClusterId cluster) {
+Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, std::uint64_t seal) {
   std::vector<std::set<JobId>> noted;
   TW_TRY(read_each(all, burials_name,
-                   [&](ByteView file) { return !noted.emplace_back(burials_in(file, cluster)).empty(); }));
+                   [&](ByteView file) { return !noted.emplace_back(burials_in(file, seal)).empty(); }));
   return noted;
 }
 
@@ -81,43 +79,15 @@ std::set<JobId> all_of(const std::vector<std::set<JobId>>& sets) {
   return jobs;
 }
 
-// A back-up's folders were copied at different times, so none of them speaks for another.
-Result<std::set<JobId>> deleted_but_done(std::span<Listed> all, const std::set<JobId>& deleted,
-                                         ClusterId cluster) {
-  const auto check_read = [&](const std::string& name) -> Result<> {
-    for (const Listed& listed : all) {
-      if (!listed.unreadable.contains(name)) continue;
-      return failure(
-          fmt::format("cannot read {}/{}, so the back-up could lose a job: mend that file, or remove it",
-                      listed.folder->name(), name));
-    }
-    return {};
-  };
-  TW_TRY(check_read(burials_name));
-  std::set<JobId> stored, done;
-  for (const Listed& listed : all)
-    for (const std::string& name : listed.names)
-      if (const auto job = job_named_by(name)) stored.insert(*job);
-  for (const JobId job : deleted) {
-    if (!stored.contains(job)) continue;
-    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
-      if (is_done(deed_file_in(file, job, cluster).deed)) done.insert(job);
-      return true;
-    }));
-    if (!done.contains(job)) TW_TRY(check_read(deed_name(job)));
-  }
-  return done;
-}
-
 // Returns the jobs that were deleted.
-Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, ClusterId cluster) {
-  const auto noted = read_burials(all, cluster);
+Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, std::uint64_t seal) {
+  const auto noted = read_burials(all, seal);
   TW_TRY(noted);
   std::set<JobId> buried = all_of(*noted);
   for (std::size_t index = 0; index < staying; ++index) {
     std::set<JobId> news;
     std::ranges::set_difference(buried, (*noted)[index], std::inserter(news, news.end()));
-    if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, cluster)));
+    if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, seal)));
   }
   return buried;
 }
@@ -212,11 +182,11 @@ bool is_paper(const std::string& name) {
   return name == burials_name || name == drains_name || deed_named_by(name);
 }
 
-Result<> check_papers(IdleFolders folders, ClusterId cluster) {
+Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
   TW_TRY(read_drains(all, cluster));
-  const auto buried = read_burials(all, cluster).map(all_of);
+  const auto buried = read_burials(all, burial_seal(cluster, opening)).map(all_of);
   TW_TRY(buried);
   std::set<JobId> jobs;
   for (const Listed& listed : all) jobs.insert(listed.deeds.begin(), listed.deeds.end());
@@ -238,39 +208,28 @@ Result<> check_papers(IdleFolders folders, ClusterId cluster) {
   return {};
 }
 
-Result<> check_backup(IdleFolders folders, ClusterId cluster) {
+Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders folders, ClusterId cluster) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
-  const auto deleted = read_burials(all, cluster).map(all_of);
-  TW_TRY(deleted);
-  TW_TRY(deleted_but_done(all, *deleted, cluster));
-  return {};
-}
-
-Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster) {
-  std::vector<Listed> all;
-  TW_TRY(list_into(all, folders));
-  auto noted = read_burials(all, cluster);
-  TW_TRY(noted);
-  Result<std::set<JobId>> kept = deleted_but_done(all, all_of(*noted), cluster);
-  TW_TRY(kept);
-  const std::string draft = burials_name + ".draft";
-  for (std::size_t index = 0; index < all.size(); ++index) {
-    if (std::erase_if((*noted)[index], [&](JobId job) { return kept->contains(job); }) == 0) continue;
-    IdleFolder& folder = *all[index].folder;
-    if (all[index].names.contains(draft)) TW_TRY(folder.remove(draft));
-    TW_TRY(folder.append(draft, burial_lines((*noted)[index], cluster)));
-    TW_TRY(folder.give(draft, folder, burials_name));
+  std::set<JobId> with_chunks, stored;
+  for (const Listed& listed : all)
+    for (const std::string& name : listed.names)
+      if (const auto job = job_named_by(name); job && jobs.contains(*job)) with_chunks.insert(*job);
+  for (const JobId job : with_chunks) {
+    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+      if (deed_file_in(file, job, cluster).deed.bytes() > 0) stored.insert(job);
+      return stored.contains(job);
+    }));
   }
-  return kept;
+  return stored;
 }
 
-Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster) {
+Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Opening opening) {
   TW_CHECK(!staying.empty());
   std::vector<Listed> all;
   TW_TRY(list_into(all, staying));
   TW_TRY(list_into(all, leaving));
-  const Result<std::set<JobId>> buried = spread_burials(all, staying.size(), cluster);
+  const Result<std::set<JobId>> buried = spread_burials(all, staying.size(), burial_seal(cluster, opening));
   TW_TRY(buried);
   TW_TRY(spread_drains(all, staying.size(), cluster));
   std::set<JobId> jobs;

@@ -27,17 +27,14 @@ using IdleFolders = std::span<IdleFolder* const>;
 bool is_paper(const std::string& name);
 
 // Bad input if one holds a job of another cluster. Fails too if no copy of some paper can be read.
-Result<> check_papers(IdleFolders folders, ClusterId cluster);
-// Fails as keep_done_jobs() would for a file that cannot be read, but changes nothing.
-Result<> check_backup(IdleFolders folders, ClusterId cluster);
+Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening);
 
-// For a back-up, whose folders were copied one after another: takes back the deletion of each job that some
-// folder has as done, and that has chunks. Returns those.
-Result<std::set<JobId>> keep_done_jobs(IdleFolders folders, ClusterId cluster);
+// Those of the jobs that have a deed in some folder, and chunks in some. Fails if it cannot tell.
+Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders folders, ClusterId cluster);
 
 // Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that
 // an old copy among them has caught up before its node starts. Then gives them the chunks of those that
 // leave. It may be stopped anywhere, and begun again with the folders in any roles.
-Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster);
+Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Opening opening = 0);
 
 }  // namespace tidewright::store

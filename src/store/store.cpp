@@ -23,7 +23,7 @@ std::size_t unsynced_bytes_max(std::size_t unstored_bytes) { return 4 * unstored
 }  // namespace
 
 struct Store::Parts final : platform::Network::Receiver {
-  Parts(platform::Platform given, ClusterId cluster, std::size_t unstored_bytes)
+  Parts(platform::Platform given, ClusterId cluster, Opening opening, std::size_t unstored_bytes)
       : own_seeds(seeds_tally(cluster)),
         disk(given.disk, given.clock, [this] { on_disk_change(); }),
         platform{given.clock,      given.network, disk,         given.registry,
@@ -39,7 +39,7 @@ struct Store::Parts final : platform::Network::Receiver {
         finder(platform, shelf),
         server(platform.clock, platform.network, shelf),
         answerer(platform, shelf),
-        papers(platform, shelf, cluster, [this] { changed(); }),
+        papers(platform, shelf, cluster, opening, [this] { changed(); }),
         manifest(disk, shelf.log(), papers.buried()),
         drains(disk, cluster, [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
@@ -192,8 +192,10 @@ struct Store::Parts final : platform::Network::Receiver {
   Remakes remakes;
 };
 
-Store::Store(platform::Platform platform, ClusterId cluster, std::size_t particle_memory_bytes)
-    : parts_(std::make_unique<Parts>(platform, cluster, unstored_bytes_max(particle_memory_bytes))) {}
+Store::Store(platform::Platform platform, ClusterId cluster, std::size_t particle_memory_bytes,
+             Opening opening)
+    : parts_(std::make_unique<Parts>(platform, cluster, opening, unstored_bytes_max(particle_memory_bytes))) {
+}
 Store::~Store() = default;
 
 std::optional<DiskId> Store::disk() const { return parts_->shelf.log().disk(); }

@@ -68,7 +68,8 @@ struct CopyOrder {
 
 class Store final : public Keeper {
  public:
-  explicit Store(platform::Platform platform, ClusterId cluster = 0, std::size_t particle_memory_bytes = 0);
+  explicit Store(platform::Platform platform, ClusterId cluster = 0, std::size_t particle_memory_bytes = 0,
+                 Opening opening = 0);
   ~Store() override;
 
   // Nothing until the data folder has been listed, which takes a moment. Then it never changes.

@@ -130,7 +130,8 @@ class Errands:
         self.count_papers(done, copies, "back-up")
         self.faults.heal()
         file, count = shutil.copy(lab.cluster_file, place), self.dice.choice([2, 3, 4])
-        shell(f"{lab.binary} move --backup --cluster {file} --etcd 127.0.1.1:{PORT} --nodes {count} --data {place}")
+        move = f"{lab.binary} move --backup --keep --cluster {file}"
+        shell(f"{move} --etcd 127.0.1.1:{PORT} --nodes {count} --data {place}")
         with open(lab.folder / "logs/back-up.log", "a") as log:
             start = [lab.binary, "node", "--cluster", file, "--threads=1"]
             opened = [

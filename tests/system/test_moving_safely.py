@@ -248,9 +248,10 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
     backup.file = live.file.with_suffix(".toml.before")
     backup.deal("--backup")
     backup.start()
-    assert "is running" in live.deal(expect=1).stderr, "that would overwrite the back-up's only file"
-    backup.kill()
+    keys = backup.file.read_text()
     live.deal()
+    assert backup.file.read_text() == keys
+    backup.wait(job)
     live.start().wait(job)
 
 
@@ -298,7 +299,9 @@ def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nod
         live("delete", deleted)
         shutil.copytree(live.root / folder, backup.root / folder, ignore=shutil.ignore_patterns("etcd", f"{deleted}*"))
     shutil.copy(live.file, backup.file)
-    assert job in backup.deal("--backup").stderr
+    told = refusal(backup, "--backup")
+    assert job in told and earlier not in told and "--keep" in told and "--drop" in told
+    assert job in backup.deal("--backup", "--keep").stderr
     backup.start().wait(job)
     assert backup.read(job) == records
     backup("status", earlier, expect=2)
@@ -319,12 +322,11 @@ def test_a_backup_keeps_a_job_whose_holder_was_copied_and_then_away_at_its_delet
     shutil.copy(live.file, backup.file)
     # So a back-up that began after the deletion, as in the next test, cannot be told from this one.
     assert files(live.root / "1") == files(backup.root / "1")
-    assert job in backup.deal("--backup").stderr
+    assert job in backup.deal("--backup", "--keep").stderr
     backup.start().wait(job)
     assert backup.read(job) == records
 
 
-@pytest.mark.xfail(reason="second-01")
 def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletion(tmp_path, nodes):
     live, backup = nodes().init().start(), nodes(name="backup")
     job = live.trace(write_job(tmp_path))
@@ -337,7 +339,8 @@ def test_a_backup_does_not_revive_a_job_from_a_node_that_was_away_at_its_deletio
         left.unlink()
     shutil.copy(live.file, backup.file)
     assert list(backup.root.glob(f"1/{job}*.chunks"))
-    assert job not in backup.deal("--backup").stderr
+    assert job in refusal(backup, "--backup")
+    backup.deal("--backup", "--drop")
     backup.start()("status", job, expect=2)
 
 
@@ -381,7 +384,7 @@ def test_a_backup_of_ups_folder_keeps_a_job_that_was_deleted_while_it_was_copied
     shutil.rmtree(backup.folder / copied_last)
     shutil.copytree(live.folder / copied_last, backup.folder / copied_last)
     try:
-        tidewright("up", "--dir", backup.folder, "--backup")
+        tidewright("up", "--dir", backup.folder, "--backup", "--keep")
         backup.wait(job)
         assert backup.read(job) == records
     finally:
@@ -439,7 +442,7 @@ def test_a_backup_is_not_opened_while_a_paper_that_decides_a_deletion_cannot_be_
     assert str(spoiled) in backup.deal("--backup", expect=1).stderr
     assert sorted(backup.root.rglob("*")) == before
     (tmp_path / "sound").replace(spoiled)
-    assert job in backup.deal("--backup").stderr
+    assert job in backup.deal("--backup", "--keep").stderr
 
 
 def test_an_error_that_may_pass_in_finding_the_data_folder_is_not_bad_input(tmp_path, nodes):

@@ -140,6 +140,7 @@ Result<ClusterFile> ClusterFile::moved(std::vector<EtcdMember> members, std::uin
   Result<ClusterFile> next = draw(std::move(members), {});
   TW_TRY(next);
   for (const EtcdMember& member : next->etcd) next->contacts.push_back(member.node);
+  if (next->etcd.front().node.empty()) next->contacts = contacts;  // `up` keeps its nodes' addresses
   next->generation = generation + 1;
   next->first_id = id();
   next->credentials.url_key = fmt::format("{:02x}", fmt::join(credentials.key_for_urls(), ""));
