@@ -2,6 +2,7 @@
 #
 #   make          builds build/bin/tidewright
 #   make demo     traces the double gyre on a local cluster, and draws it
+#   make check    lint, unit tests, 200 seeds and a real cluster under a fault, in minutes once it is built
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
 #                 test-bugs, test-sanitize, test-races, test-fuzz
 #   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
@@ -34,7 +35,7 @@ PYTEST_JOBS = $(shell expr \( $(JOBS) + 2 \) / 3)
 FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
-.PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
+.PHONY: all check demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
 .PHONY: test-bugs test-races test-pip test-differential check-promises built built-sanitized venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
@@ -54,6 +55,12 @@ bundle: all
 
 wheel: bundle venv
 	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
+
+check: lint test-unit
+	build/bin/tidewright-sim --seeds 200 -j $(JOBS)
+	build/venv/bin/python -m pytest -n 2 tests/system/test_job_life.py::test_a_finished_job \
+		tests/system/test_job_life.py::test_down_and_up_keeps_results_and_resumes_jobs \
+		tests/faults/test_signals.py::test_killed_for_good
 
 # The fault tests and the bugs' scripts mostly wait, so the sanitizers' builds are made meanwhile.
 test: lint test-unit test-sim test-system
@@ -113,11 +120,10 @@ test-fuzz: packages-test venv
 	$(call build,fuzz)
 	tests/fuzz/run $(FUZZ_SECONDS)
 
-lint: packages-test venv
+lint: built venv
 	@tools/lint-python
 	@clang-format-14 --dry-run -Werror $(SOURCES)
 	@tools/layers
-	cmake --preset release --log-level=WARNING >/dev/null
 	@tools/tidy $(JOBS)
 
 format: packages-test venv
