@@ -470,7 +470,7 @@ Worst class first. Each entry names its test in full.
 | [wind-12](bug-wind-12-a-reversed-grid-blows-backward-despite-its-angle.md) | a reversed grid blows backward despite its angle | wrong answer | `system/test_field_audit.py` | fixed |
 | [wind-13](bug-wind-13-every-other-mean-is-lost-unnoticed.md) | every other mean is lost unnoticed | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [wind-14](bug-wind-14-mitgcms-faces-are-cut-a-cell-off.md) | MITgcm's faces are cut a cell off | wrong answer | `system/test_field_audit.py` | fixed |
-| [wind-15](bug-wind-15-a-seas-depths-called-z-point-up.md) | a sea's depths called z point up | wrong answer | `system/test_signs_in_conflict.py` | fixed in part |
+| [wind-15](bug-wind-15-a-seas-depths-called-z-point-up.md) | a sea's depths called z point up | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [wind-16](bug-wind-16-longitude-is-taken-for-latitude.md) | longitude is taken for latitude | wrong answer | `system/test_signs_in_conflict.py` | fixed |
 | [wind-17](bug-wind-17-release-times-in-numbers-are-ignored.md) | release times in numbers are ignored | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [wind-18](bug-wind-18-interpolated-map-winds-pass-for-eastward.md) | interpolated map winds pass for eastward | wrong answer | `system/test_signs_in_conflict.py` | fixed |
@@ -515,7 +515,7 @@ Worst class first. Each entry names its test in full.
 | [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) | a done job runs again while nodes are awaited after a move | wrong answer | `bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py` | fixed |
 | [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `bugs/leads-10-a-server-gives-other-bytes-under-one-etag.py` | open |
 | [pages-08](bug-pages-08-wrfs-reversed-grid-without-its-angle.md) | WRF's winds blow backward on a reversed grid, if the file has lost COSALPHA | wrong answer | `system/test_field_audit.py` | fixed |
-| [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_faint_signs.py` | fixed in part |
+| [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_keyword_types.py` | fixed |
 | [porter-01](bug-porter-01-cams-means-are-late-after-everyday-xarray.md) | CAM's means are late after everyday steps in xarray | wrong answer | `system/test_faint_signs.py` | fixed |
 | [porter-02](bug-porter-02-a-second-return-makes-receptors-parts.md) | a second `return` in a Python record makes receptors parts | wrong answer | `system/test_footprint_classes.py` | fixed |
@@ -525,12 +525,12 @@ Worst class first. Each entry names its test in full.
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
 | [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
 | [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `sim/stories/reading_test.cpp` | fixed |
-| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `bugs/fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.py` | open |
+| [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [fifteenth-04](bug-fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.md) | WRF's reversed grid is still traced backward | wrong answer | `system/test_field_audit.py` | fixed |
 | [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
 | [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `bugs/books-05-cams-means-are-late-without-source.py` | open |
+| [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
 | [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `bugs/fifteenth-07-a-redirect-that-head-does-not-show.py` | open |
 | [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -544,7 +544,7 @@ Worst class first. Each entry names its test in full.
 | [twentieth-01](bug-twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.md) | CAM's means that were centred by CDO are refused or moved | wrong answer | `system/test_faint_signs.py` | fixed |
 | [twentieth-02](bug-twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.md) | a pivot table's means in other words are a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `system/test_starting_units.py` | fixed |
-| [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `bugs/filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.py` | open |
+| [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `bugs/filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.py` | open |
 | [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `system/test_starting_units.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
@@ -860,7 +860,7 @@ Worst class first. Each entry names its test in full.
 | [store-14](bug-store-14-a-restored-file-goes-unseen.md) | a sound file that was put back over a damaged one went unnoticed | other promise | `system/test_moving_safely.py` | fixed |
 | [store-15](bug-store-15-cancel-is-confirmed-on-no-disk.md) | `cancel` exits 0 though no disk has noted it | other promise | `unit/control/safety_test.cpp` | fixed |
 | [store-16](bug-store-16-no-spares-on-a-host-with-several-disks.md) | a host with several disks gets no spares | other promise | `unit/control/spares_test.cpp` | fixed |
-| [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `system/test_harmless_signs.py` | fixed in part |
+| [third-02](bug-third-02-cams-own-history-files-are-refused.md) | CAM's history files with a first empty mean, or with an instantaneous scalar, are refused | other promise | `system/test_declared_meanings.py` | fixed in part |
 | [third-06](bug-third-06-bystanders-make-sound-winds-refused.md) | unused variables, comments and vertical datums can cause a refusal | other promise | `system/test_harmless_signs.py` | fixed |
 | [user-10](bug-user-10-sound-seed-times-are-refused-in-python.md) | sound seed times are refused in Python | other promise | `system/test_seed_meanings.py` | fixed |
 | [user-11](bug-user-11-a-count-alone-is-refused-on-curvilinear-grids.md) | a count alone is refused on curvilinear grids | other promise | `system/test_seed_meanings.py` | fixed |

@@ -1,8 +1,8 @@
 # third-02: CAM's history files with a first empty mean, or with an instantaneous scalar, are refused
 
 - Class: other promise
-- State: fixed in part: not for a temperature or surface pressure that gives the levels
-- Test: `tests/system/test_harmless_signs.py`; `test_faint_signs.py::test_an_instantaneous_scalar_keeps_its_times_beside_a_mean_wind`, `test_so_it_does_in_zarr`, and `test_so_does_a_temperature`, which is expected to fail
+- State: fixed in part: not for what gives the levels, the ground, altitudes or omega
+- Test: `tests/system/test_declared_meanings.py`, `test_an_instantaneous_temperature_keeps_its_times_beside_a_mean_wind`
 - Found by: an independent test (third)
 
 **How it showed.** CAM's history of means begins with a record for step 0, whose bounds are both 0. Once the others are centred, the series is refused for a gap.
@@ -18,3 +18,5 @@ Levels are worked out within the wind's snapshots, so what gives them can have n
 A large Zarr store is pinned only around the run, so with a lag it is pinned again, for a run that is longer by that lag.
 
 **Cost.** Such a scalar is read one particle at a time, and the run must lie within its times too. `snapshot_time()` gives the wind's.
+
+**Fix in 0.14.0.** The air's temperature and density are read with the lag too. A surface pressure, and a temperature that gives altitudes or omega, are still refused. See [the design](../declared-meanings.md).

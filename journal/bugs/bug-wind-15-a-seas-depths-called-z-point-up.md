@@ -1,8 +1,8 @@
 # wind-15: a sea's depths called z point up
 
 - Class: wrong answer
-- State: fixed in part: a salinity on the same levels is not taken for a sign of the sea
-- Test: `tests/system/test_signs_in_conflict.py`, `test_a_bare_z_that_is_described_as_the_seas`
+- State: fixed
+- Test: `tests/system/test_declared_meanings.py`, `test_z_points_no_way_by_default`
 - Found by: an independent test (wind)
 
 **How it showed.** Rising water sank.
@@ -13,4 +13,4 @@
 
 **Cost.** Such files need `z_positive`.
 
-**What is left.** The only general rule is to refuse every bare `z` under a bare `w`. Without the salinity the file is a sound box of air, which docs/levels.md promises to read and `test_on_trust_a_bare_w_runs_along_a_bare_z` holds. So it stays open.
+**Fix in 0.14.0.** The name `z` is no evidence. A third wind on a bare `z` needs `z_positive`. See [the design](../declared-meanings.md).

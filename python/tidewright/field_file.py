@@ -1,6 +1,7 @@
 """Writes a Dataset as a file that means to the program what the Dataset means to its user."""
 
 import os
+import re
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import pandas as pd
 import xarray as xr
 
 from .command import BadInput
-from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time
+from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time, with_own_bounds
 from .fills import check_lost_fill, note_fills
 from .joins import check_join
 from .limits import check_plain_marks, settle_limits
@@ -18,6 +19,7 @@ from .netcdf import add_headers, write
 from .origins import origins_of
 
 _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
+_UNITS_OF_LEVELS = (r"[kc]?m|gpm|(kilo|centi)?met(er|re)s?|ft|foot|feet", r"[hk]?pa|mb|.*(pascal|bar).*")
 
 
 def with_plain_attributes(dataset: xr.Dataset) -> xr.Dataset:
@@ -65,6 +67,7 @@ def write_field(
         if name not in dataset.data_vars:
             who = "wind" if name in wind else "the physics or `scalars`"
             raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
+    dataset = with_own_bounds(dataset, dataset[wind[0]].dims)
     sampled = {*wind, *scalars, *others, *_named_by(dataset, ["formula_terms"])}
     used, large = sampled | _named_by(dataset, _REFERENCES), max(4, dataset[wind[0]].ndim)
     used |= {str(name) for name, each in dataset.items() if _may_place_levels(each)}
@@ -116,9 +119,14 @@ def _named_by(dataset: xr.Dataset, attributes: Sequence[str]) -> set[str]:
 
 
 def _may_place_levels(values: xr.DataArray) -> bool:
-    """The program holds levels that are labelled as lengths against it."""
-    names = (str(each).lower() for each in (values.name, values.attrs.get("standard_name")))
-    return any(name.startswith(("altitude", "depth", "height", "gdept")) for name in names)
+    """The program holds the levels' labels against any array in their kind of units."""
+
+    def kinds_of(array: xr.DataArray) -> set[str]:
+        units = str(array.attrs.get("units", "")).strip()
+        return {kind for kind in _UNITS_OF_LEVELS if re.fullmatch(kind, units, re.IGNORECASE)}
+
+    axes = [each for each in values.coords.values() if each.ndim == 1]
+    return str(values.name).startswith("gdept") or any(kinds_of(values) & kinds_of(axis) for axis in axes)
 
 
 def _forget_packing(variable: xr.Variable) -> None:

@@ -1,7 +1,7 @@
 """The numbers in which a Dataset's dates and durations are written for the program."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 import cftime
@@ -30,6 +30,21 @@ def calendar_of(variable: xr.Variable) -> str:
     if variable.dtype.kind == "O" and variable.size:
         return str(getattr(variable.values.flat[0], "calendar", ""))
     return "proleptic_gregorian" if variable.dtype.kind == "M" else ""
+
+
+def with_own_bounds(dataset: xr.Dataset, dimensions: Sequence[Hashable]) -> xr.Dataset:
+    """xarray repeats and masks the bounds of times along the wind's `dimensions`. One copy that is whole is kept."""
+    for name, dates in dataset.coords.items():
+        said = (dates.encoding | dates.attrs).get("bounds")
+        for key in {str(said), f"{name}_bnds", f"{name}_bounds", f"{name}_bound"} & dataset.data_vars.keys():
+            bounds = dataset.variables[key]
+            others = [each for each in bounds.dims if each in dimensions and each not in dates.dims]
+            if others and bounds.size and calendar_of(dates.variable):
+                copies = bounds.stack(copy=others)  # type: ignore[no-untyped-call]
+                whole = pd.notna(copies.values).reshape(-1, copies.sizes["copy"]).all(axis=0)
+                own = copies.isel(copy=whole.argmax())
+                dataset = dataset.assign({key: own}) if whole.any() else dataset.drop_vars(key)
+    return dataset
 
 
 def recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Origin], has_lost_file: bool) -> None:

@@ -72,7 +72,7 @@ Result<> add_samples(platform::Objects& objects, field::File& file, std::size_t 
 
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
                            const std::vector<std::string>& names, const Request& request, std::size_t files,
-                           HeadBytes& heads) {
+                           HeadBytes& heads, const std::set<std::string>& dated) {
   Buffered buffered(objects, heads);
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
@@ -100,7 +100,10 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
               ", so they hold a statistic such as a spread, an extreme or an error, or something unknown; "
               "supply the values themselves or their mean, or if that key is wrong, correct it with "
               "`grib_set`");
-    Result<cf::Survey> found = cf::survey({{buffered, pages}, **container, *array, path, request});
+    std::optional<Request> with_times;
+    if (dated.contains(name)) with_times.emplace(request).steady = false;
+    Result<cf::Survey> found =
+        cf::survey({{buffered, pages}, **container, *array, path, with_times ? *with_times : request});
     TW_TRY(found);
     if (found->rings && checked.emplace(array->dimensions[found->dimensions[cf::x]].name).second)
       TW_TRY(cf::check_cells({{buffered, pages}, **container, *array, path, request}, *found));
@@ -126,7 +129,10 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     if ((*container)->find(name) != nullptr) contents.given_units.push_back(name);
   contents.surface_pressures = cf::find_surface_pressures(**container);
   for (const Array& array : (*container)->arrays()) {
-    if (std::string name = name_as_ground(array); !name.empty()) contents.grounds.push_back(std::move(name));
+    if (std::string name = name_as_ground(array); !name.empty())
+      contents.grounds.push_back(std::move(name));
+    else if (request.format != field::Format::grib && may_be_ground(array))
+      contents.grounds.push_back(array.name);
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
   }
   return contents;

@@ -55,8 +55,13 @@ void merge_editions(std::vector<field::File>& files) {
 class Describer {
  public:
   // `wider` has a longer run, whose times are pinned.
-  Describer(platform::Objects& objects, const Request& request, const Request* wider = nullptr)
-      : objects_(objects), request_(request), wider_(wider), names_(request.wind) {
+  Describer(platform::Objects& objects, const Request& request, const Request* wider = nullptr,
+            std::set<std::string> dated_names = {})
+      : objects_(objects),
+        request_(request),
+        wider_(wider),
+        dated_names_(std::move(dated_names)),
+        names_(request.wind) {
     names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
     field_.files.format = request.format;
     field_.fastest = request.fastest;
@@ -81,7 +86,13 @@ class Describer {
       heights.terrain = add_name(vertical->heights.terrain);
     }
     firsts_.resize(names_.size());
-    for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
+    for (std::size_t p = 0; p < ends.size(); ++p) {
+      const Result<> added = add_pattern(request_.patterns[p], ends[p]);
+      // [field] steady is for variables with one snapshot in all, and not with one in each file.
+      if (!added && request_.steady && dated_names_.empty() && !repeated_.empty())
+        return Describer(objects_, request_, wider_, repeated_).run(matches);
+      TW_TRY(added);
+    }
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     merge_editions(field_.files.files);
     TW_TRY(check_units_named());
@@ -94,7 +105,7 @@ class Describer {
     if ((is_ground_thinned_ || longest_lag() > 0) && !wider_ && request_.start &&
         request_.format == field::Format::zarr) {
       const Request wider = widened_to_snapshots();
-      return Describer(objects_, request_, &wider).run(matches);
+      return Describer(objects_, request_, &wider, dated_names_).run(matches);
     }
     TW_TRY(measure_levels(objects_, field_, *first_snapshot));
     const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
@@ -134,7 +145,7 @@ class Describer {
           looked_into_.size(), platform::is_url(path_of(file)) ? remote_threads : local_threads,
           [&](std::size_t i) {
             looked_into_[i] = look_into(objects_, paths_[file + i], names_, wider_ ? *wider_ : request_,
-                                        paths_.size(), heads_);
+                                        paths_.size(), heads_, dated_names_);
           },
           platform::is_url(path_of(file)) ? 1 : 4);
     }
@@ -153,6 +164,10 @@ class Describer {
       if (field_.files.files.size() == first_file) others = contents->others;
       for (const std::string& name : contents->grounds)
         grounds_.try_emplace(name, contents->file.object.path);
+      for (std::size_t v = 0; v < names_.size(); ++v)
+        if (const auto& variable = contents->variables[v];
+            variable && is_repeated(variable->survey, records[v]))
+          repeated_.insert(names_[v]);
       TW_TRY(check_methods(*contents));
       TW_TRY(add_file(std::move(*contents), records));
     }
@@ -175,6 +190,12 @@ class Describer {
     if (const auto paired = pairing_.decision(); paired && numbers.size() > 1)
       field::add(field_.decisions, *paired);
     return {};
+  }
+
+  // Whether an earlier file has it too. Files that are told apart by their members are no series.
+  static bool is_repeated(const Survey& found, const Records& earlier) {
+    return std::ranges::any_of(
+        earlier, [&](const auto& some) { return !some.first || some.second.size() > 1 || !found.steady; });
   }
 
   // field.NAME(p) is a variable, unless NAME is a method. Those that the job lists are judged with its
@@ -393,10 +414,13 @@ class Describer {
   }
 
   // Where only one of a scalar and the wind is a mean, their times are half a period apart. The levels are
-  // worked out at the wind's times, so what gives them can have no lag.
+  // worked out at the wind's times, and so are altitudes and omega, so what gives them can have no lag.
   std::optional<double> lag_of(std::size_t v, const std::vector<Record>& records) const {
     const field::Vertical& vertical = field_.vertical;
-    if (v < request_.wind.size() || v == vertical.temperature || v == vertical.surface_pressure ||
+    const bool may_give_omega =
+        request_.wind.size() == 3 && cf::conversion_to_rate(firsts_[2]->units, "m").has_value();
+    if (v < request_.wind.size() || v == vertical.surface_pressure ||
+        (v == vertical.temperature && (vertical.has_altitudes() || may_give_omega)) ||
         (vertical.heights && std::ranges::count(vertical.heights->variables(), v) > 0) ||
         request_.format == field::Format::grib || records.size() != field_.times.size() ||
         records.size() < 2 || firsts_[v]->times.centred.empty() == firsts_[dated_]->times.centred.empty())
@@ -415,7 +439,7 @@ class Describer {
       if (early < first || late > last)
         return firsts_[v]->refuse(fmt::format(
             R"(only one of it and "{}" is a mean, so it runs from {} to {}; keep [time] start and the run's end )"
-            R"(within that, or to date the means by their ends, set [field] time_coordinate = "{}")",
+            R"(within that, or to date the means by their labels, set [field] time_coordinate = "{}")",
             names_[dated_], date_of(first), date_of(last),
             firsts_[v]->times.centred + firsts_[dated_]->times.centred));
     }
@@ -443,7 +467,7 @@ class Describer {
         are_same || its.empty() != winds.empty())
       return firsts_[v]->refuse(fmt::format(
           R"(only one of it and "{}" is a mean, which stands for the middle of its period, so their times differ; )"
-          R"(write both in one way, or to date the means by their ends, set [field] time_coordinate = "{}")",
+          R"(write both in one way, or to date the means by their labels, set [field] time_coordinate = "{}")",
           names_[dated_], its + winds));
     const auto lacks = [&](const std::string& where, const std::string& name, double time,
                            const std::string& has, const std::string& in) {
@@ -456,6 +480,11 @@ class Describer {
               ? R"(. Each entry there is a member of an ensemble: give one member's files as a list in the list, [["a.nc", "b.nc"]])"
               : ""));
     };
+    if (records.size() == 1 && field_.times.size() > 1)
+      return firsts_[v]->refuse(fmt::format(
+          R"(it has only the snapshot at {}, though "{}" has more; add the missing files, or if it holds at all )"
+          "times, set [field] steady = true",
+          date_of(records[0].time), names_[dated_]));
     if (theirs == field_.times.end() || (ours != records.end() && ours->time < *theirs))
       return lacks(request_.patterns[0], names_[dated_], ours->time, names_[v], path_of(ours->file));
     return lacks(pattern, names_[v], *theirs, names_[dated_], first_path_at(theirs - field_.times.begin()));
@@ -492,6 +521,11 @@ class Describer {
   }
 
   Result<> describe_variables() {
+    if (request_.wind.size() == 3 && firsts_[2]->axes[2].points.size() == 1)
+      return firsts_[2]->refuse(fmt::format(
+          R"(it has a single level; supply it on the wind's levels, or to keep each particle on its level, )"
+          R"(leave it out: [field] wind = ["{}", "{}"])",
+          names_[0], names_[1]));
     if (!firsts_[0]->needs_heights) TW_TRY(share_levels(request_, firsts_, field_));
     for (std::size_t v = 0; v < names_.size(); ++v)
       field_.variables.push_back({.name = names_[v],
@@ -510,8 +544,6 @@ class Describer {
     for (std::size_t v = 0; v < names_.size(); ++v) {
       const bool is_scalar = v >= request_.wind.size();
       if (!field_.mesh) TW_TRY(cf::check_same_grid(*firsts_[0], *firsts_[v], is_scalar));
-      if (v == 2 && !is_scalar && field_.axes[2].points.size() == 1)
-        return firsts_[v]->refuse("it has a single level; leave it out of [field] wind");
       if (v == 2 && !is_scalar && firsts_[0]->hybrid && cf::has_any_of(names_[v], {"etadot", "eta_dot"}))
         return firsts_[v]->refuse(
             "it is the speed through the levels, but the third wind must be omega; name that in [field] "
@@ -545,7 +577,12 @@ class Describer {
             "run, or add files{}",
             first_path_at(*time < times.front() ? 0 : times.size() - 1), names_[0], date_of(times.front()),
             date_of(times.back()), date ? fmt::format("[time] {}", key) : "the run's end", date_of(*time),
-            times.size() == 1 ? ", or set [field] steady = true" : ""));
+            times.size() == 1 ? ", or set [field] steady = true"
+            : firsts_[0]->times.centred.empty()
+                ? ""
+                : fmt::format(
+                      R"(. Its means stand for the middles of their periods, unless you set [field] time_coordinate = "{}")",
+                      firsts_[0]->times.centred)));
       snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
     }
     TW_TRY(add_lags(std::min(*start, *end), std::max(*start, *end)));
@@ -566,6 +603,8 @@ class Describer {
   platform::Objects& objects_;
   const Request& request_;
   const Request* wider_;
+  const std::set<std::string> dated_names_;    // as in look_into()
+  std::set<std::string> repeated_;             // the variables that several files have
   bool is_ground_thinned_ = false;             // it has times that the wind lacks
   std::vector<std::string> names_;             // the wind, then the scalars
   std::vector<Paths> paths_;                   // of all patterns

@@ -12,12 +12,10 @@ bool has_ground(const Container& container, const Request& request) {
                                           : container.find(request.surface_pressure) != nullptr;
 }
 
-// ARCO-ERA5 spells them "Hectopascal(hPa)".
 bool is_in_pressures(const Container& container, const Dimension& dimension) {
   const Array* coordinate = container.find(dimension.name);
   if (coordinate == nullptr || coordinate->has("formula_terms")) return false;
-  const std::string units = cf::units_in_file(*coordinate);
-  return cf::conversion(units, "Pa") || cf::has_any_of(units, {"hpa"});
+  return cf::conversion(cf::units_in_file(*coordinate), "Pa").has_value();
 }
 
 }  // namespace

@@ -58,10 +58,7 @@ Result<> require_evidence(std::span<const std::optional<cf::Survey>> surveys,
   if (wind.hybrid && std::ranges::none_of(surveys, is_proven)) return wind.refuse(wind.hybrid->unproven);
   if (field.wind_components < 3 || wind.hybrid) return {};
   const auto winds = surveys.first(3);
-  // A bare z will do for a bare w, whose trajectories are the same whichever way the two point.
-  const bool is_said = std::ranges::any_of(winds, [&](const auto& survey) {
-    return !survey->is_z_unsaid || (survey->is_z_only_named && winds[2]->direction.is_along_z);
-  });
+  const bool is_said = std::ranges::any_of(winds, [](const auto& survey) { return !survey->is_z_unsaid; });
   for (const std::optional<cf::Survey>& survey : winds)
     if (!survey->doubt_of_z.empty() && !(survey->is_z_unsaid && is_said))
       return survey->refuse(survey->doubt_of_z);

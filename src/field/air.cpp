@@ -48,6 +48,7 @@ double Air::ground(const Vec& position, double time) const { return spot_at(posi
 
 double Air::temperature(const Vec& position, double time) const {
   if (!vertical_.temperature) return standard::temperature(position[2] * vertical_.pascals_per_unit);
+  time -= field_.variables[*vertical_.temperature].lag.value_or(0);
   const double value = sampler_.try_scalar(*vertical_.temperature, position, time);
   return std::isfinite(value) ? value : sampler_.scalar(*vertical_.temperature, position, time);
 }

@@ -44,7 +44,10 @@ constexpr std::size_t whole_registers(LaneMask lanes) { return (std::bit_width(l
 }
 
 AirLanes::AirLanes(const Description& field, Sampler& sampler)
-    : vertical_(field.vertical), sampler_(sampler), levels_to_means_(AirColumn::levels_to_means(field)) {}
+    : vertical_(field.vertical),
+      temperature_lag_(vertical_.temperature ? field.variables[*vertical_.temperature].lag.value_or(0) : 0),
+      sampler_(sampler),
+      levels_to_means_(AirColumn::levels_to_means(field)) {}
 
 // Ruler::locate, for the lanes that are within the axis.
 inline void AirLanes::locate_along(int axis, const Lanes<double>& coordinates) {
@@ -247,8 +250,13 @@ inline void AirLanes::forget_undone(Lanes<double>& values) const {
 
 void AirLanes::temperatures(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                             Lanes<double>& values) {
-  if (vertical_.temperature)
-    return sampler_.try_scalar(*vertical_.temperature, std::bit_width(lanes), at, times, values);
+  if (vertical_.temperature) {
+    if (temperature_lag_ == 0)
+      return sampler_.try_scalar(*vertical_.temperature, std::bit_width(lanes), at, times, values);
+    alignas(64) Lanes<double> earlier = times;
+    for (double& time : earlier) time -= temperature_lag_;
+    return sampler_.try_scalar(*vertical_.temperature, std::bit_width(lanes), at, earlier, values);
+  }
   in_vectors(sampler_.set(), [&, pascals = vertical_.pascals_per_unit] {
     each(whole_registers(lanes), [&](std::size_t i) {  // a place or a time that is not finite is left undone
       values[i] = standard::temperature(at[2][i] * pascals) + 0 * (at[0][i] + at[1][i] + at[2][i] + times[i]);

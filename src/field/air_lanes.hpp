@@ -59,6 +59,7 @@ class AirLanes {
   void forget_undone(Lanes<double>& values) const;
 
   const Vertical& vertical_;
+  const double temperature_lag_;
   Sampler& sampler_;
   const std::ptrdiff_t levels_to_means_;
   std::uint64_t focus_ = 0;

@@ -25,7 +25,7 @@ def test_means_whose_dating_is_in_doubt(bench):
     data.U.attrs["cell_methods"] = data.V.attrs["cell_methods"] = "time: mean"
     assert bench.end(data, start="2020-01-03") == blown_east(5)
     bench.refusal("bounds of its times were dropped", data[["U", "V"]])
-    [key] = bench.refusal("shifttime", shifted := bench.tool("cdo -s shifttime,-12hour", data))
+    key, _ = bench.refusal("shifttime", shifted := bench.tool("cdo -s shifttime,-12hour", data))
     assert bench.end(shifted, start="2020-01-03", **key) == blown_east(5)
 
 

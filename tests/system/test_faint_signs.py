@@ -183,12 +183,12 @@ def test_so_it_does_in_zarr(bench):
         assert [path.lon.values[0, -1], 20] == blown_east(10 * days)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="third-02: what gives the levels can have no lag")
 def test_so_does_a_temperature(bench):
     data = means_with_an_instantaneous_scalar()
     data.coords["lev"] = "lev", [500.0, 850], {"units": "hPa"}
     data = data.assign({name: data[name].expand_dims(lev=data.lev, axis=1) for name in "UVQ"})
-    data.lev.attrs["units"], data["T"] = "hPa", (data.Q + 280).assign_attrs(units="K")
+    data["T"] = (data.Q + 280).assign_attrs(units="K")
+    data.lev.attrs["units"] = "hPa"
     keys = {"start": "2020-01-03", "temperature": "T"}
     if bench.end(data, (10, 20, 600), time_coordinate="time", **keys) != blown_east(10, (10, 20, 600)):
         pytest.fail("the control is wrong")
@@ -219,11 +219,13 @@ def test_cams_means_keep_their_dates_through_xarray(bench):
         assert end(field) == blown_east(5)
     shifted = data.assign_coords(time=data.time.copy(data=data.time.values - timedelta(hours=12))).copy(deep=True)
     shifted.time_bnds.values[:] -= timedelta(hours=3)  # as `cdo daymean -shifttime` leaves them
-    assert end(shifted) == blown_east(5)
     climatology = data.assign_coords(time=data.time.copy(data=data.time.values - timedelta(hours=12))).copy(deep=True)
     climatology.time_bnds.values[:, 0] -= timedelta(days=365)
     climatology.time_bnds.values[:, 1] += timedelta(days=30)
-    assert end(climatology) == blown_east(5)
+    for field in shifted, climatology:
+        with pytest.raises(tw.BadInput, match="the middle of its bounds is"):
+            end(field)
+        assert end(field, time_coordinate="time") == blown_east(5)
     for field in data.assign_coords(time=dates)[["U", "V"]], data.assign_coords(time=dates + np.timedelta64(1, "D")):
         with pytest.raises(tw.BadInput, match="time_coordinate"):
             end(field)

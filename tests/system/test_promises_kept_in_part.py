@@ -12,7 +12,6 @@ import test_files_cluster
 import test_stores
 from harness import GatedJob, tidewright, until, write_job
 from other_formats import exact_winds
-from test_doubtful_winds import over_hills
 from test_guest import workers_of
 from wind_files import write
 
@@ -88,12 +87,3 @@ def test_a_worker_cannot_read_another_jobs_wind(start_cluster, tmp_path):
         return len(set(caches)) < len(caches)
 
     must_not_come(a_cache_is_shared, "two jobs' workers can read one cache of wind")
-
-
-@known_issue("pages-09")
-def test_a_slope_that_is_only_described(bench):
-    bench.refusal("slopes by", over_hills("orog"), (10, 0, 500))
-    data = over_hills("zsurf")
-    data.zsurf.attrs["long_name"] = "surface height"
-    if bench.run(data, (10, 0, 500), None).returncode == 0:
-        raise BrokenPromise("the upward speed is traced as the rate of the height above the ground")

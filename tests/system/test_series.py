@@ -132,8 +132,10 @@ def test_means_of_ten_days_are_whole_by_their_bounds(tmp_path):
     edges = 24 * np.array([0, 10, 20, 31, 41, 51, 60, 70])
     data = turning(edges[:-1])
     refused(job_on(tmp_path / "bare", data, 0, 1440), "longest_interval")
-    assert "no gap" in described(job_on(tmp_path / "all", means := as_means(data, edges[:-1], edges[1:]), 0, 1440))
-    refused(job_on(tmp_path / "holed", means.drop_isel(time=3), 0, 1440), "longest_interval")
+    means = as_means(data, edges[:-1], edges[1:])
+    for name, span, keys in ("labels", (0, 1440), {"time_coordinate": "time"}), ("middles", (120, 1560), {}):
+        assert "no gap" in described(job_on(tmp_path / name, means, *span, **keys))
+        refused(job_on(tmp_path / f"holed {name}", means.drop_isel(time=3), *span, **keys), "longest_interval")
 
 
 def test_bounds_show_the_step_that_two_snapshots_cannot(tmp_path):

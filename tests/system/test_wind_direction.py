@@ -151,7 +151,7 @@ def test_depths_that_are_only_called_z_are_not_taken_for_heights(tmp_path, name,
     assert last_z(tmp_path, field) == pytest.approx(50 - RISE)
 
 
-def test_on_trust_a_bare_w_runs_along_a_bare_z(tmp_path):
+def test_a_bare_w_on_a_bare_z_needs_the_key(tmp_path):
     """Depths with an upward w, if neither says so, are heights with an upward w."""
     files = []
     for way in ("down", "up"):
@@ -159,7 +159,8 @@ def test_on_trust_a_bare_w_runs_along_a_bare_z(tmp_path):
         del data.z.attrs["positive"]
         files.append(bytes(data.to_netcdf(format="NETCDF3_64BIT")))
     assert files[0] == files[1]
-    assert last_z(tmp_path, field_of(tmp_path, data)) == pytest.approx(50 + RISE)
+    heights, _ = lines_offered(tmp_path, field := field_of(tmp_path, data), [[2, 2, 50]])
+    assert last_z(tmp_path, field | heights) == pytest.approx(50 + RISE)
 
 
 def test_negative_depths_are_told_the_key_that_makes_them_heights(tmp_path):

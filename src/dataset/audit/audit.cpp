@@ -7,6 +7,7 @@
 #include "dataset/audit/points.hpp"
 #include "dataset/cf/datum.hpp"
 #include "dataset/cf/grid.hpp"
+#include "dataset/cf/levels.hpp"
 #include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/grib/grib.hpp"
@@ -66,21 +67,37 @@ bool is_from_the_ground(const Array& array) {
               .empty();
 }
 
-// It gives each point of the wind's levels a height or a depth, from the same surface as their labels.
-bool is_rival_of(const cf::Variable& other, const Array& level) {
+// Whether an array gives each point of the wind's levels what their labels give for all: a pressure, or a
+// height or depth from the same surface. One that may be does so if its values are like the labels.
+enum class Rival { no, if_equal_somewhere, if_as_large, yes };
+
+Rival rivalry_of(const cf::Variable& other, const Array& level, const std::string& units) {
   const Array& array = other.array();
-  if (array.dimensions.size() < 3) return false;
-  if (cf::is_any_of(array.name, {"gdept_0", "gdept"})) return true;
-  const std::string meaning = array.text("standard_name");
-  const bool is_a_height = cf::is_any_of(meaning, {"altitude", "depth", "height"}) ||
-                           meaning.starts_with("height_above_") || meaning.starts_with("depth_below_") ||
-                           (meaning.empty() && cf::is_any_of(array.name, {"altitude", "depth"}));
+  if (array.dimensions.size() < 3 || !array.refusal.empty()) return Rival::no;
+  const bool are_pressures = cf::conversion(units, "Pa").has_value();
+  if (cf::is_any_of(array.name, {"gdept_0", "gdept"}) && !are_pressures) return Rival::yes;
+  if (!cf::spans(array, level.dimensions.data()) || !cf::conversion(other.units_of(array), units))
+    return Rival::no;
+  // Some producers repeat the long_name there.
+  std::string meaning = array.text("standard_name");
+  if (meaning == "unknown" || meaning == array.text("long_name") || meaning == array.name) meaning.clear();
+  // Interpolation to stated pressures may leave any values under the ground.
+  if (are_pressures)
+    return cf::names_a_plain_level(level.text("standard_name")) ? Rival::no : Rival::if_as_large;
   // Labels that do not say where they begin are taken to begin at the sea.
-  return is_a_height && cf::spans(array, level.dimensions.data()) &&
-         cf::conversion(other.units_of(array), "m") && is_from_the_ground(array) == is_from_the_ground(level);
+  if (is_from_the_ground(array) != is_from_the_ground(level)) return Rival::no;
+  if (cf::is_any_of(meaning.empty() ? array.name : meaning, {"altitude", "depth"}) ||
+      array.text("standard_name") == "height" || meaning.starts_with("height_above_") ||
+      meaning.starts_with("depth_below_"))
+    return Rival::yes;
+  if (cf::has_any_of(cf::words_of(array.name + " " + meaning + " " + array.text("long_name")),
+                     {" height ", " altitude ", " depth ", " elevation "}))
+    return Rival::if_as_large;
+  return meaning.empty() ? Rival::if_equal_somewhere : Rival::no;
 }
 
-Result<> check_labels_against(const Finished& it, const SheetFiles& files, const cf::Variable& rival) {
+Result<> check_labels_against(const Finished& it, const SheetFiles& files, const cf::Variable& rival,
+                              Rival rivalry) {
   const cf::Coordinate& axis = it.wind().axes[2];
   const Array& array = rival.array();
   const Dimension* levels = levels_of(array, it.wind());
@@ -91,9 +108,11 @@ Result<> check_labels_against(const Finished& it, const SheetFiles& files, const
   TW_TRY(labels);
   if (!levels || levels->length != labels->size()) return {};
   const double factor = cf::conversion(rival.units_of(array), axis.units).value_or(1);
+  const bool are_pressures = cf::conversion(axis.units, "Pa").has_value();
   // The sea's surface moves, and its floor cuts cells short.
-  const bool is_of_sea = axis.positive == "down" || std::ranges::max(axis.points) <= 0;
+  const bool is_of_sea = !are_pressures && (axis.positive == "down" || std::ranges::max(axis.points) <= 0);
   const std::size_t last = labels->size() - 1;
+  std::optional<std::array<double, 2>> misfit;  // a label, and a value on its level
   for (const std::size_t k : std::set<std::size_t>{0, last / 2, last}) {
     const double label = (*labels)[k];
     const double layer = std::max(std::abs(label - (*labels)[k == 0 ? 0 : k - 1]),
@@ -102,27 +121,36 @@ Result<> check_labels_against(const Finished& it, const SheetFiles& files, const
                                    : 0.05 * layer + 0.01 * std::abs(label);
     const Result<Plane> plane = files.read_plane(rival, levels, k);
     TW_TRY(plane);
+    bool is_alike = rivalry == Rival::yes, has_values = false;
     for (const float value : plane->values) {
-      if (value == 0 || looks_like_a_mark(value) ||
-          std::abs(std::abs(value * factor) - std::abs(label)) <= slack)
-        continue;
-      return it.wind().refuse(fmt::format(
-          R"("{}" puts the level labelled {:.6g} along "{}" at {:.6g}, so the levels follow the {}; {}, or to take their )"
-          R"(labels for z, set [field] levels = "as labelled")",
-          array.name, label, axis.name, value * factor, is_of_sea ? "sea floor" : "ground",
-          is_of_sea ? "interpolate it to depths"
-                    : fmt::format(R"(set [field] level_heights = "{}")", array.name)));
+      if (value == 0 || !std::isfinite(value) || looks_like_a_mark(value)) continue;
+      const double size = std::abs(value * factor), off = std::abs(size - std::abs(label));
+      has_values = true;
+      is_alike |=
+          rivalry == Rival::if_as_large ? size >= 0.25 * std::abs(label) : off <= 0.02 * std::abs(label);
+      if (off > slack && !misfit) misfit = {label, value * factor};
     }
+    if (has_values && !is_alike && label != 0) return {};
   }
-  return {};
+  if (!misfit) return {};
+  return it.wind().refuse(fmt::format(
+      R"("{}" puts the level labelled {:.6g} along "{}" at {:.6g}, so the levels follow the {}; {}, or to take their )"
+      R"(labels for z, set [field] levels = "as labelled")",
+      array.name, (*misfit)[0], axis.name, (*misfit)[1], is_of_sea ? "sea floor" : "ground",
+      is_of_sea ? "interpolate it to depths"
+      : are_pressures
+          ? "give their coefficients in [field] half_levels, or their heights in [field] level_heights"
+          : fmt::format(R"(set [field] level_heights = "{}")", array.name)));
 }
 
-// Levels that follow the ground or the sea floor are often labelled with their heights over a flat one.
+// Levels that follow the ground or the sea floor are often labelled as they would be over a flat one.
 Result<> check_labels_of_levels(const Finished& it) {
   const cf::Coordinate& axis = it.wind().axes[2];
   if (it.request.levels_as_labelled || it.field.vertical.heights || axis.points.size() < 2 ||
-      !cf::conversion(axis.units, "m"))
+      it.wind().hybrid || !(cf::conversion(axis.units, "m") || cf::conversion(axis.units, "Pa")))
     return {};
+  if (it.request.format == field::Format::grib && cf::conversion(axis.units, "Pa"))
+    return {};  // its codes tell
   SheetFiles files(it.objects, it.request, it.wind());
   TW_TRY(files.open());
   if (const auto flag = files.variable("ln_sco")) {
@@ -136,8 +164,9 @@ Result<> check_labels_of_levels(const Finished& it) {
   }
   const auto level = files.variable(axis.name);
   for (const std::string& name : files.names())
-    if (const auto other = files.variable(name); level && other && is_rival_of(*other, level->array()))
-      TW_TRY(check_labels_against(it, files, *other));
+    if (const auto other = files.variable(name); level && other)
+      if (const Rival rivalry = rivalry_of(*other, level->array(), axis.units); rivalry != Rival::no)
+        TW_TRY(check_labels_against(it, files, *other, rivalry));
   return {};
 }
 
@@ -162,22 +191,37 @@ Result<double> relief_of(const Finished& it, const cf::Variable& ground) {
   return (high - low) * cf::conversion(units, "m").value_or(units.empty() ? 1 : 1 / gravity);
 }
 
-Result<> check_ground_is_level(const Finished& it, const SheetFiles& files) {
+// What the job's files show of the ground.
+struct Relief {
+  bool is_level = false;  // by an array that is known to be the ground
+  std::string slope;      // an array that varies, and is the ground or may be
+  bool is_slope_known = false;
+};
+
+Result<> add_relief(const Finished& it, const SheetFiles& files, Relief& found) {
   constexpr double level_metres = 10;
+  const Survey& wind = it.wind();
   for (const std::string& name : files.names()) {
     const auto ground = files.variable(name);
-    if (!ground || name_as_ground(ground->array()) != name) continue;
+    if (!ground || found.is_slope_known) continue;
+    const Array& array = ground->array();
+    const bool is_known = name_as_ground(array) == name;
+    const auto lies_along = [&](cf::Role role) {
+      return std::ranges::any_of(array.dimensions, [&](const Dimension& along) {
+        return along.name == wind.dimension_names[role] || along.length == wind.axes[role].points.size();
+      });
+    };
+    // In GRIB, the codes tell what an array is.
+    if (!is_known &&
+        (!found.slope.empty() || it.request.format == field::Format::grib || !may_be_ground(array) ||
+         ground->role_of(array) <= cf::y || !(it.field.rings || (lies_along(cf::x) && lies_along(cf::y)))))
+      continue;
     const Result<double> relief = relief_of(it, *ground);
     TW_TRY(relief);
-    if (*relief > level_metres && it.wind().axes[2].datum == field::Datum::either)
-      return it.surveys[2]->refuse(fmt::format(
-          R"(the attributes of "{}" leave open whether it is measured from the sea, or from the ground, which slopes by "{}"; {})",
-          it.wind().axes[2].name, name, cf::how_to_say_the_datum));
     if (*relief > level_metres)
-      return it.surveys[2]->refuse(fmt::format(
-          R"("{0}" is measured from the ground, which slopes by "{1}", so an upward speed is not its rate; add "{0}" )"
-          R"(and "{1}", and name the sum in [field] level_heights, or if it is that rate, set [field] levels = "as labelled")",
-          it.wind().axes[2].name, name));
+      found.slope = name, found.is_slope_known = is_known;
+    else
+      found.is_level |= is_known;
   }
   return {};
 }
@@ -198,7 +242,8 @@ Result<> check_slopes(const Finished& it) {
   const auto level = files.variable(axis.name);
   if (!level || axis.datum == field::Datum::sea) return {};
   if (!axis.datum && !is_from_the_ground(level->array())) return {};
-  TW_TRY(check_ground_is_level(it, files));
+  Relief relief;
+  TW_TRY(add_relief(it, files, relief));
   for (const auto& [name, path] : it.grounds) {
     const Survey ground{.path = path, .name = name};
     SheetFiles its(it.objects, it.request, ground);
@@ -206,9 +251,20 @@ Result<> check_slopes(const Finished& it) {
     if (it.request.format == field::Format::grib && !its.variable(name))
       return ground.refuse(
           R"(it cannot be read, so the ground may slope under the upward wind; keep one message of it, or if that wind is the rate of the height above the ground, set [field] levels = "as labelled")");
-    TW_TRY(check_ground_is_level(it, its));
+    TW_TRY(add_relief(it, its, relief));
   }
-  return {};
+  if (relief.slope.empty() || (relief.is_level && !relief.is_slope_known)) return {};
+  const std::string slopes =
+      fmt::format(R"({} by "{}")", relief.is_slope_known ? "slopes" : "may slope", relief.slope);
+  if (axis.datum == field::Datum::either)
+    return it.surveys[2]->refuse(fmt::format(
+        R"(the attributes of "{}" leave open whether it is measured from the sea, or from the ground, which {}; {})",
+        axis.name, slopes, cf::how_to_say_the_datum));
+  return it.surveys[2]->refuse(fmt::format(
+      R"("{0}" is measured from the ground, which {1}, so an upward speed is not its rate; add "{0}" and the )"
+      R"(ground's height, and name the sum in [field] level_heights, or if it is that rate, as over level ground, set )"
+      R"([field] levels = "as labelled")",
+      axis.name, slopes));
 }
 
 // In metres, for a run of a ring grid's cells: the lower of its first and last levels.
@@ -360,6 +416,21 @@ std::string name_as_ground(const Array& array) {
                                                 "geopotential_height_surface", "geopotential_surface"}) ||
                      (array.name == "HGT" && array.dimensions.size() <= 3);
   return is_it ? array.name : "";
+}
+
+bool may_be_ground(const Array& array) {
+  if (array.type == Type::other || !array.refusal.empty()) return false;
+  const std::string units = cf::units_in_file(array), meaning = array.text("standard_name");
+  if (meaning.find('_') != meaning.npos && meaning != array.text("long_name") &&
+      !cf::has_any_of(meaning, {"altitude", "height", "elevation", "geopotential"}))
+    return false;
+  if (units.empty())
+    return array.dimensions.size() == 2 && !cf::has_any_of(array.name, {"bnds", "bounds", "lon", "lat"});
+  const std::string unit = units.substr(0, units.find(' '));  // as in "m asl"
+  const bool is_length =
+      cf::conversion(units, "m") || (!cf::is_known_unit(units) && cf::conversion(unit, "m"));
+  return (is_length || cf::conversion(units, "m2 s-2")) && !array.dimensions.empty() &&
+         array.name != array.dimensions[0].name;
 }
 
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,

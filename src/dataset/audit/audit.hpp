@@ -8,6 +8,8 @@ namespace tidewright::dataset {
 
 // Under which it gives the ground's height or geopotential. Empty if it does not.
 std::string name_as_ground(const Array& array);
+// Whether its units allow that, and no standard name says that it is something else.
+bool may_be_ground(const Array& array);
 using Grounds =
     std::map<std::string, std::string>;  // by such a name, the first of the job's files that has it
 

@@ -277,16 +277,22 @@ Result<bool> has_stale_pole(const Variable& variable, const std::string& units, 
       along_x->name));
 }
 
-// The error says what the file's mapping lacks.
-Result<std::string> find_projection(const Variable& variable, const std::string& units) {
-  if (!variable.request().projection.empty()) return variable.request().projection;
+// Null unless there is just one.
+const Array* mapping_of(const Variable& variable) {
   const std::string own = variable.array().text("grid_mapping");
   const std::vector<Array>& all = variable.container().arrays();
   const auto is_it = [&](const Array& other) {
     return own.empty() ? other.has("grid_mapping_name") : other.name == own.substr(0, own.find(':'));
   };
-  if (std::ranges::count_if(all, is_it) != 1) return bad_input("is not given");
-  return projection_of(*std::ranges::find_if(all, is_it), conversion(units, "m").value_or(1));
+  return std::ranges::count_if(all, is_it) == 1 ? &*std::ranges::find_if(all, is_it) : nullptr;
+}
+
+// The error says what the file's mapping lacks.
+Result<std::string> find_projection(const Variable& variable, const std::string& units) {
+  if (!variable.request().projection.empty()) return variable.request().projection;
+  const Array* mapping = mapping_of(variable);
+  if (mapping == nullptr) return bad_input("is not given");
+  return projection_of(*mapping, conversion(units, "m").value_or(1));
 }
 
 std::optional<Curved::Sgrid> find_sgrid(const Variable& variable) {
@@ -386,6 +392,9 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
 
   const Result<std::string> projection = find_projection(variable, units);
   curved.projection = projection.value_or("");
+  if (const Array* mapping = mapping_of(variable))
+    curved.is_flattened =
+        curved.mapping != "latitude_longitude" && curved.pole.empty() && has_flattening(*mapping);
   curved.says_which_is_x =
       variable.role_of(*variable.dimension(x)) == x || variable.role_of(*variable.dimension(y)) == y;
   std::vector<const Array*> longitudes = find_sheets(variable, x), latitudes = find_sheets(variable, y);

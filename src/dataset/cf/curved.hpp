@@ -15,6 +15,7 @@ struct Curved {
   std::string mapping;           // CF's name for the projection, if any
   std::vector<double> pole;      // as in field::MeshSource, if the file gives a rotated one
   std::string projection;        // a map's, for PROJ, if the file or the job says enough
+  bool is_flattened = false;     // by the parameters of its mapping
   bool is_map = false;           // its own axes are in metres
   bool says_which_is_x = false;  // by more than the order of its dimensions
   // If the file follows SGRID: its coordinates, and the variable's padding along x and y, or none at the

@@ -80,10 +80,14 @@ struct Statements {
       return has_any_of(words_of(text), {" down ", " downward", " positive ", " negative "});
     };
     if (speaks(array.name)) note("name", Said::unknown);
-    for (const auto& [name, attribute] : array.attributes)
+    for (const auto& [name, attribute] : array.attributes) {
+      const Said said = sign_in(name, attribute.text);
+      if (name != "positive" && (said == Said::up || said == Said::down))
+        verdict.hear_hint(said, "its " + name);
       if (!is_any_of(name, {descriptions[0], descriptions[1], descriptions[2]}) &&
-          speaks(name + " " + attribute.text))
+          (said != Said::nothing || speaks(name + " " + attribute.text)))
         note(name, Said::unknown);
+    }
   }
 };
 
@@ -118,35 +122,26 @@ Direction of_vertical_speed(const Variable& variable, const Survey& found, const
                                  stated.unknown)};
   if (variable.request().staggering == Staggering::nemo) return {"up", "the convention of NEMO"};
   if (found.needs_heights) return {.doubt = "it may be upward or downward"};
-  const auto means_upward = [&](const Producer& any) { return writes_upward(any, array.name); };
   if (level.positive == "up" && !conversion(level.units, "Pa"))
-    return {
-        .toward = "up",
-        .evidence = fmt::format("\"{}\", which is positive up", level.name),
-        .is_along_z = is_any_of(array.name, {"w"}) || std::ranges::none_of(known_producers(), means_upward)};
+    return {"up", fmt::format("\"{}\", which is positive up", level.name)};
   return {.doubt = fmt::format("it may be upward or downward, though \"{}\" is positive down", level.name)};
 }
 
-// By the first phrase that gives a sign, since "positive up, negative down" also has "up negative".
-bool is_said_to_be_positive_up(const std::string& description) {
-  const std::string words = words_of(description);
-  std::pair first{words.npos, Said::nothing};
-  for (const Phrase& phrase : phrases())
-    if (const std::size_t at = words.find(phrase.words);
-        at < first.first && has_any_of(phrase.words, {"positive", "negative"}))
-      first = {at, phrase.said};
-  return first.second == Said::up;
-}
-
-// It runs along its axis, even under a name such as "upward air velocity".
+// It runs along its axis, even under a name such as "upward air velocity". Whatever speaks of its sign must
+// be understood to agree, unless its `positive` does.
 Direction of_rate_of_pressure(const Array& array) {
-  const auto says_up = [&](const char* attribute) {
-    return is_said_to_be_positive_up(array.text(attribute));
-  };
-  if (array.has("positive") ? has_any_of(array.text("positive"), {"up"})
-                            : std::ranges::any_of(descriptions, says_up))
-    return {.doubt = "it is said to be positive upward, but a rate of pressure is positive downward"};
-  return {"down", "its units, which are a rate of pressure"};
+  const Direction along{"down", "its units, which are a rate of pressure"};
+  if (sign_in("positive", array.text("positive")) == Said::down) return along;
+  std::map<std::string, Attribute> texts = array.attributes;
+  texts["name"].text += " " + array.name;
+  for (const auto& [name, attribute] : texts) {
+    const Said said = sign_in(name, attribute.text);
+    if (said == Said::up || said == Said::unknown)
+      return {.doubt = fmt::format(
+                  "{} by its {}, but a rate of pressure is positive downward",
+                  said == Said::up ? "it is said to be positive upward" : "its sign is left in doubt", name)};
+  }
+  return along;
 }
 
 Direction of_vertical(const Variable& variable, const Survey& found, const Producers& producers) {
@@ -281,6 +276,22 @@ void hear_descriptions(const Array& array, Verdict<bool>& is_along_grid) {
   }
 }
 
+// Only a standard_name turns a horizontal wind round, so words that do so must not be passed over.
+Result<> check_not_reversed(const Variable& variable) {
+  const Array& array = variable.array();
+  if (is_any_of(toward_by(array.text("standard_name")), {"west", "south"})) return {};
+  for (const auto& [name, attribute] : array.attributes)
+    for (const auto& [usual, way] : {std::pair{" east", "west"}, {" north", "south"}})
+      if (const std::string words = words_of(name + " " + attribute.text);
+          !has_any_of(words, {usual, " negative "}) &&
+          has_any_of(words, {fmt::format(" {}ward", way).c_str(), fmt::format(" positive {} ", way).c_str()}))
+        return variable.refuse(fmt::format(
+            R"(its {0} says that it blows {1}ward; if so, give it the standard_name "{1}ward_wind", and if not, )"
+            "correct its {0}",
+            name, way));
+  return {};
+}
+
 Direction of_horizontal(const Variable& variable, const Survey& found, const Producers& producers) {
   const Array& array = variable.array();
   Direction direction{toward_by(array.text("standard_name")), "its standard_name"};
@@ -351,7 +362,8 @@ Result<Direction> read_direction(const Variable& variable, const Survey& found) 
   const Producers producers = producers_of(variable.container(), variable.array());
   for (const Recognised& producer : producers)
     variable.decide({"producer", std::string(producer->name), producer.mark});
-  if (wind.size() < 3 || found.name != wind[2]) return of_horizontal(variable, found, producers);
+  if (wind.size() < 3 || found.name != wind[2])
+    return check_not_reversed(variable).map([&] { return of_horizontal(variable, found, producers); });
   Direction direction = of_vertical(variable, found, producers);
   if (!direction.toward.empty())
     variable.decide({"direction of " + found.name, direction.toward + "ward", direction.evidence});

@@ -1,12 +1,11 @@
 // Which way a component of the wind points.
 #pragma once
 
-#include "dataset/cf/variable.hpp"
+#include "dataset/cf/prose.hpp"
 
 namespace tidewright::dataset::cf {
 
 // What a description of a vertical wind says. It is `unknown` unless it has only listed words and phrases.
-enum class Said { nothing, up, down, unknown };
 Said said_in(const std::string& description);
 
 struct Survey;
@@ -16,7 +15,6 @@ struct Direction {
   std::string evidence;  // for `describe`
   std::string doubt;     // why it cannot be traced without a key, if so
   bool is_overruled = false;  // a vertical wind's file says the opposite of the job
-  bool is_along_z = false;    // a vertical wind says nothing of itself, and so is the rate at which z changes
   bool is_regridded = false;  // a wind in doubt has left the grid along which it may lie
 };
 

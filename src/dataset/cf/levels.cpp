@@ -188,32 +188,64 @@ void find_direction(const Variable& variable, Survey& found) {
   if (is_stated) verdict.hear_evidence(has_any_of(attribute, {"up"}) ? "up" : "down", "its `positive`");
   if (is_length(axis.units) && !way_of(meaning).empty() && !(is_stated && is_below_zero))
     verdict.hear_evidence(way_of(meaning), "its standard_name");
+  const bool is_declared = verdict.answer() || verdict.conflict();
+  const std::string names = axis.name + " " + level.text("long_name");
+  std::string unknown;  // an attribute that speaks of its sign, and is not understood
+  if (is_length(axis.units)) {
+    for (const auto& [name, other] : level.attributes) {
+      const Said said = sign_in(name, other.text);
+      if (said == Said::unknown) unknown = name;
+      if (said != Said::up && said != Said::down) continue;
+      if (name == "_CoordinateZisPositive")  // netCDF-Java's `positive`
+        verdict.hear_evidence(said == Said::up ? "up" : "down", "its " + name);
+      else
+        verdict.hear_hint(said == Said::up ? "up" : "down", "its " + name);
+    }
+  }
+  // What follows is weaker than a declaration, so any word of another attribute may go against it.
+  if (is_length(axis.units) && !is_declared && !verdict.answer()) {
+    const bool is_named = !way_of(names).empty();
+    if (is_named)
+      verdict.hear_evidence(way_of(names), "its name");
+    else if (is_below_zero)
+      verdict.hear_evidence("up", "its values, which are below 0");
+    else if (has_any_of(variable.array().text("standard_name"), {"_wind", "air_"}))
+      verdict.hear_evidence("up", fmt::format("the standard_name of \"{}\"", variable.array().name));
+    for (const auto& [name, other] : level.attributes) {
+      const std::string words = words_of(other.text);
+      if (is_below_zero || sign_in(name, other.text) != Said::nothing) continue;
+      if (has_any_of(words, {" depth", " below ", " beneath ", " under ", " down"}))
+        verdict.hear_hint("down", "its " + name);
+      else if (has_any_of(words, {" above ", " upward"}))
+        verdict.hear_hint("up", "its " + name);
+    }
+    if (const auto answer = verdict.answer(); answer && !unknown.empty()) {
+      axis.positive = answer->value;
+      return doubt(fmt::format("has a sign in its {} that is not understood", unknown));
+    }
+  }
   if (const auto answer = verdict.answer()) return decide(answer->value, answer->source);
   if (const auto conflict = verdict.conflict()) {
-    decide(conflict->first.value, conflict->first.source);
-    return doubt(fmt::format("is positive {}, but has the standard_name \"{}\"", axis.positive, meaning));
+    axis.positive = conflict->first.value;
+    return doubt(
+        conflict->other.source == "its standard_name"
+            ? fmt::format(R"(is positive {}, but has the standard_name "{}")", axis.positive, meaning)
+            : fmt::format("is positive {} by {}, but {} by {}", axis.positive, conflict->first.source,
+                          conflict->other.value, conflict->other.source));
   }
   if (is_pressure(axis.units)) return decide("down", "its units");
   if (!is_length(axis.units)) {
     if (way_of(axis.name + meaning + level.text("long_name")) == "down") axis.positive = "down";
     return;
   }
-  const std::string names = axis.name + " " + level.text("long_name");
-  if (!way_of(names).empty()) return decide(way_of(names), "its name");
-  if (is_below_zero) return decide("up", "its values, which are below 0");
-  const std::string medium = variable.array().text("standard_name");
-  const bool is_of_sea =
-      has_any_of(medium, {"sea_water"}) || has_any_of(names, {"depth"}) ||
-      !description_with(level, {" depth", " below ", " beneath ", " under ", " down"}).empty() ||
-      (!has_any_of(medium, {"_wind", "air_"}) &&
-       !description_with(variable.array(), {" water ", " seawater ", " ocean", " current"}).empty());
-  if (!is_of_sea && has_any_of(medium, {"_wind", "air_"}))
-    return decide("up", fmt::format("the standard_name of \"{}\"", variable.array().name));
   axis.positive = has_any_of(names, {"depth"}) ? "down" : "up";
-  found.is_z_only_named = !is_of_sea && boost::istarts_with(axis.name, "z");
-  if (found.is_z_only_named) decide("up", "its name");
   doubt("does not say which way it runs");
-  found.is_z_unsaid = !is_of_sea;
+  // Another of the winds may show that it is of the air, unless something here goes against that.
+  verdict.hear_evidence("up", "");
+  found.is_z_unsaid =
+      unknown.empty() && !verdict.conflict() && !has_any_of(names, {"depth"}) &&
+      !has_any_of(variable.array().text("standard_name"), {"sea_water"}) &&
+      description_with(variable.array(), {" water ", " seawater ", " ocean", " current"}).empty();
 }
 
 Result<> take_as_hybrid(const Variable& variable, Survey& found, const std::string& evidence) {

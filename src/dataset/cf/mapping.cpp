@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -108,7 +110,43 @@ std::string shape_of_earth(const Array& mapping) {
   return major + words_for(mapping, {"b", "semi_minor_axis"});
 }
 
+// Axes in plain degrees may be round any pole, so any word of one puts them in doubt. Those that are named
+// as true take a stated pole.
+bool tells_of_a_pole(const std::string& name, const Attribute& attribute, bool is_named_true) {
+  const bool is_a_pole = has_any_of(name, {"pole", "pollat", "pollon", "polphi", "pollam", "polat", "polon"});
+  if (is_a_pole && attribute.numbers.size() == 1)
+    return has_any_of(name, {"lat", "phi"}) && std::abs(attribute.numbers[0]) != 90 &&
+           !(is_named_true && has_any_of(name, {"ofsouthernpole"}));  // GRIB's keys outlast regridding
+  if (!is_named_true)
+    return is_a_pole || has_any_of(name + " " + attribute.text, {"rotat", "ob_tran"}) ||
+           has_any_of(words_of(attribute.text), {" pole ", " pollat "});
+  return (name == "grid_mapping_name" && has_any_of(attribute.text, {"rotated"})) ||
+         (name != "history" && has_any_of(attribute.text, {"ob_tran"}));
+}
+
+bool gives_a_projection(const std::string& name, const std::string& text) {
+  return !is_any_of(name, {"history"}) && !name.starts_with("geospatial_") &&
+         (!has_any_of(name, {"vertical"}) || has_any_of(text, {"proj"})) &&
+         has_any_of(text, {"+proj=", "projcs[", "projcrs[", "epsg:"}) &&
+         !has_any_of(text, {"+proj=longlat", "+proj=latlong", "epsg:4326"});
+}
+
+bool names_a_projection(const std::string& name, const std::string& text) {
+  if (name == "grid_mapping_name") return !is_any_of(text, {"", "latitude_longitude"});
+  return name != "history" &&
+         has_any_of(words_of(text), {" lambert", " stereographic ", " mercator ", " albers ", " utm ",
+                                     " azimuthal ", " sinusoidal "}) &&
+         has_any_of(name, {"proj", "map", "grid", "crs", "srs"});
+}
+
 }  // namespace
+
+bool has_flattening(const Array& mapping) {
+  const std::vector<double> major = numbers_in(mapping, "semi_major_axis"),
+                            minor = numbers_in(mapping, "semi_minor_axis");
+  return std::ranges::any_of(numbers_in(mapping, "inverse_flattening"), std::identity{}) ||
+         (!major.empty() && !minor.empty() && major != minor);
+}
 
 Result<std::string> projection_of(const Array& mapping, double metres) {
   for (const char* attribute :
@@ -137,29 +175,38 @@ Result<std::string> projection_of(const Array& mapping, double metres) {
 
 Result<> refuse_unnamed_map(const Variable& variable) {
   const Array* along_x = variable.coordinate(x);
-  if (!along_x || !conversion(variable.units_of(*along_x), "m") || variable.request().ignore_projection)
-    return {};
+  if (!along_x || variable.request().ignore_projection) return {};
+  const std::string units = variable.units_of(*along_x);
+  const bool is_flat = conversion(units, "m").has_value(),
+             may_be_rotated = has_any_of(units, {"deg"}) && along_x->text("standard_name") != "longitude",
+             is_named_true = is_longitude_unit(units) || boost::istarts_with(along_x->name, "lon");
   const auto hear = [&](const std::map<std::string, Attribute>& attributes,
                         const std::string& holder) -> Result<> {
     for (const auto& [name, attribute] : attributes) {
       const std::string& text = attribute.text;
-      if (is_any_of(name, {"history"}) || name.starts_with("geospatial_") ||
-          (has_any_of(name, {"vertical"}) && !has_any_of(text, {"proj"})) ||
-          !has_any_of(text, {"+proj=", "projcs[", "projcrs[", "epsg:"}) ||
-          has_any_of(text, {"+proj=longlat", "+proj=latlong", "epsg:4326"}))
-        continue;
-      const bool fits_a_line = text.size() < 300 && text.find_first_of("\"\\\n") == text.npos;
+      if (may_be_rotated && tells_of_a_pole(name, attribute, is_named_true))
+        return variable.refuse(fmt::format(
+            R"(the {} of {} tells of a rotated pole, but no grid_mapping says that "{}" is round it; if it is, put the )"
+            R"(pole in a variable that its grid_mapping names, and if those are true longitudes, set [field] )"
+            R"(projection = "ignore")",
+            name, holder, along_x->name));
+      const bool is_given = is_flat && gives_a_projection(name, text);
+      if (!is_given && !(is_flat && names_a_projection(name, text))) continue;
+      const bool fits_a_line = is_given && text.size() < 300 && text.find_first_of("\"\\\n") == text.npos;
       return variable.refuse(fmt::format(
           R"(the {} of {} gives a map projection, but no grid_mapping says that it is on that map; if it is, {}, and give )"
           R"(seeds in degrees. To take it as flat, with the winds along its axes, set [field] projection = "ignore")",
           name, holder,
           fits_a_line ? fmt::format(R"(set [field] projection = "{}")", text)
-                      : "copy that to [field] projection"));
+          : is_given  ? "copy that to [field] projection"
+                      : "put its PROJ string in [field] projection"));
     }
     return {};
   };
+  // find_curved() has weighed the poles that CF's mappings give.
   for (const Array& other : variable.container().arrays())
-    TW_TRY(hear(other.attributes, fmt::format("\"{}\"", other.name)));
+    if (is_flat || !(other.has("grid_mapping_name") || other.has("grid_north_pole_latitude")))
+      TW_TRY(hear(other.attributes, fmt::format("\"{}\"", other.name)));
   return hear(variable.container().attributes(), "the file");
 }
 

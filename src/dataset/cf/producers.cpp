@@ -70,7 +70,7 @@ std::vector<Producer> make_table() {
        .winds = {{"water_u", "water_v", east}, {"u", "v"}},
        .upward = {"water_w", "w_velocity"}},
       {.name = "CAM",
-       .marks = {attribute("source", "CAM")},
+       .marks = {attribute("source", "CAM"), attribute("source", "E3SM Atmosphere Model")},
        .winds = {{"U", "V", east}},
        .omega = {"OMEGA"},
        .level_one = End::top,

@@ -13,4 +13,11 @@ std::string words_of(const std::string& description);
 // The first of its descriptions whose words_of() have one of the phrases. Empty if none has.
 std::string description_with(const Array& array, Words phrases);
 
+// Which way values are said to be positive.
+enum class Said { nothing, up, down, unknown };
+
+// Of one attribute, by its name and its text. It is `unknown` if it speaks of a sign in a way that is not
+// understood.
+Said sign_in(const std::string& name, const std::string& text);
+
 }  // namespace tidewright::dataset::cf

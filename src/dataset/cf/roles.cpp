@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <map>
 
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/prose.hpp"
@@ -83,6 +84,42 @@ Result<> check_not_swapped(const Variable& variable) {
   return {};
 }
 
+// Which horizontal axis the words of its name and its attributes speak of, if of just one.
+Role role_in_words(const Array& coordinate) {
+  std::string words = words_of(coordinate.name);
+  for (const auto& [name, attribute] : coordinate.attributes) words += words_of(attribute.text);
+  const bool is_x = has_any_of(words, {" x ", " lon ", " longitud", " east", " zonal ", " column"}),
+             is_y = has_any_of(words, {" y ", " lat ", " latitud", " north", " meridional ", " row"});
+  return is_x == is_y ? unknown : is_x ? x : y;
+}
+
+// CF's order decides between two axes only if nothing else tells them apart, or what does is seen to agree.
+Result<> check_order(const Variable& variable) {
+  const Array *along_x = variable.coordinate(x), *along_y = variable.coordinate(y);
+  if (!along_x || !along_y || variable.role_of(*variable.dimension(x)) == x ||
+      variable.role_of(*variable.dimension(y)) == y || are_x_and_y(along_x->name, along_y->name))
+    return {};
+  const std::string units = variable.units_of(*along_x);
+  const bool is_in_degrees = has_any_of(units, {"deg"});
+  if (!is_in_degrees && !conversion(units, "m")) return {};  // they only count the points of a curved grid
+  const auto texts_of = [](const Array& coordinate) {
+    std::map<std::string, std::string> texts;
+    for (const auto& [name, attribute] : coordinate.attributes)
+      if (!attribute.text.empty() && !is_any_of(name, {"units", "bounds", "edges"}) &&
+          attribute.text != coordinate.name)
+        texts[name] = attribute.text;
+    return texts;
+  };
+  const Role first = role_in_words(*along_x), second = role_in_words(*along_y);
+  if (first != y && second != x && (first == x || second == y || texts_of(*along_x) == texts_of(*along_y)))
+    return {};
+  return variable.refuse(fmt::format(
+      R"(only their order says that "{0}" is its x and "{1}" its y, and their attributes may say otherwise; give )"
+      R"(one the attribute axis = "X" and the other axis = "Y"{2})",
+      along_x->name, along_y->name,
+      is_in_degrees ? R"(, or the units "degrees_east" and "degrees_north" under [field.units])" : ""));
+}
+
 // The only array along just that dimension which is in degrees east or north, if there is one.
 const Array* degrees_along(const Variable& variable, const Dimension& dimension) {
   const auto is_it = [&](const Array& other) {
@@ -132,6 +169,10 @@ Role Variable::role_of(const Array& coordinate) const {
   if (meaning == "realization") return member;
   for (const auto& [letter, role] : {std::pair{"x", x}, {"y", y}, {"z", z}, {"t", time}, {"e", member}})
     if (is_any_of(axis, {letter})) return role;
+  for (const char* attribute : {"cartesian_axis", "_CoordinateAxisType"}) {  // GFDL's, and netCDF-Java's
+    if (is_any_of(coordinate.text(attribute), {"x", "lon", "geox"})) return x;
+    if (is_any_of(coordinate.text(attribute), {"y", "lat", "geoy"})) return y;
+  }
   if (has_any_of(units, {" since "}) || meaning == "time" || is_forecast_period(coordinate)) return time;
   if (is_longitude_unit(units) || has_any_of(meaning, {"longitude", "projection_x"})) return x;
   if (has_any_of(units, {"north", "_n", "degreen", "degreesn"}) ||
@@ -175,7 +216,8 @@ Result<> Variable::find_roles(std::optional<int> cells) {
   if (!cells && (dimensions_[x] < 0 || dimensions_[y] < 0))
     return refuse("it does not have two horizontal dimensions; name a variable on the wind's grid" +
                   hint_at_rings(*this));
-  return check_not_swapped(*this);
+  TW_TRY(check_not_swapped(*this));
+  return check_order(*this);
 }
 
 // They come last first. CF's order is time, z, y, x, but a place in it is no evidence of levels.

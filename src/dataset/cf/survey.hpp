@@ -39,7 +39,6 @@ struct Survey {
   bool is_depth = false;                 // likewise
   std::optional<std::uint8_t> on_faces_across;  // x or y. Then all else here is said of the centres
   std::string doubt_of_z;                       // a refusal, should anything depend on which way z runs
-  bool is_z_only_named = false;                 // it is called z, which people call depths too
   bool is_z_unsaid = false;              // that is only for lack of evidence, which another variable may have
   bool is_named_as_ground = false;       // by the job
   bool is_logarithm = false;             // as far as its names tell

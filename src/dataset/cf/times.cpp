@@ -7,7 +7,7 @@
 #include <cfloat>
 #include <cmath>
 
-#include "dataset/cf/producers.hpp"
+#include "dataset/cf/means.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/verdict.hpp"
 
@@ -15,8 +15,6 @@ namespace tidewright::dataset::cf {
 namespace {
 
 using field::Calendar;
-
-constexpr double seconds_max = 1e14;  // either side of 1970
 
 bool is_called_a_start(const Array& coordinate) {
   return has_any_of(coordinate.name,
@@ -247,15 +245,6 @@ Result<> count_again(const Variable& variable, const Array& coordinate, Calendar
   }
   return {};
 }
-
-// Of units such as "hours since 2020-01-01".
-std::optional<double> unit_s_of(const std::string& units) {
-  return conversion(
-      boost::trim_copy(std::string(units.begin(), boost::ifind_first(units, " since ").begin())), "s");
-}
-
-// The two Gregorian calendars count the same seconds since 1970.
-Calendar counted(Calendar c) { return c == Calendar::proleptic_gregorian ? Calendar::standard : c; }
 
 // The job's key, or else any attribute that names one: CF's, or such as GFDL's calendar_type.
 Result<Calendar> read_calendar(const Variable& variable, const Array& coordinate) {
@@ -501,142 +490,12 @@ Result<Choice> judge(const Variable& variable, const Candidates& found) {
                   valid.name, Reading{&valid, period}.line(), Reading{&valid}.line()));
 }
 
-// xarray may give bounds other units than their times, or leave them in the calendar `own`. Nothing unless
-// they then enclose those times.
-std::vector<Times::Bounds> bounds_in(const std::string& units, Calendar own,
-                                     const std::vector<double>& values, const Times& times) {
-  const auto unit_s = unit_s_of(units);
-  const auto date = field::parse_date(std::string(boost::ifind_first(units, " since ").end(), units.end()));
-  if (!unit_s || !date) return {};
-  const auto epoch = seconds_since_1970(*date, own);
-  if (!epoch) return {};
-  const auto moment = [&](double value) -> double {
-    const double seconds = *epoch + value * *unit_s;
-    if (own == times.calendar) return seconds;
-    if (!(std::abs(seconds) < seconds_max)) return NAN;
-    return seconds_since_1970(date_at(std::round(seconds), own), times.calendar).value_or(NAN);
-  };
-  std::vector<Times::Bounds> all;
-  const double slack_s = 1 + times.rounding_s;
-  for (std::size_t t = 0; t < times.seconds.size(); ++t) {
-    const double begin = moment(values[2 * t]), end = moment(values[2 * t + 1]);
-    if (!(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s)) return {};
-    all.push_back({begin, end});
-  }
-  return all;
-}
-
-bool is_mean(const Variable& variable, const Array& dates) {
-  return has_any_of(variable.array().text("cell_methods"), {"time: mean", (dates.name + ": mean").c_str()});
-}
-
-// Of the model that dates this variable's means by their ends. Empty if there is none.
-std::string_view late_dater_of(const Variable& variable, const Array& dates, const Times& times) {
-  if (times.are_named || !is_mean(variable, dates)) return {};
-  for (const Recognised& one : producers_of(variable.container(), variable.array()))
-    if (one->dates_means_by_their_end) return one->name;
-  return {};
-}
-
-// xarray turns bounds as it does the wind, and repeats them along its other dimensions. This gives a
-// beginning and an end for each time, or nothing unless all copies agree.
-std::vector<double> pairs_in(const Array& bounds, const std::vector<double>& values,
-                             const Variable& variable) {
-  const Dimension* along = variable.dimension(time);
-  const auto& dimensions = bounds.dimensions;
-  const auto is_pair = [&](const Dimension& d) { return d.length == 2 && !spans(variable.array(), &d); };
-  if (std::ranges::count_if(dimensions, is_pair) != 1 || (along && !spans(bounds, along))) return {};
-  const auto stride_of = [&](auto dimension) {
-    std::size_t stride = 1;
-    while (++dimension != dimensions.end()) stride *= dimension->length;
-    return stride;
-  };
-  const std::size_t count = along ? along->length : 1,
-                    to_end = stride_of(std::ranges::find_if(dimensions, is_pair)),
-                    to_next = along ? stride_of(std::find(dimensions.begin(), dimensions.end(), *along)) : 1;
-  std::vector<double> pairs(2 * count, NAN);
-  for (std::size_t n = 0; n < values.size(); ++n) {
-    const double before = std::exchange(pairs[2 * (n / to_next % count) + n / to_end % 2], values[n]);
-    if (!std::isnan(before) && before != values[n]) return {};
-  }
-  return pairs;
-}
-
-// Nothing if they are no means, or their bounds make no sense. Where the bounds date the means, they are
-// followed through what xarray does to them.
-Result<> add_means(const Variable& variable, const Array& dates, Times& times) {
-  constexpr std::uint64_t values_max = 1 << 22;
-  const bool are_needed = !late_dater_of(variable, dates, times).empty();
-  const Array* bounds = variable.container().find(dates.text("bounds"));
-  for (const char* ending : {"_bnds", "_bounds", "_bound"})
-    if (bounds == nullptr && are_needed && !dates.has("bounds"))
-      bounds = variable.container().find(dates.name + ending);
-  if (bounds == nullptr || bounds->type == Type::other || !bounds->refusal.empty() ||
-      !is_mean(variable, dates))
-    return {};
-  const std::uint64_t count = values_in(bounds->shape());
-  const bool is_plain = count == 2 * times.seconds.size() && bounds->dimensions.back().length == 2 &&
-                        (!are_needed || !spans(variable.array(), &bounds->dimensions.back()));
-  if (!is_plain && (!are_needed || count > values_max)) return {};
-  Result<std::vector<double>> values = variable.values_of(*bounds);
-  if (!values && values.error().kind == Error::Kind::unavailable) return tl::unexpected(values.error());
-  if (values && !is_plain) values = pairs_in(*bounds, *values, variable);
-  if (!values || values->size() != 2 * times.seconds.size()) return {};
-  const std::string units = bounds->has("units") ? bounds->text("units") : dates.text("units");
-  if (const auto own = field::calendar_named(bounds->text("calendar"));
-      are_needed && own && bounds->has("calendar") &&
-      counted(*own) != counted(field::calendar_named(dates.text("calendar")).value_or(times.calendar))) {
-    times.means = bounds_in(units, *own, *values, times);
-    return {};
-  }
-  if (units != dates.text("units")) {
-    times.means = bounds_in(units, times.calendar, *values, times);
-    if (!times.means.empty()) return {};
-  }
-  const Result<std::vector<double>> centres = variable.values_of(dates);
-  TW_TRY(centres);
-  const double unit_s = unit_s_of(variable.units_of(dates)).value_or(0);
-  for (std::size_t t = 0; t < times.seconds.size(); ++t) {
-    const auto moment = [&](std::size_t end) {
-      return times.seconds[t] + ((*values)[2 * t + end] - (*centres)[t]) * unit_s;
-    };
-    times.means.push_back({moment(0), moment(1)});
-  }
-  return {};
-}
-
-// A mean stands for the middle of its period. Says whether it moved them there.
-Result<bool> centre_means(const Variable& variable, const Array& dates, Times& times) {
-  const std::string_view model = late_dater_of(variable, dates, times);
-  if (model.empty()) return false;
-  const auto refuse = [&](const char* doubt, const char* remedy) {
-    return variable.refuse(fmt::format(
-        R"(it is a mean, which {} dates by its end, but {}; {}, or once "{}" holds the middles of the periods, set {})",
-        model, doubt, remedy, dates.name, Reading{&dates}.line()));
-  };
-  if (dates.has("bounds") && !variable.container().find(dates.text("bounds")))
-    return refuse("the bounds of its times were dropped", "keep them");
-  if (times.means.empty())
-    return refuse("its times have no bounds that can be used",
-                  "keep the model's own, as `time_bnds` was, out of any arithmetic or mask");
-  bool has_moved = false;
-  for (std::size_t t = 0; t < times.means.size(); ++t) {
-    const auto [begin, end] = times.means[t];
-    if (const double slack_s = 0.01 * (end - begin) + 1 + times.rounding_s;
-        !(begin - slack_s <= times.seconds[t] && times.seconds[t] <= end + slack_s))
-      return refuse("its times lie outside their bounds", "change both alike");
-    if (!(std::abs(end - times.seconds[t]) < 0.01 * (end - begin))) continue;
-    times.seconds[t] = std::round((begin + end) / 2);
-    has_moved = true;
-  }
-  if (has_moved &&
-      boost::contains(Array{.attributes = variable.container().attributes()}.text("history"), "shifttime"))
-    return refuse("the history has `cdo shifttime`, which may have corrected that",
-                  "give the model's own file");
-  return has_moved;
-}
-
 }  // namespace
+
+std::optional<double> unit_s_of(const std::string& units) {
+  return conversion(
+      boost::trim_copy(std::string(units.begin(), boost::ifind_first(units, " since ").begin())), "s");
+}
 
 const Array* time_coordinate(const Variable& variable) { return Candidates(variable).any(); }
 
@@ -655,14 +514,12 @@ Result<Times> read_times(const Variable& variable) {
       TW_TRY(check_not_starts(variable, found, *reading.dates));
       TW_TRY(check_written_dates(variable, *reading.dates, *times));
     }
-    TW_TRY(add_means(variable, *reading.dates, *times));
+    TW_TRY(date_means(variable, *reading.dates, *times));
   }
-  const Result<bool> has_moved = centre_means(variable, *reading.dates, *times);
-  TW_TRY(has_moved);
-  if (*has_moved) times->centred = reading.dates->name;
   if (!times->centred.empty())
     variable.decide({"time of snapshots", "the middles of the bounds of " + reading.text(),
-                     "its cell_methods, and a producer that dates a mean by its end"});
+                     times->are_named ? "the key time_coordinate"
+                                      : "its cell_methods, and labels that are an end of each mean"});
   else
     variable.decide({"time of snapshots", reading.text(), evidence});
   return times;

@@ -5,6 +5,16 @@
 
 namespace tidewright::dataset::cf {
 
+inline constexpr double seconds_max = 1e14;  // either side of 1970
+
+// Of units such as "hours since 2020-01-01".
+std::optional<double> unit_s_of(const std::string& units);
+
+// The two Gregorian calendars count the same seconds since 1970.
+constexpr field::Calendar counted(field::Calendar c) {
+  return c == field::Calendar::proleptic_gregorian ? field::Calendar::standard : c;
+}
+
 struct Times {
   struct Bounds {
     double begin, end;
@@ -15,7 +25,7 @@ struct Times {
   double rounding_s = 0;        // by how much they may be off, for being floats
   std::vector<Bounds> means;    // what each stands for, if the values are means with bounds
   bool are_named = false;       // by [field] time_coordinate
-  std::string centred;  // the coordinate that dates them by their ends, if they were moved to their middles
+  std::string centred;  // the coordinate of their labels, if they were moved from those to their middles
 };
 
 // The coordinate that gives the times, or else the forecast's start. Null if there is none.

@@ -19,6 +19,15 @@ std::string in_lower_case(std::string text) {
   return text;
 }
 
+// A name with its own symbol in brackets, as in ARCO-ERA5's "Hectopascal(hPa)", is that symbol.
+std::string without_gloss(const std::string& units) {
+  const std::size_t open = units.find('(');
+  if (open == units.npos || !units.ends_with(')')) return units;
+  const std::string name = boost::trim_copy(units.substr(0, open)),
+                    symbol = units.substr(open + 1, units.size() - open - 2);
+  return name.size() > symbol.size() && conversion(name, symbol) == 1 ? symbol : units;
+}
+
 // Longitudes are often turned to another range, and left with the old one's limits.
 Array trusted_header(const Variable& variable, Array coordinate) {
   if (variable.role_of(coordinate) == x && has_any_of(variable.units_of(coordinate), {"deg"}))
@@ -44,7 +53,7 @@ bool is_longitude_unit(const std::string& units) {
 
 std::string units_in_file(const Array& array) {
   for (const char* attribute : {"units", "Units", "unit", "Unit"})
-    if (std::string units = array.text(attribute); !units.empty()) return units;
+    if (const std::string units = array.text(attribute); !units.empty()) return without_gloss(units);
   return {};
 }
 
@@ -115,6 +124,21 @@ Result<std::vector<float>> Variable::box_of(const Array& other, const Shape& sta
   TW_TRY(container_.read(means_, other, {&box, 1}));
   std::vector<float> values(values_in(count));
   packing->unpack(raw.data(), values.size(), values.data());
+  return values;
+}
+
+Result<std::vector<double>> Variable::exact_box_of(const Array& other, const Shape& start,
+                                                   const Shape& count) const {
+  const Result<Packing> packing = Packing::of(other);
+  if (!packing) return refusal(path_, other.name, packing.error().message);
+  Bytes raw(values_in(count) * size_of(other.type));
+  const Selection box{start, count, raw.data()};
+  TW_TRY(container_.read(means_, other, {&box, 1}));
+  std::vector<double> values(values_in(count));
+  with_type(other.type, [&]<class Raw>(Raw) {
+    for (std::size_t i = 0; i < values.size(); ++i)
+      values[i] = packing->unpack(static_cast<double>(load<Raw>(&raw[i * sizeof(Raw)])));
+  });
   return values;
 }
 

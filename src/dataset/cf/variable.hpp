@@ -59,6 +59,7 @@ class Variable {
   Result<> scan(const Array& coordinate, const std::function<Result<>(std::span<const double>)>& take) const;
   // Unpacked, with NaN for what is missing. The box must lie within the array, and not be empty.
   Result<std::vector<float>> box_of(const Array& other, const Shape& start, const Shape& count) const;
+  Result<std::vector<double>> exact_box_of(const Array& other, const Shape& start, const Shape& count) const;
   Result<std::vector<std::string>> labels_of(const Array& text) const;  // as Container::labels()
   // Adds a few values from along its diagonal. Those that are missing are NaN. All are from that `place`
   // along the dimension `flat`, if one is given.

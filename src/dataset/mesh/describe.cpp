@@ -373,9 +373,17 @@ class MeshFinder {
                                     "MITgcm's layout, corners ", "SGRID's layout, corners "};
     field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin, sheet.source,
                    hash_of(sheet, field_)};
-    if (const std::optional<cf::Curved>& curved = surveys_[0]->curved; winds == Winds::along_the_grid)
-      field_.mesh->oblateness =
-          oblateness_of(sheet, curved && !request_.ignore_projection ? curved->projection : "");
+    if (const std::optional<cf::Curved>& curved = surveys_[0]->curved; winds == Winds::along_the_grid) {
+      const auto oblateness =
+          oblateness_of(sheet, curved && !request_.ignore_projection ? &*curved : nullptr);
+      if (!oblateness)
+        return u_.refuse(
+            fmt::format("it lies along a map, whose figure of the Earth is not known, since its projection "
+                        "{}; give a PROJ "
+                        R"(string in [field] projection, or for a sphere, set [field] projection = "ignore")",
+                        oblateness.error().message));
+      field_.mesh->oblateness = *oblateness;
+    }
     *field_.mesh->locator = std::make_shared<field::Locator>(field_, sheet.points);
     return {};
   }

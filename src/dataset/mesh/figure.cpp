@@ -55,16 +55,17 @@ Skew skew_of(const Sheet& sheet, std::size_t reach) {
 
 }  // namespace
 
-std::optional<double> oblateness_of(const Sheet& sheet, const std::string& projection) {
+Result<std::optional<double>> oblateness_of(const Sheet& sheet, const cf::Curved* map) {
   if (!sheet.units.empty()) return std::nullopt;
   // The longer reach sees through the rounding of a fine grid's points.
   const Skew near = skew_of(sheet, 1), far = skew_of(sheet, reach_max);
+  if (near.is_square_on_the_ellipsoid() || far.is_square_on_the_ellipsoid()) return of_wgs84;
   // A map that is not conformal is square on neither, so only its projection can tell.
-  const bool is_oblate =
-      near.is_square_on_the_ellipsoid() || far.is_square_on_the_ellipsoid() ||
-      (!projection.empty() && (far.expected_squared > 0 ? far : near).may_be_of_the_ellipsoid() &&
-       is_of_an_ellipsoid(projection));
-  return is_oblate ? std::optional(of_wgs84) : std::nullopt;
+  if (!map || !(far.expected_squared > 0 ? far : near).may_be_of_the_ellipsoid()) return std::nullopt;
+  if (map->projection.empty() && !map->is_flattened) return std::nullopt;
+  const Result<bool> is_oblate = map->projection.empty() ? true : is_of_an_ellipsoid(map->projection);
+  TW_TRY(is_oblate);
+  return *is_oblate ? std::optional(of_wgs84) : std::nullopt;
 }
 
 }  // namespace tidewright::dataset

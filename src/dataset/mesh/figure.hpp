@@ -6,7 +6,7 @@
 
 namespace tidewright::dataset {
 
-// As in field::Mesh. `projection` may be empty.
-std::optional<double> oblateness_of(const Sheet& sheet, const std::string& projection);
+// As in field::Mesh. `map` is null if the job ignores it. The error's message goes on from "its projection".
+Result<std::optional<double>> oblateness_of(const Sheet& sheet, const cf::Curved* map);
 
 }  // namespace tidewright::dataset

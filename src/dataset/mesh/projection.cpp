@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cstdio>
 #include <filesystem>
+#include <regex>
 
 #include "dataset/helper.hpp"
 #include "field/grids/quad.hpp"
@@ -190,9 +191,14 @@ Result<std::vector<Vec>> tabulate_map(const std::string& projection,
   return bad_input("has a tear or a point within the grid");
 }
 
-bool is_of_an_ellipsoid(const std::string& projection) {
+Result<bool> is_of_an_ellipsoid(const std::string& projection) {
   const Result<Answer> answer = helper::ask<Answer>(invert_task, Question{projection, {0}, {0}}, "it");
-  return answer && answer->is_oblate;
+  if (answer && answer->complaint.empty()) return answer->is_oblate;
+  static const std::regex ellipsoid(
+      R"((?:ELLIPSOID|SPHEROID)\["[^"]{0,200}", *[0-9.]{1,30}, *([0-9.]{1,30}))");
+  if (std::smatch found; std::regex_search(projection, found, ellipsoid))
+    return std::strtod(found.str(1).c_str(), nullptr) > 0;  // the inverse flattening, or 0 for a sphere
+  return bad_input(answer ? answer->complaint : "cannot be read: " + answer.error().message);
 }
 
 void unproject(Sheet& sheet) {

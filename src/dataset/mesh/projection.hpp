@@ -11,8 +11,8 @@ namespace tidewright::dataset {
 Result<std::vector<field::Vec>> tabulate_map(const std::string& projection,
                                              const std::array<std::vector<double>, 2>& axes, double metres);
 
-// False also if PROJ cannot tell. A grid that gives its own points needs no PROJ.
-bool is_of_an_ellipsoid(const std::string& projection);
+// The error's message goes on likewise. A WKT tells even if PROJ does not know its method.
+Result<bool> is_of_an_ellipsoid(const std::string& projection);
 
 // For a sheet of axes whose source has a map: moves its points to the Earth, to within 2 cm.
 void unproject(Sheet& sheet);

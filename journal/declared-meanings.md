@@ -1,0 +1,53 @@
+# A wind's times, directions, axes and levels come from declarations
+
+## The problem
+
+Twelve scripts and entries showed a default that was taken against a sign in the file: means traced half a period late (field-18, books-05, fifteenth-01),
+a direction (wind-15, wind-15b, wind-28b), an axis (wind-16b), a pole (wind-23b), a level (wind-09b), a ground (pages-09) and the Earth's figure (filer-03).
+Most were twins of fixed bugs. Each earlier fix had added a word to a list of signs that stop the default, so the next word passed.
+
+## The rules
+
+| Question | Acts on | Refuses |
+|---|---|---|
+| A mean's time | `cell_methods` and bounds, whoever wrote them. A label at either end is moved to the middle. | Any other label off the middle, until `time_coordinate` names the labels or the bounds |
+| z's direction | `positive`, `_CoordinateZisPositive`, a standard name; then a name, negative values or a wind of the air | A bare `z`; any attribute that disagrees, or whose word on a sign is not understood |
+| Omega's sign | Its units | Any attribute that speaks of a sign and is not understood to agree |
+| x and y | Also `cartesian_axis` and `_CoordinateAxisType` | Their order, if their attributes differ and are not understood to agree with it |
+| A pole | A `grid_mapping` | A pole in any other attribute |
+| Labels of levels | Their units | Any 3-D array in such units that is like the labels and differs from them |
+| The ground | A known ground that is level, or no field of heights at all | Any varying field of heights that no standard name explains |
+| The figure | PROJ, the WKT's ellipsoid, or CF's flattening | A projection that gives none |
+
+Words are still listed, but mostly to accept. What remains of the other kind is the test of whether an attribute speaks of a sign or a pole at all.
+Refusing every attribute that is not understood would refuse every converted GRIB file.
+
+## Options
+
+- **Refuse every mean that is labelled by an end, but CAM's and POP's,** as an independent review proposed. That keeps the producer's mark as the deciding guess, and gives NCEP's and E3SM's files a key
+  that can have only one sensible value. The bounds are CF's declaration, and an end is a way to name a period, so those are moved. The cost is that the data begins or ends half a period further in.
+- **Move every label to the middle.** That was tried before, and misdated twentieth-01's files. A label inside its period may be right while the bounds are wrong.
+- **Refuse every label off the middle.** CESM's monthly means in CMIP are labelled on the 15th, and a climatology's label lies in one of its years. Both have a rule that can be checked:
+  within two days of the middle of whole months, and in the middle of the same part of each year. So has twentieth-01's: undoing the one `shifttime` in the history makes bounds and labels agree.
+- **Refuse every upward wind on heights above the ground, unless a known ground is level.** A file with no field of heights has the bytes of a flat case, and those are common, so it stays on trust.
+- **Refuse any WKT that PROJ cannot read.** filer-03's own control, a sphere, has such a WKT. The WKT states its ellipsoid, so it is read.
+
+## What failed
+
+The first list of words for a reversed sign had `*-1`, which matched ECMWF's units `Pa s**-1` and refused all of its omega. The corpus of sound input caught it.
+The review expected third-02 to go with the means. It did not: the air's temperature had to be read with its lag. What is worked out within a snapshot still cannot lag.
+
+## Sound input that was refused
+
+- field-26: a unit's name with its own symbol in brackets is that symbol.
+- field-23: a third wind on one level is refused with the line that leaves it out. Dropping it unasked would be a guess.
+- field-22: `steady` is for a variable with one snapshot in all. If the files do not fit otherwise, those that several files have are read again with their times.
+
+## Older tests
+
+`test_on_trust_a_bare_w_runs_along_a_bare_z` now demands the refusal. Two cases of `test_cams_means_keep_their_dates_through_xarray`, whose bounds were moved by hand, now need `time_coordinate`.
+`test_means_of_ten_days_are_whole_by_their_bounds` runs both by labels and by middles.
+
+## Size
+
+800 lines of source were added, and 304 removed. About 150 of each are the means, which moved to a file of their own.

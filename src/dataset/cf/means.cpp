@@ -1,0 +1,227 @@
+#include "dataset/cf/means.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <cmath>
+#include <regex>
+
+#include "dataset/cf/producers.hpp"
+#include "dataset/cf/units.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+using field::Calendar;
+
+constexpr double day_s = 86'400;
+
+// Several dimensions may share a method, as in "time: area: mean".
+bool is_mean(const Variable& variable, const Array& dates) {
+  static const std::regex entry(R"(((?:\w+ *: *)+)(?:mean|average|avg))", std::regex::icase);
+  const std::string methods = variable.array().text("cell_methods").substr(0, 1024);
+  return std::any_of(std::sregex_iterator(methods.begin(), methods.end(), entry), std::sregex_iterator(),
+                     [&](const std::smatch& found) {
+                       const std::string names = " " + boost::erase_all_copy(found.str(1), " ");
+                       return has_any_of(names, {"time:"}) ||
+                              boost::contains(names, " " + dates.name + ":") ||
+                              boost::contains(names, ":" + dates.name + ":");
+                     });
+}
+
+// xarray drops the attribute `bounds` when dates are replaced, and keeps the array. Null if there is none.
+const Array* bounds_of(const Variable& variable, const Array& dates) {
+  const Array* bounds = variable.container().find(dates.text("bounds"));
+  for (const char* ending : {"_bnds", "_bounds", "_bound"})
+    if (bounds == nullptr && !dates.has("bounds")) bounds = variable.container().find(dates.name + ending);
+  return bounds && bounds->type != Type::other && bounds->refusal.empty() ? bounds : nullptr;
+}
+
+// A beginning and an end for each time, or nothing. xarray turns and masks bounds as it does the wind, and
+// repeats them along its other dimensions, so the copies that are read must agree.
+Result<std::vector<double>> pairs_in(const Variable& variable, const Array& bounds, std::size_t times) {
+  constexpr std::uint64_t values_max = 1 << 18;
+  const auto& dimensions = bounds.dimensions;
+  const Dimension* along = variable.dimension(time);
+  const auto is_pair = [&](const Dimension& d) { return d.length == 2 && !spans(variable.array(), &d); };
+  const auto pair = std::ranges::find_if(dimensions, is_pair) - dimensions.begin(),
+             record = along ? std::ranges::find(dimensions, *along) - dimensions.begin() : -1;
+  if (std::ranges::count_if(dimensions, is_pair) != 1 || values_in(bounds.shape()) == 0 ||
+      (record == std::ssize(dimensions) && times > 1))
+    return {};
+  Shape count = bounds.shape(), start(count.size());
+  std::size_t to_end = 1, to_next = 1;
+  for (std::ptrdiff_t d = 0; d < std::ssize(count); ++d) {
+    if (d != pair && d != record && values_in(count) > values_max) start[d] = std::exchange(count[d], 1) / 2;
+    if (d > pair) to_end *= count[d];
+    if (d > record) to_next *= count[d];
+  }
+  const Result<std::vector<double>> values = variable.exact_box_of(bounds, start, count);
+  if (!values && values.error().kind == Error::Kind::unavailable) return values;
+  std::vector<double> pairs(2 * times, NAN);
+  for (std::size_t n = 0; values && n < values->size(); ++n) {
+    const double value = (*values)[n];
+    if (!(std::abs(value) < 9e18)) continue;  // NumPy's "not a time" too
+    const double before = std::exchange(pairs[2 * (n / to_next % times) + n / to_end % 2], value);
+    if (!std::isnan(before) && before != value) return {};
+  }
+  if (std::ranges::any_of(pairs, [](double value) { return std::isnan(value); })) return {};
+  return pairs;
+}
+
+// xarray may give bounds other units than their times, or leave them in the calendar `own`. Nothing if they
+// cannot be read so.
+std::vector<Times::Bounds> periods_in(const std::string& units, Calendar own,
+                                      const std::vector<double>& pairs, Calendar calendar) {
+  const auto unit_s = unit_s_of(units);
+  const auto date = field::parse_date(std::string(boost::ifind_first(units, " since ").end(), units.end()));
+  const auto epoch = date ? seconds_since_1970(*date, own) : std::nullopt;
+  if (!unit_s || !epoch) return {};
+  const auto moment = [&](double value) -> double {
+    const double seconds = *epoch + value * *unit_s;
+    if (!(std::abs(seconds) < seconds_max)) return NAN;
+    if (own == calendar) return seconds;
+    return seconds_since_1970(date_at(std::round(seconds), own), calendar).value_or(NAN);
+  };
+  std::vector<Times::Bounds> all;
+  for (std::size_t n = 0; n < pairs.size(); n += 2) {
+    all.push_back({moment(pairs[n]), moment(pairs[n + 1])});
+    if (std::isnan(all.back().begin + all.back().end)) return {};
+  }
+  return all;
+}
+
+// Nothing if the bounds make no sense.
+Result<std::vector<Times::Bounds>> read_periods(const Variable& variable, const Array& dates,
+                                                const Array& bounds, const Times& times) {
+  Result<std::vector<double>> pairs = pairs_in(variable, bounds, times.seconds.size());
+  TW_TRY(pairs);
+  if (pairs->empty()) return {};
+  for (std::size_t n = 0; n < pairs->size(); n += 2)
+    if ((*pairs)[n] > (*pairs)[n + 1]) std::swap((*pairs)[n], (*pairs)[n + 1]);
+  const std::string units = bounds.has("units") ? bounds.text("units") : dates.text("units");
+  if (const auto own = field::calendar_named(bounds.text("calendar"));
+      own && bounds.has("calendar") &&
+      counted(*own) != counted(field::calendar_named(dates.text("calendar")).value_or(times.calendar)))
+    return periods_in(units, *own, *pairs, times.calendar);
+  std::vector<Times::Bounds> periods;
+  if (units != dates.text("units")) periods = periods_in(units, times.calendar, *pairs, times.calendar);
+  // CDO changes the numbers of both, and the units of the times alone.
+  const auto encloses = [slack_s = 1 + times.rounding_s](const Times::Bounds& period, double label) {
+    return period.begin - slack_s <= label && label <= period.end + slack_s;
+  };
+  if (std::ranges::equal(periods, times.seconds, encloses)) return periods;
+  const Result<std::vector<double>> labels = variable.values_of(dates);
+  TW_TRY(labels);
+  const double unit_s = unit_s_of(variable.units_of(dates)).value_or(0);
+  std::vector<Times::Bounds> alike;
+  for (std::size_t t = 0; t < times.seconds.size(); ++t) {
+    const auto moment = [&](std::size_t end) {
+      return times.seconds[t] + ((*pairs)[2 * t + end] - (*labels)[t]) * unit_s;
+    };
+    alike.push_back({moment(0), moment(1)});
+  }
+  return periods.empty() || std::ranges::equal(alike, times.seconds, encloses) ? alike : periods;
+}
+
+enum class Place { middle, end, elsewhere };
+
+// Where a label lies in its period.
+Place place_of(double label, const Times::Bounds& period, const Times& times) {
+  const auto [begin, end] = period;
+  if (!(std::abs(begin) < seconds_max && std::abs(end) < seconds_max)) return Place::elsewhere;
+  const double length = end - begin, off = std::abs(label - (begin + end) / 2),
+               slack_s = std::min(0.01 * length, 3600.0) + 1 + 2 * times.rounding_s;
+  if (off <= slack_s) return Place::middle;
+  if (off > length / 2 + slack_s) return Place::elsewhere;
+  const bool is_an_end = off >= length / 2 - slack_s;
+  const double year_s = day_s * (times.calendar == Calendar::days_360   ? 360
+                                 : times.calendar == Calendar::noleap   ? 365
+                                 : times.calendar == Calendar::all_leap ? 366
+                                                                        : 365.25);
+  // The bounds of a climatology reach from its first year to its last, and its label is in any one of them.
+  if (length > year_s + 2 * day_s)
+    return !is_an_end && std::abs(std::remainder(2 * off, year_s)) <= 4 * day_s ? Place::middle
+                                                                                : Place::elsewhere;
+  if (is_an_end) return Place::end;
+  // The middle of whole months is often given as a round date, such as the 15th.
+  const auto begins_a_month = [&](double moment) {
+    return date_at(std::round(moment), times.calendar).day == 1 &&
+           date_at(std::round(moment) - 1, times.calendar).day != 1;
+  };
+  return off <= 2 * day_s && begins_a_month(begin) && begins_a_month(end) ? Place::middle : Place::elsewhere;
+}
+
+// By how much `cdo shifttime` has moved the times, if it has; NaN if that is not known. It moves the bounds
+// with the labels, even where it was meant to put the labels right.
+std::optional<double> shift_of(const Container& container) {
+  static const std::regex shift(R"(^shifttime,([-+]?\d{1,9})([a-z]{1,9}))");
+  const std::string history = Array{.attributes = container.attributes()}.text("history");
+  const std::size_t at = history.find("shifttime");
+  if (at == history.npos) return std::nullopt;
+  const std::string command = history.substr(at, 32);
+  std::smatch parts;
+  if (at != history.rfind("shifttime") || !std::regex_search(command, parts, shift)) return NAN;
+  return std::stod(parts.str(1)) * conversion(parts.str(2), "s").value_or(NAN);
+}
+
+}  // namespace
+
+Result<> date_means(const Variable& variable, const Array& dates, Times& times) {
+  const Request& request = variable.request();
+  const Array* bounds = bounds_of(variable, dates);
+  const bool is_by_bounds = bounds && request.time_coordinate == std::vector{bounds->name};
+  const bool is_by_labels = times.are_named;
+  times.are_named |= is_by_bounds;
+  if (!is_mean(variable, dates) &&
+      !(is_by_bounds && std::ranges::count(request.wind, variable.array().name) > 0))
+    return {};
+  if (bounds) {
+    Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, *bounds, times);
+    TW_TRY(periods);
+    times.means = std::move(*periods);
+  }
+  if (is_by_labels) return {};
+  const std::string by_labels = fmt::format(R"([field] time_coordinate = "{}")", dates.name);
+  if (times.means.empty()) {
+    if (is_by_bounds)
+      return variable.refuse(fmt::format(R"("{}" does not give each of its times a beginning and an end; )"
+                                         "correct [field] time_coordinate",
+                                         bounds->name));
+    for (const Recognised& one : producers_of(variable.container(), variable.array()))
+      if (one->dates_means_by_their_end)
+        return variable.refuse(fmt::format(
+            R"(it is a mean, which {} dates by its end, but {}; keep the model's own, out of any arithmetic or )"
+            R"(mask, or once "{}" holds the middles of the periods, set {})",
+            one->name,
+            !bounds && dates.has("bounds") ? "the bounds of its times were dropped"
+                                           : "its times have no bounds that can be used",
+            dates.name, by_labels));
+    return {};
+  }
+  const std::optional<double> shift_s = shift_of(variable.container());
+  for (std::size_t t = 0; t < times.means.size(); ++t) {
+    const Times::Bounds& period = times.means[t];
+    const Place place = place_of(times.seconds[t], period, times);
+    const double middle = std::round((period.begin + period.end) / 2);
+    if (place == Place::middle && !is_by_bounds) continue;
+    // Means that were shifted and then averaged: with the shift undone, the bounds agree with the labels.
+    if (place == Place::elsewhere && !is_by_bounds && shift_s &&
+        std::abs(middle - *shift_s - times.seconds[t]) <= 1 + times.rounding_s)
+      continue;
+    if (!(std::abs(middle) < seconds_max) || (!is_by_bounds && (place == Place::elsewhere || shift_s))) {
+      const auto text = [&](double moment) {
+        return std::abs(moment) < seconds_max ? to_string(date_at(moment, times.calendar)) : "no date";
+      };
+      return variable.refuse(fmt::format(
+          R"(it is a mean that "{}" dates at {}, but the middle of its bounds is {}{}; if the labels are the )"
+          R"(middles of the periods, set {}, and if the bounds are right, set [field] time_coordinate = "{}")",
+          dates.name, text(times.seconds[t]), text(middle),
+          shift_s ? ", and the history has `cdo shifttime`, which moves both" : "", by_labels, bounds->name));
+    }
+    if (std::exchange(times.seconds[t], middle) != middle) times.centred = dates.name;
+  }
+  return {};
+}
+
+}  // namespace tidewright::dataset::cf

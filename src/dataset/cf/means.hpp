@@ -1,0 +1,12 @@
+// A mean stands for the middle of its period, and its label may be anywhere in that period.
+#pragma once
+
+#include "dataset/cf/times.hpp"
+
+namespace tidewright::dataset::cf {
+
+// `times` were read from `dates`. If the variable is a mean with bounds, this adds those, and moves labels
+// that are an end of their period to its middle. It refuses labels that are neither that nor the middle.
+Result<> date_means(const Variable& variable, const Array& dates, Times& times);
+
+}  // namespace tidewright::dataset::cf
