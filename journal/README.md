@@ -153,6 +153,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [One call and one install](one-call-and-one-install.md)
 - [The bundle is edited to run on an older glibc](an-older-glibc.md)
 - [Python and plots go through the program](python-and-plots.md)
+- [Pinning the bytes of a wind](pinning-the-bytes.md)
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [Auditing the finished field](auditing-the-field.md)

@@ -363,7 +363,7 @@ Worst class first. Each entry names its test in full.
 | [keeper-09](bug-keeper-09-a-new-coordinator-calls-a-short-etcd-healthy.md) | a new coordinator calls the cluster healthy while etcd lacks a member | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-08](bug-lead-08-done-is-taken-back-beside-living-witnesses.md) | a done job runs again, though nodes that saw it end never stopped | wrong answer | `unit/control/safety_test.cpp` | fixed |
 | [lead-09](bug-lead-09-stale-nodes-vouch-that-a-job-is-not-done.md) | two stale nodes of four vouch that a done job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
-| [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_files_cluster.py` | fixed in part |
+| [lead-10](bug-lead-10-a-job-is-done-on-a-replaced.md) | a job is done on a replaced wind of the same size and time | wrong answer | `system/test_pins.py` | fixed |
 | [lead-11](bug-lead-11-an-optional-turns-off-the-repeated-step.md) | a `std::optional` in the State turns off the check that steps repeat | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [lead-12](bug-lead-12-an-index-too-far-changes-another-particle.md) | an index beyond an array changes another particle | wrong answer | `system/test_unnoticed_mistakes.py` | fixed |
 | [lead-16](bug-lead-16-going-on-at-10-m-takes-the-wind-of-300-m.md) | going on at 10 m takes the wind of 300 m | wrong answer | `system/test_signs_in_conflict.py` | fixed |
@@ -513,7 +513,7 @@ Worst class first. Each entry names its test in full.
 | [fourteenth-04](bug-fourteenth-04-a-grand-total-is-traced-as-a-seed.md) | a grand total is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [fourteenth-05](bug-fourteenth-05-a-threshold-lets-kilograms-become-grams.md) | a threshold lets kilograms become grams | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
 | [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) | a done job runs again while nodes are awaited after a move | wrong answer | `bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py` | fixed |
-| [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `bugs/leads-10-a-server-gives-other-bytes-under-one-etag.py` | open |
+| [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `system/test_pins.py` | fixed |
 | [pages-08](bug-pages-08-wrfs-reversed-grid-without-its-angle.md) | WRF's winds blow backward on a reversed grid, if the file has lost COSALPHA | wrong answer | `system/test_field_audit.py` | fixed |
 | [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [physics-01](bug-physics-01-plain-python-goes-on-with-the-declared-type.md) | plain Python goes on with a keyword's declared type | wrong answer | `system/test_keyword_types.py` | fixed |
@@ -532,7 +532,7 @@ Worst class first. Each entry names its test in full.
 | [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
-| [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `bugs/fifteenth-07-a-redirect-that-head-does-not-show.py` | open |
+| [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `system/test_pins.py` | fixed |
 | [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
@@ -929,7 +929,7 @@ Worst class first. Each entry names its test in full.
 | [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `system/test_credentials_stay.py` | fixed |
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
 | [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
-| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py` | open |
+| [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `system/test_pins.py` | fixed in part |
 | [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `unit/export/older_jobs_test.cpp` | fixed |
 | [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
 | [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `system/test_moving_safely.py` | fixed |
@@ -944,7 +944,7 @@ Worst class first. Each entry names its test in full.
 | [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `system/test_starting_units.py` | fixed |
 | [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `bugs/filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.py` | open |
 | [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
-| [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `bugs/filer-07-another-mirror-changes-a-winds-fingerprint.py` | open |
+| [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `system/test_pins.py` | fixed in part |
 | [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `bugs/filer-08-an-older-versions-selection-cannot-be-written-again.py` | open |
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |
 | [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |

@@ -1,8 +1,8 @@
 # fifteenth-06: Slurm starts anew when a server sends it to a mirror
 
 - Class: other promise
-- State: open: a fix was undone
-- Test: `tests/bugs/fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.py`
+- State: fixed in part: a large wind needs `pin = "bytes"`
+- Test: `tests/system/test_pins.py::test_equal_bytes_give_one_fingerprint_whichever_mirror_has_them`
 - Found by: an independent test (fifteenth)
 
 **How it showed.** The wind's server gave the file itself to one allocation, and sent the next to a mirror with the same size, time, ETag and bytes. The same `sbatch` command traced the job from its start, against P255 and P56. It went on before the fix of left-16.
@@ -16,3 +16,5 @@
 **Cost.** For a wind on a web server, each allocation reads up to 256 MiB more, or makes sixteen small requests for each file. The one that submits does so twice.
 
 **Undone.** On a server that ignores ranges, that fix fetched the wind eight times in each allocation ([twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md)). The fix of left-16 stays, since a wrong wind is worse than tracing anew.
+
+**Fix.** The pin of an object with checksums no longer says where it was found. A large wind needs `pin = "bytes"` for that. See [the design](../pinning-the-bytes.md).

@@ -25,6 +25,10 @@ std::string fingerprint_of(const job::Submission& submission) {
   job::Job job = submission.job;
   job.inputs.clear();         // a file that a parameter names may come and go
   job.physics.trial.clear();  // whether there is one depends on the machine's speed
+  for (field::File& file : job.field.files.files) {
+    file.object.sighting.reset();  // it has the present time
+    for (platform::Object& part : file.joined) part.sighting.reset();
+  }
   std::uint64_t hash = 0;
   const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
   add(wire::encode(job));

@@ -10,9 +10,9 @@
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
 #include "dataset/layout.hpp"
+#include "dataset/pins.hpp"
 #include "dataset/second_store.hpp"
 #include "dataset/zarr/range.hpp"
-#include "platform/sample.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -51,21 +51,7 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
     all.joined.push_back(one->object);
     all.object.bytes += one->object.bytes;
   }
-  const Bytes pins = wire::encode(all.joined);
-  all.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
   return all;
-}
-
-Result<> add_samples(platform::Objects& objects, field::File& file, std::size_t files) {
-  const bool is_whole = file.object.bytes <= platform::whole_samples_bytes_max / files;
-  for (platform::Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
-    if (object.needs_sample()) TW_TRY(platform::add_sample(objects, object, is_whole));
-  // Behind a redirect, only the samples may tell two sets of files apart.
-  for (const platform::Object& part : file.joined)
-    if (part.sample && platform::is_url(part.path))
-      file.object.stamp = static_cast<std::int64_t>(XXH3_64bits_withSeed(
-          &*part.sample, sizeof *part.sample, static_cast<std::uint64_t>(file.object.stamp)));
-  return {};
 }
 
 }  // namespace
@@ -77,7 +63,6 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
-  if (request.format != field::Format::zarr) TW_TRY(add_samples(objects, *file, files));
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
   TW_TRY(container);
 
@@ -110,7 +95,9 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
     needed.wants_samples = true;
-    needed.checksummed_bytes_max = platform::whole_samples_bytes_max / files / names.size();
+    needed.checksummed_bytes_max =
+        request.pins_bytes ? UINT64_MAX : small_wind_bytes_max / files / names.size();
+    needed.checksums_max = checksums_max / files / names.size();
     if (request.format == field::Format::zarr)
       TW_TRY(zarr::check_range({objects, pages}, **container, *array, needed, path));
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);

@@ -13,6 +13,7 @@
 #include "dataset/pieces/codecs.hpp"
 #include "dataset/recent.hpp"
 #include "field/rings/ring_parts.hpp"
+#include "platform/real/objects/copies.hpp"
 
 namespace tidewright::dataset {
 
@@ -162,14 +163,19 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   const XXH128_hash_t names = XXH3_128bits_withSeed(file.path.data(), file.path.size(), seed);
   const std::array reordered{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed,
                              field.rings && field.rings->is_nested};
-  // Behind a redirect, nothing else may tell two files apart. On a disk, it depends on the job's other files.
-  const std::uint32_t sample = platform::is_url(file.path) ? file.sample.value_or(0) : 0;
-  std::array<std::byte, 132> bytes{};
+  // Behind a redirect, nothing else may tell two files apart. Nor may what one job has read unchecked serve
+  // another that has checksums.
+  const std::uint64_t sample =
+      file.checksums.digest() ^ (platform::is_url(file.path) ? file.sample.value_or(0) : 0);
+  // A copy that is changed between two submits is sound for the later job alone.
+  const std::int64_t submitted =
+      !file.checksums && file.sighting && platform::is_elsewhere(*file.sighting) ? file.sighting->time : 0;
+  std::array<std::byte, 144> bytes{};
   auto end = bytes.begin();
   for (const ByteView part :
        {bytes_of(names), bytes_of(file.bytes), bytes_of(file.stamp), bytes_of(place), bytes_of(in_file.first),
         bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units), bytes_of(reordered),
-        bytes_of(file.edition), bytes_of(sample), bytes_of(session)})
+        bytes_of(file.edition), bytes_of(sample), bytes_of(submitted), bytes_of(session)})
     end = std::ranges::copy(part, end).out;
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <numeric>
 #include <set>
 
@@ -15,6 +16,7 @@
 #include "dataset/mesh/files.hpp"
 #include "dataset/pairing.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/pins.hpp"
 #include "dataset/second_store.hpp"
 #include "dataset/series.hpp"
 #include "dataset/shared_levels.hpp"
@@ -40,17 +42,6 @@ struct Record {
 
 // Of one variable, by member. What has none belongs to all of a pattern's members.
 using Records = std::map<std::optional<MemberId>, std::vector<Record>>;
-
-// One for each of very many files would crowd the job. They then share one, which changes with any of theirs.
-void merge_editions(std::vector<field::File>& files) {
-  if (files.size() <= 32'768) return;
-  std::uint32_t all = 0;
-  for (const field::File& file : files) all = 31 * all + file.object.edition;
-  for (field::File& file : files) {
-    file.object.set_edition(all);
-    if (file.object.is_sample_whole == false) file.object.is_sample_whole.reset();
-  }
-}
 
 class Describer {
  public:
@@ -94,7 +85,6 @@ class Describer {
       TW_TRY(added);
     }
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
-    merge_editions(field_.files.files);
     TW_TRY(check_units_named());
     TW_TRY(check_time_named());
     TW_TRY(describe_variables());
@@ -646,9 +636,12 @@ Result<field::Description> describe_files(platform::Objects& objects, Request re
 }  // namespace
 
 Result<field::Description> describe(platform::Objects& objects, Request request) {
+  const std::chrono::nanoseconds began = std::chrono::system_clock::now().time_since_epoch();
   Watched watched(objects);
-  Result<field::Description> field = watched.vouch_for(describe_files(watched, std::move(request)));
+  Result<field::Description> field = watched.vouch_for(describe_files(watched, request));
   if (!field) return bad_input(field.error().message);
+  if (const Result<> pinned = pin_files(objects, request, began.count(), field->files.files); !pinned)
+    return bad_input(pinned.error().message);
   return field;
 }
 

@@ -173,6 +173,10 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   request.uneven_axes = field.flag("uneven_axes");
   if (field.has("fastest")) request.fastest = field.positive("fastest", "600");
   request.calm = field.flag("calm");
+  request.pins_bytes = field.has("pin");
+  if (request.pins_bytes && field.text("pin", "\"bytes\"") != "bytes")
+    field.refuse("pin",
+                 R"(must be "bytes"; leave it out to know a large wind by its files' sizes and times)");
   if (field.has("healpix_order")) {
     const std::string order = field.text("healpix_order", "\"nested\"");
     if (order != "nested" && order != "ring") field.refuse("healpix_order", R"(must be "nested" or "ring")");
@@ -361,18 +365,41 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
 }  // namespace
 
 std::vector<std::string_view> field_keys() {
-  return {"source",           "files",         "wind",
-          "scalars",          "units",         "calendar",
-          "radius",           "members",       "top_and_bottom",
-          "projection",       "levels",        "half_levels",
-          "surface_pressure", "temperature",   "land",
-          "steady",           "mesh",          "coordinates",
-          "staggering",       "wind_along",    "time_coordinate",
-          "longest_interval", "pair_members",  "w_positive",
-          "level_one",        "z_positive",    "shared_levels",
-          "healpix_order",    "level_heights", "ground_height",
-          "fastest",          "calm",          "uneven_axes",
-          "z_above"};
+  return {"source",
+          "files",
+          "wind",
+          "scalars",
+          "units",
+          "calendar",
+          "radius",
+          "members",
+          "top_and_bottom",
+          "projection",
+          "levels",
+          "half_levels",
+          "surface_pressure",
+          "temperature",
+          "land",
+          "steady",
+          "mesh",
+          "coordinates",
+          "staggering",
+          "wind_along",
+          "time_coordinate",
+          "longest_interval",
+          "pair_members",
+          "w_positive",
+          "level_one",
+          "z_positive",
+          "shared_levels",
+          "healpix_order",
+          "level_heights",
+          "ground_height",
+          "fastest",
+          "calm",
+          "uneven_axes",
+          "z_above",
+          "pin"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -1,6 +1,5 @@
-// A checksum that tells a file from another of the same size and time. It covers every byte where `submit`
-// can afford to read them, and else a few short pieces from all over the file, which still tell another
-// forecast.
+// A checksum of a few short pieces from all over a file, which tells it from another forecast of the same
+// size and time. In jobs of 0.13.0 and before, that of a small file covers every byte.
 #pragma once
 
 #include <xxhash.h>
@@ -11,8 +10,6 @@
 #include "platform/objects.hpp"
 
 namespace tidewright::platform {
-
-constexpr std::uint64_t whole_samples_bytes_max = 256 * MiB;  // for one job
 
 // `read(offset, to)` returns a Result<>.
 Result<std::uint32_t> sample_of(std::uint64_t bytes, bool is_whole, const auto& read) {
@@ -29,16 +26,6 @@ Result<std::uint32_t> sample_of(std::uint64_t bytes, bool is_whole, const auto& 
     hash = XXH3_64bits_withSeed(to.data(), to.size(), hash);
   }
   return static_cast<std::uint32_t>(hash);
-}
-
-inline Result<> add_sample(Objects& objects, Object& object, bool is_whole) {
-  const Result<std::uint32_t> sample = sample_of(
-      object.bytes, is_whole,
-      [&](std::uint64_t offset, std::span<std::byte> to) { return objects.read(object, offset, to); });
-  TW_TRY(sample);
-  object.sample = *sample;
-  object.is_sample_whole = is_whole;
-  return {};
 }
 
 }  // namespace tidewright::platform

@@ -28,6 +28,12 @@ class CountingObjects final : public platform::Objects {
     return watched([&] { return objects_.glob(pattern); });
   }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
+    // A repair is kept only if it equals what was confirmed, so it may use a wind that has been restored.
+    if (object.sighting && !object.checksums && shelf_.is_repair && AtWork::is_repair(shelf_.id)) {
+      platform::Object restored = object;
+      restored.sighting.reset();
+      return read(restored, offset, to);
+    }
     const platform::Instant began = shelf_.clock.now();
     const Result<std::size_t> fetched =
         watched([&] { return objects_.read_through_cache(object, offset, to, shelf_.pass); });

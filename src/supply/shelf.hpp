@@ -54,6 +54,7 @@ class Shelf {
   std::shared_ptr<BrickCache> cache;
   std::shared_ptr<const dataset::Dataset> dataset;  // null for a formula
   std::vector<std::uint64_t> sessions;              // by file, as in Sessions
+  bool is_repair = false;
   AwaitLoop await_loop;
   std::int64_t pass = 0;  // as in platform::Objects
 

@@ -1,5 +1,6 @@
 #include "supply/supply.hpp"
 
+#include "base/at_work.hpp"
 #include "job/plan.hpp"
 #include "supply/fetcher.hpp"
 #include "supply/grid_reader.hpp"
@@ -106,6 +107,10 @@ class Supply::Parts::Handle final : public JobSupply {
     shelf_->pass = parts_.last_pass =
         std::max(parts_.last_pass + 1, static_cast<std::int64_t>(parts_.platform.clock.calendar_seconds()));
     shelf_->sessions = parts_.sessions.join(shelf_->field().files);
+    // A repair may read files that another job must refuse, so the two share nothing.
+    shelf_->is_repair = AtWork::is_repair(id);
+    if (shelf_->is_repair)
+      for (std::uint64_t& session : shelf_->sessions) session = ~session;
     if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(*shelf_);
     parts_.cache->open(id, shelf_->brick_bytes(), shelf_->backward());
     parts_.divide_memory();

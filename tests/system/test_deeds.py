@@ -178,11 +178,13 @@ def wind_server(tmp_path):
         yield running
 
 
-# A web server's file has no sample in its pin, so only the results show the change.
-@pytest.mark.parametrize(("where", "cause"), [("web", "differ from those that were confirmed"), ("disk", "has changed since")])
+# A repair holds a large file only against its sample, so only the results show the change.
+@pytest.mark.parametrize(("where", "cause"), [("large", "differ from those that were confirmed"), ("web", "has changed since"), ("disk", "has changed since")])
 def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cluster, tmp_path, wind_server, where, cause):
     winds, file = wind_files.globe_winds(), tmp_path / "a.nc"
     wind_files.write(file, winds)
+    if where == "large":
+        os.truncate(file, 257 << 20)
     job = wind_files.write_job(tmp_path, winds, files=[f"{wind_server.url}/a.nc" if where == "web" else "a.nc"])
     cluster, truth = start_cluster(2), Reference(job)
     job_id = cluster.trace(job)

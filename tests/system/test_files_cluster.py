@@ -204,8 +204,7 @@ def test_so_does_an_edit_of_one_value(held_job):
     cluster("wait", job_id, expect=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lead-10: of a large wind, only a sample is compared")
-@pytest.mark.parametrize("held_job", [129 << 20], indirect=True)
+@pytest.mark.parametrize("held_job", [129 << 20, 257 << 20], indirect=True)
 def test_so_does_an_edit_of_one_byte_of_a_large_file(held_job):
     cluster, job_id, _, away, last = held_job
     before = away.stat()

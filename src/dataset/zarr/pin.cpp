@@ -8,14 +8,16 @@
 #include "base/arithmetic.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
-#include "platform/sample.hpp"
+#include "dataset/pins.hpp"
+#include "platform/checksums.hpp"
 
 namespace tidewright::dataset::zarr {
 namespace {
 
 using Found = Pin::Found;
 
-constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, sample_bytes = 6, group_bytes = 11;  // as stored
+constexpr std::uint64_t exact_bytes = 16, edition_bytes = 5, sample_bytes = 6, checksum_bytes = 6,
+                        group_bytes = 11;  // as stored
 constexpr std::uint64_t objects_max = 1 << 25, few_objects = 4096, objects_at_once = 32'768;
 constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max, fractions_mask = 0xfffff000;
 // A listing gives about this many objects for the price of asking about one.
@@ -113,32 +115,30 @@ bool needs_sample(const Found& found) { return found && found->needs_sample(); }
 
 // Those that size and stamp may not tell from another forecast's. Where neighbours differ in size, it depends
 // on the values.
-std::vector<platform::Object*> alike_in(std::span<Found> all, bool takes_all = false) {
+std::vector<platform::Object*> alike_in(std::span<Found> all) {
   std::vector<platform::Object*> alike;
   for (std::size_t i = 0; i < all.size(); ++i) {
     Found& found = all[i];
     if (!found) continue;
     const auto differs = [&](const Found& other) { return other && other->bytes != found->bytes; };
-    if (takes_all || !differs(all[(i + 1) % all.size()]) || !differs(all[(i + all.size() - 1) % all.size()]))
+    if (!differs(all[(i + 1) % all.size()]) || !differs(all[(i + all.size() - 1) % all.size()]))
       alike.push_back(&*found);
   }
   return alike;
 }
 
-Result<> add_samples(platform::Objects& objects, const std::vector<platform::Object*>& all, bool are_whole) {
-  if (all.empty()) return {};
-  return try_in_parallel(
-      all.size(), threads_max,
-      [&](std::size_t i) { return platform::add_sample(objects, *all[i], are_whole); },
-      platform::is_url(all[0]->path) ? 1 : 16);
+std::vector<platform::Object*> present_in(std::span<Found> all) {
+  std::vector<platform::Object*> present;
+  for (Found& found : all)
+    if (found) present.push_back(&*found);
+  return present;
 }
 
 // A node must choose the same ones of a group, though its server may answer otherwise.
-std::vector<platform::Object*> to_sample(std::span<Found> all, std::size_t group_size, bool are_whole) {
+std::vector<platform::Object*> to_sample(std::span<Found> all, std::size_t group_size) {
   std::vector<platform::Object*> chosen;
   if (group_size == 0) {
-    std::ranges::copy_if(alike_in(all, are_whole), std::back_inserter(chosen),
-                         &platform::Object::needs_sample);
+    std::ranges::copy_if(alike_in(all), std::back_inserter(chosen), &platform::Object::needs_sample);
     return chosen;
   }
   for (std::size_t i = 0; i < all.size(); i += group_size)
@@ -148,11 +148,27 @@ std::vector<platform::Object*> to_sample(std::span<Found> all, std::size_t group
   return chosen;
 }
 
-std::uint32_t sample_of(std::span<const Found> group) {
+// Of those marks of a group's objects that are not 0.
+std::uint32_t hash_of(std::span<const Found> group, std::uint64_t (*mark_of)(const platform::Object&)) {
   std::uint64_t hash = 0;
   for (const Found& found : group)
-    if (found && found->sample) hash = hash_of(*found->sample, 0, hash);
+    if (const std::uint64_t mark = found ? mark_of(*found) : 0; mark != 0) hash = hash_of(mark, 0, hash);
   return static_cast<std::uint32_t>(hash);
+}
+std::uint64_t sample_of(const platform::Object& object) { return object.sample.value_or(0); }
+std::uint64_t checksums_of(const platform::Object& object) { return object.checksums.digest(); }
+std::uint64_t edition_of(const platform::Object& object) { return object.edition; }
+
+// A list of marks leaves out the empty ones at its end.
+template <class T>
+void note(std::vector<T>& marks, std::uint64_t number, T mark) {
+  if (mark == T()) return;
+  marks.resize(number);
+  marks.push_back(std::move(mark));
+}
+template <class T>
+T mark_at(const std::vector<T>& marks, std::uint64_t number) {
+  return number < marks.size() ? marks[number] : T();
 }
 
 Result<> check_presence(platform::Objects& objects, const std::string& array) {
@@ -214,50 +230,43 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   if (count > objects_max)
     return bad_input(
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
-  const bool is_web = platform::is_url(grid.folder) && !platform::is_in_bucket(grid.folder);
   Found largest;
-  const std::uint64_t for_sample =
-      needed.wants_samples && !platform::is_in_bucket(grid.folder) ? sample_bytes : 0;
-  if (count * (exact_bytes + (is_web || for_sample > 0 ? edition_bytes : 0) + for_sample) >
-      needed.pin_bytes_max)
+  const bool is_url = platform::is_url(grid.folder), pins_bytes = needed.checksummed_bytes_max == UINT64_MAX;
+  const std::uint64_t for_bytes = pins_bytes ? checksum_bytes
+                                  : needed.wants_samples && !platform::is_in_bucket(grid.folder)
+                                      ? sample_bytes
+                                      : 0;
+  const std::uint64_t for_edition = platform::is_in_bucket(grid.folder) ? 0 : edition_bytes;
+  if (count * (exact_bytes + for_edition + for_bytes) > needed.pin_bytes_max) {
+    const std::uint64_t each_takes = group_bytes + for_bytes + (is_url ? 0 : for_edition);
     pin.group_size_ = std::min(
-        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / (group_bytes + for_sample), 1)),
-        group_size_max);
+        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / each_takes, 1)), group_size_max);
+  }
 
   const std::uint64_t each = std::max<std::uint64_t>(pin.group_size_, 1),
                       batch = objects_at_once / each * each;
   for (std::uint64_t first = 0; first < count; first += batch) {
     Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
     TW_TRY(found);
-    std::uint64_t bytes = 0;
-    for (const Found& object : *found) bytes += object ? object->bytes : 0;
-    const bool are_whole = pin.group_size_ == 0 && count <= batch && bytes <= needed.checksummed_bytes_max;
-    if (needed.wants_samples)
-      TW_TRY(add_samples(objects, to_sample(*found, pin.group_size_, are_whole), are_whole));
+    const std::vector<platform::Object*> present = present_in(*found);
+    std::uint64_t cost = 0;
+    for (const platform::Object* object : present) cost += cost_of_reading(*object);
+    const auto share_of = [&](std::uint64_t all) { return all * found->size() / count; };
+    // A node takes a group's checksums anew, so there each object is one block.
+    if (pins_bytes || cost <= share_of(needed.checksummed_bytes_max))
+      TW_TRY(add_checksums(objects, present, pin.group_size_ == 0 ? share_of(needed.checksums_max) : 0));
+    else if (needed.wants_samples)
+      TW_TRY(add_samples(objects, to_sample(*found, pin.group_size_)));
     for (std::size_t i = 0; i < found->size(); ++i) {
       const Found& object = (*found)[i];
       if (pin.group_size_ == 0)
         pin.note_exactly(first + i, object);
       else if (i % each == 0)
-        pin.groups_.push_back(summary_of(std::span(*found).subspan(i, std::min(each, found->size() - i)),
-                                         platform::is_url(grid.folder)));
-      if (pin.group_size_ == 0 && object && (is_web || object->sample)) {
-        pin.editions_.resize(first + i);
-        pin.editions_.push_back(object->edition);
-      }
-      if (pin.group_size_ > 0 && i % each == 0 && for_sample > 0)
-        pin.samples_of_groups_.push_back(
-            sample_of(std::span(*found).subspan(i, std::min(each, found->size() - i))));
-      if (pin.group_size_ == 0 && object && object->sample) {
-        pin.are_samples_whole_ = are_whole;
-        pin.samples_.resize(first + i);
-        pin.samples_.push_back(object->sample.value_or(0));
-      }
+        pin.note_group(std::span(*found).subspan(i, std::min(each, found->size() - i)), is_url);
       if (object && (!largest || object->bytes > largest->bytes)) largest = object;
       if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
       pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
                          : hash_of(0, 0, pin.hash_);
-      if (is_web && object && object->sample) pin.hash_ = hash_of(*object->sample, 0, pin.hash_);
     }
   }
   // Old nested stores do not say that they are, and would be all fill values.
@@ -282,6 +291,19 @@ void Pin::note_exactly(std::uint64_t number, const Found& found) {
   if (!found && (absent_.empty() || absent_.back().second != number)) absent_.emplace_back(number, number);
   if (!found) ++absent_.back().second;
   exact_.emplace_back(found ? found->bytes : 0, found ? found->stamp : 0);
+  if (!found) return;
+  const ByteView sums = found->checksums.bytes();
+  note(editions_, number, found->edition);
+  note(samples_, number, found->sample.value_or(0));
+  note(checksums_, number, Bytes(sums.begin(), sums.end()));
+  if (found->sample) are_samples_whole_ = false;
+}
+
+void Pin::note_group(std::span<const Found> group, bool is_url) {
+  note(samples_of_groups_, groups_.size(), hash_of(group, sample_of));
+  note(checksums_of_groups_, groups_.size(), hash_of(group, checksums_of));
+  if (!is_url) note(editions_of_groups_, groups_.size(), hash_of(group, edition_of));
+  groups_.push_back(summary_of(group, is_url));
 }
 
 Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& objects, const ObjectGrid& grid,
@@ -291,10 +313,18 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
   Result<Group> group = look_up(objects, grid, first, size, groups_[index]);
   TW_TRY(group);
   const std::uint64_t summary = summary_of(*group, is_url), pinned = groups_[index];
-  if (agree(summary, pinned)) {
-    const std::uint32_t sample = index < samples_of_groups_.size() ? samples_of_groups_[index] : 0;
-    if (sample != 0) TW_TRY(add_samples(objects, alike_in(*group), false));
-    if (sample_of(*group) == sample) return std::make_shared<const Group>(std::move(*group));
+  const bool have_their_stamps = agree(summary, pinned);
+  if (have_their_stamps) {
+    const std::uint32_t sample = mark_at(samples_of_groups_, index),
+                        sums = mark_at(checksums_of_groups_, index),
+                        editions = mark_at(editions_of_groups_, index);
+    if (sample != 0) TW_TRY(add_samples(objects, alike_in(*group)));
+    if (sums != 0) TW_TRY(add_checksums(objects, present_in(*group), 0));
+    // These are not the very files that `submit` saw, so the store must examine each that it reads.
+    if (editions != 0 && hash_of(*group, edition_of) != editions)
+      for (platform::Object* object : present_in(*group)) object->edition = 0;
+    if (hash_of(*group, sample_of) == sample && hash_of(*group, checksums_of) == sums)
+      return std::make_shared<const Group>(std::move(*group));
   }
 
   const auto one_from = [&](std::uint64_t number) {
@@ -307,6 +337,7 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
     return unavailable(((pinned & absent_mask) == 0 ? path_of(grid, gone) : one_from(gone)) +
                        " cannot be read: it has gone since the job was submitted");
   }
+  if (have_their_stamps) return platform::bytes_differ({one_from(first)});
   // A copy that keeps times has the present one until it is whole, so that alone is no proof of a change.
   for (const Found& found : *group)
     if (found && !is_url && found->stamp / second_ns > newest_ / second_ns)
@@ -334,20 +365,20 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   const auto range = std::ranges::upper_bound(absent_, number, {}, [](auto& pair) { return pair.second; });
   if (range != absent_.end() && range->first <= number) return std::nullopt;
   if (number < exact_.size())
-    return platform::Object{
-        path,
-        exact_[number].first,
-        exact_[number].second,
-        number < editions_.size() ? editions_[number] : 0,
-        number < samples_.size() && samples_[number] != 0 ? std::optional(samples_[number]) : std::nullopt,
-        are_samples_whole_};
+    return platform::Object{path,
+                            exact_[number].first,
+                            exact_[number].second,
+                            mark_at(editions_, number),
+                            mark_at(samples_, number) != 0 ? std::optional(samples_[number]) : std::nullopt,
+                            are_samples_whole_,
+                            platform::Checksums(mark_at(checksums_, number))};
   if (group_size_ == 0 || group_size_ > group_size_max || number / group_size_ >= groups_.size())
     return failure(path + " was pinned by an earlier version; submit the job again");
 
   const std::uint64_t index = number / group_size_;
   const auto check = [&] { return check_group(objects, grid, index); };
   const auto bytes_of = [&](const Group& group) {
-    return 256 + group.size() * (sizeof(Found) + path.size());
+    return 256 + group.size() * (sizeof(Found) + path.size() + 64);
   };
   return checked_->get(index, check, bytes_of).map([&](const auto& group) {
     return (*group)[number % group_size_];

@@ -49,6 +49,9 @@ class Pin {
     visit(101, samples_);
     visit(102, are_samples_whole_);
     visit(103, samples_of_groups_);
+    visit(104, checksums_);
+    visit(105, checksums_of_groups_);
+    visit(106, editions_of_groups_);
   }
 
  private:
@@ -61,6 +64,7 @@ class Pin {
                         std::uint64_t count, std::optional<std::uint64_t> expected = {}) const;
   std::string path_of(const ObjectGrid& grid, std::uint64_t number) const;
   void note_exactly(std::uint64_t number, const Found& found);
+  void note_group(std::span<const Found> group, bool is_url);
   Result<std::shared_ptr<const Group>> check_group(platform::Objects& objects, const ObjectGrid& grid,
                                                    std::uint64_t index) const;
 
@@ -69,10 +73,12 @@ class Pin {
   // Either these two, or the groups.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> absent_;  // ranges of numbers, without their ends
   std::vector<std::pair<std::uint64_t, std::int64_t>> exact_;    // sizes and stamps
-  std::vector<std::uint32_t> editions_;  // beside them, on a web server or with samples
-  std::vector<std::uint32_t> samples_;   // beside them. 0 for none
+  std::vector<std::uint32_t> editions_;                          // beside them, but not in a bucket
+  std::vector<std::uint32_t> samples_;                           // beside them. 0 for none
   std::optional<bool> are_samples_whole_;
-  std::vector<std::uint32_t> samples_of_groups_;  // 0 for none
+  std::vector<Bytes> checksums_;  // beside them, in place of samples
+  // Hashes of what the objects of each group have of these. 0 for none
+  std::vector<std::uint32_t> samples_of_groups_, checksums_of_groups_, editions_of_groups_;
   std::uint64_t group_size_ = 0;
   std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
   std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer

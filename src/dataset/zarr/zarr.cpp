@@ -74,6 +74,7 @@ class Store final : public Container {
   explicit Store(std::string path) : path_(std::move(path)) {}
 
   Result<> read_metadata(platform::Objects& objects, const field::File& file, const Purpose& purpose) {
+    sighting_ = file.object.sighting;
     const auto root = find_document(objects, "zarr.json");
     TW_TRY(root);
     is_version_3_ = root->has_value();
@@ -538,6 +539,7 @@ class Store final : public Container {
     TW_TRY(object);
     if (!pin && !*object) TW_TRY(confirm_absent(means.objects, {array.name + "/" + storage.key_of(place)}));
     Shard shard{*object};
+    if (shard.object) shard.object->sighting = sighting_;
     if (!shard.object || !storage.sharded) return shard;
 
     shard.index.resize(values_in(storage.object_chunks));
@@ -587,6 +589,7 @@ class Store final : public Container {
   }
 
   const std::string path_;
+  std::optional<platform::Sighting> sighting_;  // the store's, which holds for its chunks
   bool is_version_3_ = false, has_sought_consolidated_ = false;
   std::set<std::string> tried_, without_attributes_, consolidated_keys_;
   std::vector<std::string> absent_;  // the documents that were not found, while the store is being opened

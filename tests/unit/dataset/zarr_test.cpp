@@ -90,7 +90,11 @@ TEST_F(Zarr, AChunkThatComesAfterSubmitIsNotSeen) {
 }
 
 TEST_F(Zarr, AChangedChunkFailsTheJobAndMakesAnotherDataset) {
-  EXPECT_EQ(identity_of(submit()), identity_of(field_));
+  const auto untimed = [](field::Description field) {
+    field.files.files[0].object.sighting.reset();
+    return identity_of(field);
+  };
+  EXPECT_EQ(untimed(submit()), untimed(field_));
   rewrite_chunk(-5s);
   EXPECT_EQ(first_u_at(1).error().kind, Error::Kind::failure);
   EXPECT_NE(identity_of(submit(), {0, 1}), identity_of(field_, {0, 1}));

@@ -83,7 +83,10 @@ TEST_F(Sharing, WhatAJobThatHasEndedReadIsNotServed) {
   const auto unrelated = nodes_[0]->supply.open(99, others.job());
   close(job_id);
   change_job([](job::Job& job) {
-    for (field::File& file : job.field.files.files) file.object.sample.reset();  // which would fail the job
+    for (field::File& file : job.field.files.files) {  // these would fail the job
+      file.object.checksums = {};
+      file.object.sighting.reset();
+    }
   });
   open(job_id + 1);
   const float before = values_of(job_id + 1).at(0);

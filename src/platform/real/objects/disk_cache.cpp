@@ -12,7 +12,8 @@ CachedRanges::Hash hash_of(const Object& object) {
   // Another version may have vetted its ranges less well.
   const std::string text = fmt::format("{} {} {} {} {}", TIDEWRIGHT_VERSION, object.bytes, object.stamp,
                                        object.edition, object.path);
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(text.data(), text.size(), object.sample.value_or(0));
+  const XXH128_hash_t hash =
+      XXH3_128bits_withSeed(text.data(), text.size(), object.sample.value_or(0) ^ object.checksums.digest());
   return {hash.low64, hash.high64};
 }
 

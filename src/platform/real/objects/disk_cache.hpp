@@ -1,8 +1,8 @@
 // Keeps the ranges that a node has read on its own disk, as they are stored, for later jobs and restarts.
 //
-// A range is named by its object's path, size and stamp, and a file's edition on this machine, so a changed
-// source is never served. Whatever is lost or damaged, or is on a disk that does not answer, is read from the
-// source again.
+// A range is named by its object's path, size, stamp and checksums, and a file's edition on this machine, so
+// a changed source is never served. Whatever is lost or damaged, or is on a disk that does not answer, is
+// read from the source again.
 #pragma once
 
 #include <thread>

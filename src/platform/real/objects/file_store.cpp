@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "platform/pulse.hpp"
 #include "platform/real/files.hpp"
@@ -112,6 +113,9 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
     return std::nullopt;
   }
   if (!S_ISREG(status.st_mode)) return std::nullopt;
+  // Where ctimes are whole seconds, a further change within this one would leave no trace.
+  if (status.st_ctim.tv_nsec == 0 && status.st_ctim.tv_sec == std::time(nullptr))
+    std::this_thread::sleep_for(std::chrono::seconds(1));
   return object_of(path, status);
 }
 
@@ -140,32 +144,85 @@ Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<s
 }
 
 Result<Object> FileStore::as_it_is_here(const Object& object) {
-  struct stat status {};
-  if (::stat(object.path.c_str(), &status) != 0) return unreadable(object.path);
-  return Object{object.path, object.bytes, object.stamp, object_of(object.path, status).edition};
+  const Descriptor file(::open(object.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return unreadable(object.path);
+  return check(object, file.get()).map([&](std::uint32_t edition) {
+    return Object{.path = object.path,
+                  .bytes = object.bytes,
+                  .stamp = object.stamp,
+                  .edition = edition,
+                  .checksums = object.checksums};
+  });
 }
 
-Result<> FileStore::check(const Object& pinned, int descriptor) {
+std::optional<Sighting> FileStore::sight(const std::string& path) {
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  return Sighting{now.count(), file_system_of(path)};
+}
+
+Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) return unreadable(pinned.path);
   if (!S_ISREG(status.st_mode)) return unavailable(pinned.path + " cannot be read: it is not a file");
   const Object found = object_of(pinned.path, status);
-  if (found.bytes == pinned.bytes && same_time(found.stamp, pinned.stamp))
-    return check_sample(pinned, found.edition, descriptor);
+  if (found.bytes != pinned.bytes || !same_time(found.stamp, pinned.stamp)) {
+    TW_TRY(restorations_.wait_for(pinned, found));
+    return failure(fmt::format(
+        "{} has changed since the job was submitted (its {} differs); submit again once the files are final",
+        pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
+  }
+  if (found.edition == pinned.edition || (!pinned.sample && !pinned.sighting)) return found.edition;
 
-  TW_TRY(restorations_.wait_for(pinned, found));
-  return failure(fmt::format(
-      "{} has changed since the job was submitted (its {} differs); submit again once the files are final",
-      pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
-}
-
-Result<> FileStore::check_sample(const Object& pinned, std::uint32_t edition, int descriptor) {
-  return samples_.check(pinned, edition, [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
+  const auto read = [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
     const ssize_t got = ::pread(descriptor, to.data(), to.size(), static_cast<off_t>(offset));
     if (got != std::ssize(to)) return unreadable(pinned.path, got < 0 ? errno : EIO);
     Pulse::beat();
     return {};
-  });
+  };
+  const auto examine = [&]() -> Result<> {
+    TW_TRY(check_sample(pinned, read));
+    return pinned.sighting ? check_history(pinned, status) : Result<>();
+  };
+  TW_TRY(editions_.check(pinned, found.edition, examine));
+  return found.edition;
+}
+
+Result<> FileStore::check_history(const Object& pinned, const struct stat& status) {
+  const auto [time, file_system] = *pinned.sighting;
+  const bool is_touched = is_touched_since(status, time);
+  if (pinned.checksums) {
+    // It is small, so a change fails the job wherever in the file it lies.
+    Object plain = pinned;
+    plain.sighting.reset();
+    return is_touched ? check_all(*this, plain) : Result<>();
+  }
+
+  constexpr std::string_view remedy =
+      R"(submit again, with [field] pin = "bytes" if the files may be restored, moved or copied meanwhile)";
+  const bool is_original_gone = file_system != 0 && file_system == file_system_of(pinned.path);
+  if (is_touched && is_original_gone)
+    return failure(fmt::format(
+        "{} has changed since the job was submitted, or has been restored, moved, linked or given other "
+        "permissions (its ctime differs), and the wind is too large to compare; {}",
+        pinned.path, remedy));
+  // The rest can be undone, or holds for this machine alone.
+  if (const std::optional<std::string> swapped = swapped_since(pinned.path, time))
+    return unavailable(
+        fmt::format("{} cannot be read: {} has changed since the job was submitted, and may lead to another "
+                    "file; put the "
+                    "old one back, or {}",
+                    pinned.path, *swapped, remedy));
+  if (is_original_gone)
+    return unavailable(fmt::format(
+        "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted (its inode or "
+        "ctime differs); put the old one back, or {}",
+        pinned.path, remedy));
+  if (is_touched || !first_copies_.admits(pinned, status))
+    return unavailable(fmt::format(
+        "{} cannot be read: this machine's copy has changed since the job was submitted, or was made since, "
+        "and the wind is too large to compare; stop this node, or {}",
+        pinned.path, remedy));
+  return {};
 }
 
 }  // namespace tidewright::platform

@@ -1,6 +1,7 @@
 // Objects that are files.
 #pragma once
 
+#include "platform/real/objects/copies.hpp"
 #include "platform/real/objects/restorations.hpp"
 #include "platform/real/objects/samples.hpp"
 
@@ -18,13 +19,16 @@ class FileStore final : public Objects {
   Result<Globbed> glob(const std::string& pattern) override;
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
   Result<Object> as_it_is_here(const Object& object) override;
+  std::optional<Sighting> sight(const std::string& path) override;
 
  private:
-  Result<> check(const Object& pinned, int descriptor);
-  Result<> check_sample(const Object& pinned, std::uint32_t edition, int descriptor);
+  // Returns the file's edition, if it may be read as the pinned one.
+  Result<std::uint32_t> check(const Object& pinned, int descriptor);
+  Result<> check_history(const Object& pinned, const struct stat& status);
 
   Restorations restorations_;
-  Samples samples_;
+  Editions editions_;
+  FirstCopies first_copies_;
 };
 
 }  // namespace tidewright::platform

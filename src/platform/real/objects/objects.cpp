@@ -1,5 +1,6 @@
 #include "platform/real/objects/objects.hpp"
 
+#include "platform/checksums.hpp"
 #include "platform/real/objects/file_store.hpp"
 #include "platform/real/objects/web_store.hpp"
 
@@ -20,11 +21,13 @@ class AllStores final : public Objects {
     return store_of(pattern).glob(pattern);
   }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
-    return store_of(object.path).read(object, offset, to);
+    Objects& store = store_of(object.path);
+    return object.checksums ? read_checked(store, object, offset, to) : store.read(object, offset, to);
   }
   Result<Object> as_it_is_here(const Object& object) override {
     return store_of(object.path).as_it_is_here(object);
   }
+  std::optional<Sighting> sight(const std::string& path) override { return store_of(path).sight(path); }
 
  private:
   Objects& store_of(const std::string& path) { return is_url(path) ? static_cast<Objects&>(web_) : files_; }

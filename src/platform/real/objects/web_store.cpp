@@ -14,7 +14,7 @@ namespace {
 
 // An excuse can look just like a changed object, but it passes.
 constexpr int signs_of_change_min = 3, overlong_bodies_max = 8;
-constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB;
+constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB, glance_bytes_max = 4 * KiB;
 // From a server that ignores ranges, an object is read from its start each time.
 constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
 
@@ -296,15 +296,20 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
 Result<std::optional<Object>> WebStore::stat(const std::string& path) {
   Tries tries(path, throttles_);
   std::optional<std::uint64_t> last_bytes;
-  for (bool by_head = true;;) {
+  // A server may redirect GET and not HEAD, so it is asked as a read would ask. That does not matter for a
+  // bucket, nor for a document, whose text is pinned.
+  bool by_head = is_in_bucket(path) || is_document(path), has_tried_both = false;
+  for (;;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
     request->head = by_head;
     request->range = by_head ? "" : "0-255";
     bool is_worded = false;
+    std::size_t received = 0;
     const auto glance = [&](const HttpResponse& answer, ByteView body) {
-      is_worded = is_success(answer) && is_note_for(path, answer, body);
-      return false;
+      if (received == 0) is_worded = is_success(answer) && is_note_for(path, answer, body);
+      received += body.size();
+      return received <= glance_bytes_max;  // to hang up would cost the next request a new connection
     };
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
@@ -316,6 +321,11 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     const bool is_binary = response->header("content-type").find("octet-stream") != std::string::npos;
     const bool is_note = by_head ? needs_a_glance(path, *response, is_astray)
                                  : is_worded && ((is_astray && !is_binary) || is_no_chunk(*response));
+    // Only HEAD may show that a few words, though served in ranges, are not the object.
+    if (!by_head && !is_note && is_worded && may_be_note(*response) && !std::exchange(has_tried_both, true)) {
+      by_head = true;
+      continue;
+    }
     const long status = response->status;
     // A web server sends whoever asks for a folder to its index.
     const bool is_absent = status == 404 || status == 410;
@@ -338,9 +348,13 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
       if (is_first) continue;
       tries.note("the server gives it another size each time", true);
     }
-    // Some servers answer GET only.
-    if (by_head && (status == 200 || status == 400 || status == 403 || status == 405 || status == 501))
-      by_head = false;
+    // Some servers answer GET only. Others give a size only to HEAD, as for an empty object.
+    const bool wants_other =
+        by_head ? status == 200 || status == 400 || status == 403 || status == 405 || status == 501
+                : status == 416 || (is_success(*response) && !Claim(*response).object_bytes && !is_note &&
+                                    !is_web_page(*response));
+    if (wants_other && (by_head || !has_tried_both))
+      by_head = !by_head, has_tried_both = true;
     else if (!tries.rest())
       return tries.error();
   }
@@ -349,27 +363,16 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
-  const auto unchecked = [&](std::uint64_t at, std::span<std::byte> piece) {
-    return fetch(object, at, piece, nullptr);
-  };
-  const bool is_whole = object.sample && object.is_sample_whole == true;
-  if (const auto sums = is_whole ? block_sums_.find(object) : nullptr)
-    return BlockSums::read(*sums, object, offset, to, unchecked);
-
   std::set<std::uint32_t> strangers;
   TW_TRY(fetch(object, offset, to, object.sample ? &strangers : nullptr));
   const auto at_hand = [&](std::uint64_t at, std::span<std::byte> piece) -> Result<> {
-    if (at < offset || at + piece.size() > offset + to.size()) return unchecked(at, piece);
+    if (at < offset || at + piece.size() > offset + to.size()) return fetch(object, at, piece, nullptr);
     std::copy_n(to.data() + (at - offset), piece.size(), piece.data());
     return {};
   };
-  if (is_whole && !strangers.empty()) {
-    if (to.size() == object.bytes) return check_sample(object, at_hand);
-    const auto sums = block_sums_.learn(object, unchecked);
-    TW_TRY(sums);
-    return BlockSums::read(**sums, object, offset, to, unchecked);
-  }
-  for (const std::uint32_t copy : strangers) TW_TRY(samples_.check(object, copy, at_hand));
+  for (const std::uint32_t copy : strangers)
+    if (copy != object.edition)
+      TW_TRY(editions_.check(object, copy, [&] { return check_sample(object, at_hand); }));
   return {};
 }
 
@@ -413,13 +416,14 @@ Result<> WebStore::fetch(const Object& object, std::uint64_t offset, std::span<s
         strangers->insert(found.edition);
       if (found.edition != object.edition && object.is_sample_whole == false &&
           is_count_behind_redirect(*response, object.path)) {
-        TW_TRY(samples_.check(object, found.edition, [&](std::uint64_t at, std::span<std::byte> piece) {
+        TW_TRY(check_sample(object, [&](std::uint64_t at, std::span<std::byte> piece) {
           return fetch(object, at, piece, nullptr);
         }));
         return unavailable(
             object.path +
             " cannot be read: it now leads to a copy that `submit` did not see, whose ETag is a mere count, "
-            "and which is too large to compare; name the file behind the redirect, and submit again");
+            "and which is too large to compare; submit again, with [field] pin = \"bytes\" or with the URL "
+            "behind the redirect");
       }
     }
     if (is_overlong) {

@@ -3,7 +3,6 @@
 // the range.
 #pragma once
 
-#include "platform/real/objects/block_sums.hpp"
 #include "platform/real/objects/clouds/aws.hpp"
 #include "platform/real/objects/clouds/google.hpp"
 #include "platform/real/objects/restorations.hpp"
@@ -48,8 +47,7 @@ class WebStore final : public Objects {
   Http http_;
   Aws aws_{http_};
   Google google_{http_};
-  Samples samples_;
-  BlockSums block_sums_;
+  Editions editions_;
   Restorations restorations_;
   Throttles& throttles_ = http_.throttles();
 };
