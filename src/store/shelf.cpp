@@ -160,6 +160,7 @@ void Shelf::take(const std::string& name, Findings findings, platform::Duration 
   doubt.is_unseen = false;
   if (doubt.due > platform_.clock.now() - took && doubt.due != platform::Instant::max()) return;
   if (findings.damaged_bytes == 0) return void(doubts_.erase(name));
+  if (!findings.unreadable) write_check_.note_damage();
   if (doubt.scans == 0) {
     platform_.log.warn("store: {} has {} {} bytes", name, findings.damaged_bytes,
                        findings.unreadable ? "unreadable" : "torn or damaged");
@@ -194,11 +195,12 @@ Verdict Shelf::ask(const Ticket& ticket) {
   if (!log_.disk() || arriving_.contains(ticket.key) || doubted_.contains(ticket.key) ||
       was_just_erased(ticket.key.job))
     return {Kind::wait};
-  if (std::string fault = log_.fault(ticket.bytes); !fault.empty()) {
+  if (std::string fault = fault_for(ticket.bytes); !fault.empty()) {
     if (std::exchange(refused_bytes_, ticket.bytes) == 0) changed_();
     return {Kind::refused, std::move(fault)};
   }
-  const bool swamped = log_.unsynced_bytes() >= unsynced_bytes_max_ || log_.busy_for() > stalled_after;
+  const bool swamped = log_.unsynced_bytes() >= unsynced_bytes_max_ || log_.busy_for() > stalled_after ||
+                       write_check_.is_full();
   return {swamped ? Kind::wait : Kind::wanted};
 }
 
@@ -230,28 +232,53 @@ void Shelf::put(const Ticket& ticket, SharedView chunk, std::function<void(Verdi
   put(std::move(chunk), std::move(done));
 }
 
+std::string Shelf::fault_for(std::size_t bytes) const {
+  const std::string fault = write_check_.fault();
+  return fault.empty() ? log_.fault(bytes) : fault;
+}
+
 void Shelf::write(ChunkKey key, const SharedView& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
-    Verdict verdict{Kind::stored};
-    if (!place) {
-      verdict = {Kind::refused, place.error().message};
-    } else {
-      Entry entry = Entry::of(chunk.view(), std::move(*place));
-      const std::uint64_t fingerprint = entry.fingerprint;
-      note_twin(key, entry.place.file);
-      doubted_.erase(key);
-      unsynced_.remove(key);
-      inventory_.add(key, std::move(entry));
-      // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
-      if (inventory_.find(key)->fingerprint != fingerprint) verdict = {Kind::wait};
-      changed_();
+    if (!place) return answer_waiters(key, {Kind::refused, place.error().message});
+    Entry entry = Entry::of(chunk.view(), std::move(*place));
+    if (write_check_.is_on_probation()) {
+      return write_check_.check(key, entry, [this, key, entry](WriteCheck::Finding finding) {
+        if (finding == WriteCheck::Finding::intact) return admit(key, entry, {});
+        log_.leave(entry.place.file);
+        changed_();
+        answer_waiters(key, {Kind::refused, "its disk did not give back what was written"});
+      });
     }
-    const auto tell = [waiters = std::move(arriving_.extract(key).mapped().waiters)](const Verdict& last) {
-      for (const auto& waiter : waiters) waiter(last);
-    };
-    if (verdict.kind == Kind::stored && holds_seeds(inventory_.find(key)->tally))
-      return read_back(key, chunk, tell);
-    later_([tell, verdict] { tell(verdict); });
+    if (write_check_.wants_sample()) {
+      write_check_.check(key, entry, [this, key, place = entry.place](WriteCheck::Finding finding) {
+        if (finding == WriteCheck::Finding::damaged) lose(key, place, "it is damaged");
+      });
+    }
+    admit(key, std::move(entry), chunk);
+  });
+}
+
+// `chunk` is empty if it has been read back already.
+void Shelf::admit(ChunkKey key, Entry entry, const SharedView& chunk) {
+  const std::uint64_t fingerprint = entry.fingerprint;
+  note_twin(key, entry.place.file);
+  doubted_.erase(key);
+  unsynced_.remove(key);
+  inventory_.add(key, std::move(entry));
+  changed_();
+  // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
+  if (inventory_.find(key)->fingerprint != fingerprint) return answer_waiters(key, {Kind::wait});
+  if (chunk.size() == 0 || !holds_seeds(inventory_.find(key)->tally))
+    return answer_waiters(key, {Kind::stored});
+  read_back(key, chunk,
+            [waiters = std::move(arriving_.extract(key).mapped().waiters)](const Verdict& verdict) {
+              for (const auto& waiter : waiters) waiter(verdict);
+            });
+}
+
+void Shelf::answer_waiters(ChunkKey key, const Verdict& verdict) {
+  later_([waiters = std::move(arriving_.extract(key).mapped().waiters), verdict] {
+    for (const auto& waiter : waiters) waiter(verdict);
   });
 }
 

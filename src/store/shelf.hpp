@@ -10,6 +10,7 @@
 #include "store/log.hpp"
 #include "store/messages.hpp"
 #include "store/scan.hpp"
+#include "store/write_check.hpp"
 
 namespace tidewright::store {
 
@@ -39,7 +40,7 @@ class Shelf {
   std::uint32_t take_losses(JobId job);
   bool checked() const { return checked_; }
   // A disk that the store has filled still has some room, though not for the chunk that it last refused.
-  std::string fault() const { return log_.fault(refused_bytes_); }
+  std::string fault() const { return fault_for(refused_bytes_); }
 
   // `suspect` is called when a read or a write has failed, and so other chunks may be lost too.
   void on_suspicion(std::function<void()> suspect) { suspect_ = std::move(suspect); }
@@ -94,12 +95,16 @@ class Shelf {
   void compare(const std::map<std::string, Log::File>& expected, const Log::Listing& listing);
   bool was_just_erased(JobId job) const;
   void rewrite(ChunkKey key, const Entry& entry);
+  std::string fault_for(std::size_t bytes) const;
   void write(ChunkKey key, const SharedView& chunk);
+  void admit(ChunkKey key, Entry entry, const SharedView& chunk);
+  void answer_waiters(ChunkKey key, const Verdict& verdict);
   // For seeds, which cannot be made again once their sender has let go of them.
   void read_back(ChunkKey key, const SharedView& chunk, std::function<void(Verdict)> done);
   void drop(ChunkKey key, const Place& place, std::string_view why);
   void lose(ChunkKey key, const Place& place, std::string_view why);
   void doubt(JobId job, const std::function<bool(const Entry&)>& is_suspect);
+  void doubt_all();
   void doubt_missed(const std::string& name, std::uint64_t scanned_bytes, const Findings& findings);
   void reread_next();
   void count_reread();
@@ -113,6 +118,7 @@ class Shelf {
   std::function<void(const Log::Listing&)> listed_ = [](const Log::Listing&) {};
   Later later_;
   Log log_;
+  WriteCheck write_check_{platform_, log_, [this] { doubt_all(); }};
   Inventory inventory_, unsynced_;
   IndexFiles indexes_{platform_.disk, log_, inventory_};
   std::set<std::string> offered_;  // files whose chunks are in unsynced_ on the word of an index

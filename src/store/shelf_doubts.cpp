@@ -134,6 +134,7 @@ void Shelf::lose(ChunkKey key, const Place& place, std::string_view why) {
   const Entry* entry = readable(key);
   if (entry == nullptr || entry->place != place) return;
   const bool counted = inventory_.find(key) != nullptr;
+  write_check_.note_damage();
   drop(key, place, why);
   ++losses_[key.job];
   seek_twins(key);
@@ -153,7 +154,10 @@ void Shelf::doubt_missed(const std::string& name, std::uint64_t scanned_bytes, c
 }
 
 void Shelf::set_dead(std::string why) {
-  if (std::exchange(death_, std::move(why)).empty() || !death_.empty()) return;
+  if (!std::exchange(death_, std::move(why)).empty() && death_.empty()) doubt_all();
+}
+
+void Shelf::doubt_all() {
   for (const auto& [name, file] : log_.files()) doubt(file.job, [](const Entry&) { return true; });
 }
 

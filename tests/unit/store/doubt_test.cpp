@@ -84,6 +84,36 @@ TEST_F(Doubt, ADiskThatCannotBeReadTakesNoCopies) {
   EXPECT_EQ(cluster.drive(1).used_bytes(), bytes);
 }
 
+TEST_F(Doubt, ADiskThatIsKnownToGarbleNewChunksHoldsNoCopyUntilItKeepsThem) {
+  const auto keeps = [&](std::uint32_t number, bool garbles) {
+    cluster.begin_keep(0, leg(number));
+    for (int looks = 0; looks < 200 && !cluster.kept.contains(leg(number)); ++looks) {
+      cluster.world.run_for(100ms);
+      if (garbles) cluster.tamper(1, [](Bytes& bytes) { std::ranges::fill(bytes, std::byte{}); });
+    }
+    return cluster.kept.contains(leg(number));
+  };
+  cluster.damage(1, leg(0));
+  read(cluster, leg(0));
+  keeps(0, true);  // it may get away with one
+  cluster.world.run_for(1s);
+  EXPECT_FALSE(keeps(1, true));
+  EXPECT_EQ(cluster.holders(leg(1)), Nodes{0});
+  EXPECT_NE(cluster[1].health().fault.find("damages what is written"), std::string::npos);
+  ASSERT_TRUE(cluster.await(leg(1), 30s));
+  EXPECT_EQ(cluster.durable_on(leg(1)), (Nodes{0, 1}));
+  EXPECT_EQ(cluster[1].health().fault, "");
+}
+
+TEST_F(Doubt, OldDamageSlowsNoNewChunk) {
+  cluster.damage(1, leg(0));
+  read(cluster, leg(0));
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.keep(0, leg(0)));
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster[1].health().fault, "");
+}
+
 TEST_F(Doubt, ABadSectorIsNoDeadDisk) {
   for (const auto& [name, file] : cluster.drive(1).files())
     if (name.ends_with(".chunks")) cluster.drive(1).bad_sectors[name] = 0;

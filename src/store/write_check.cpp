@@ -1,0 +1,64 @@
+#include "store/write_check.hpp"
+
+namespace tidewright::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto read_after = 250ms;  // a device's own cache may serve a read that follows the write at once
+constexpr auto fault_lasts = 10s;
+constexpr std::uint32_t passes_to_end_probation = 256;  // in a row
+constexpr std::size_t checks_max = 1024;
+
+}  // namespace
+
+WriteCheck::WriteCheck(platform::Platform platform, const Log& log, std::function<void()> on_probation)
+    : platform_(platform),
+      log_(log),
+      on_probation_(std::move(on_probation)),
+      alarm_(platform.clock.alarm([this] { read_first(); })) {}
+
+bool WriteCheck::is_full() const { return checks_.size() >= checks_max; }
+
+std::string WriteCheck::fault() const {
+  return failed_at_ && platform_.clock.now() < *failed_at_ + fault_lasts
+             ? "its disk is failing: it damages what is written"
+             : "";
+}
+
+void WriteCheck::check(ChunkKey key, const Entry& entry, std::function<void(Finding)> done) {
+  checks_.push_back({platform_.clock.now() + read_after, key, entry.place, entry.bytes, entry.fingerprint,
+                     std::move(done)});
+  if (checks_.size() == 1) alarm_->set(read_after);
+}
+
+void WriteCheck::read_first() {
+  const Check& first = checks_.front();
+  platform_.disk.uncache(first.place.file, first.place.offset, first.bytes);
+  platform_.disk.read(first.place.file, first.place.offset, first.bytes, [this](const Result<Bytes>& chunk) {
+    const Check& read = checks_.front();
+    if (!chunk || !log_.files().contains(read.place.file)) return finish_first(Finding::unknown);
+    const std::optional<ChunkHeader> header = check_chunk(*chunk);
+    const bool is_intact = header && header->key == read.key && header->fingerprint == read.fingerprint;
+    finish_first(is_intact ? Finding::intact : Finding::damaged);
+  });
+}
+
+void WriteCheck::finish_first(Finding finding) {
+  const std::function<void(Finding)> done = std::move(checks_.front().done);
+  checks_.pop_front();
+  if (!checks_.empty())
+    alarm_->set(std::max<platform::Duration>(0s, checks_.front().due - platform_.clock.now()));
+  if (finding == Finding::intact && is_on_probation()) --passes_owed_;
+  if (finding == Finding::damaged) {
+    if (std::exchange(passes_owed_, passes_to_end_probation) > 0) {
+      failed_at_ = platform_.clock.now();
+    } else {
+      platform_.log.warn("store: its disk damaged a new chunk, so each is now read back before it counts");
+      on_probation_();
+    }
+  }
+  done(finding);
+}
+
+}  // namespace tidewright::store
