@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "export/layout.hpp"
@@ -95,10 +96,14 @@ Result<job::Periods> periods_in(const std::vector<std::string>& texts, const job
     if (!time) time = number_in<double>(text);
     return time && std::isfinite(*time) ? time : std::nullopt;
   };
-  // A number outside the run is no count of seconds since 1970: consider 2020-01-02/05, or 20200104.5.
+  // An end outside the run cannot be checked against it, so it must be a date with all four digits of its
+  // year: consider 2020-01-02/05, 2020-01-02/20-01-05 or 20200104.5.
   const auto is_part_of_a_date = [&](std::string_view text) {
-    const std::optional<double> seconds = number_in<double>(text);
-    return seconds && !job::moment_of(text, job.field) && !job::period_between(job, *seconds, *seconds);
+    static const std::regex whole_year(R"(^\s*-?\d{4})");
+    if (text.empty() || job.field.flow != field::Flow::files) return false;
+    const double time = time_in(text, 0).value();
+    return !job::period_between(job, time, time) &&
+           !(job::moment_of(text, job.field) && std::regex_search(text.begin(), text.end(), whole_year));
   };
   job::Periods periods;
   for (const std::string_view text : texts) {

@@ -59,6 +59,11 @@ Result<std::optional<Period>> period_between(const Job& job, double one, double 
     return bad_input(fmt::format("that is outside the run, which goes from {} to {}",
                                  moment_text(timeline.start, job.field), moment_text(end, job.field)));
   }
+  // A misread end would give the records on the wrong side of the other one.
+  if (one > other && timeline.dt > 0 && (low < -slack || high > timeline.steps + slack)) {
+    return bad_input(fmt::format("that ends before it begins, and leaves the run, which goes from {} to {}",
+                                 moment_text(timeline.start, job.field), moment_text(end, job.field)));
+  }
   const double first = std::max(std::ceil(low - slack), 0.0);
   const double last = std::min<double>(std::floor(high + slack), timeline.steps);
   if (first > last) return std::nullopt;

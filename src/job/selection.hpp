@@ -49,8 +49,8 @@ inline bool includes(const Periods& periods, Step step) {
   const auto period = std::ranges::lower_bound(periods, step, {}, &Period::last);
   return period != periods.end() && period->first <= step;
 }
-// The steps between two times, which may be in either order. Nothing if there is none, and bad input if the
-// times lie outside the run.
+// The steps between two times. Nothing if there is none. It is bad input if the period lies outside the run,
+// or if it leaves the run and its ends are neither in the calendar's order nor in the order traced.
 Result<std::optional<Period>> period_between(const Job& job, double one, double other);
 Periods joined(Periods periods);
 

@@ -59,9 +59,37 @@ def test_an_imported_condition_does_not_hide_a_files_own_function(tmp_path):
         "import tidewright as tw\ndef part(p):\n    return p.x < 0\n@tw.condition()\ndef west(p):\n    return part(p)\n"
     )
     (tmp_path / "mine.py").write_text("from others import west\ndef east(p):\n    return p.x > 0\n")
-    assert "def west" in compiled(str(tmp_path / "others.py"), {"x": False})
+    assert "def west" in compiled(f"{tmp_path / 'others.py'}:west", {"x": False})
     with pytest.raises(tw.BadInput, match="it has west, east"):
         compiled(str(tmp_path / "mine.py"), {"x": False})
+
+
+BEYOND = "def beyond(p, limit=0.0):\n    return p.x > limit\n"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        BEYOND + "meant = functools.partial(beyond, limit=0.98)",
+        BEYOND + "meant = functools.wraps(beyond)(lambda p: beyond(p, 0.98))",
+        BEYOND + "@functools.cache\ndef meant(p):\n    return beyond(p, 0.98)",
+        BEYOND + "class Far:\n    def __call__(self, p):\n        return beyond(p, 0.98)\nmeant = Far()",
+        BEYOND + "meant = tw.condition()(lambda p: beyond(p, 0.98))",
+        "@tw.condition()\ndef beyond(p):\n    return p.x > 0\ndef meant(p):\n    return p.x > 0.98\nALL = [meant]",
+    ],
+)
+def test_of_two_possible_conditions_neither_is_chosen(tmp_path, text):
+    (file := tmp_path / "two.py").write_text(f"import functools, tidewright as tw\n{text}\n")
+    with pytest.raises(tw.BadInput, match="it has beyond, meant"):
+        compiled(str(file), {"x": False})
+
+
+def test_what_cannot_be_a_condition_needs_no_name(tmp_path):
+    (file := tmp_path / "one.py").write_text(
+        "from functools import partial\nfrom math import *\nLIMIT = 0.98\n"
+        "def beyond(p, limit):\n    return p.x > limit\nmeant = also = partial(beyond, limit=LIMIT)\n"
+    )
+    assert compiled(str(file), {"x": False}) == compiled(f"{file}:meant", {"x": False})
 
 
 def test_a_history_that_grows_is_not_compiled_for_each_length(monkeypatch):

@@ -1,5 +1,6 @@
 """A selection means what was typed, and the same in every command and method."""
 
+import io
 import os
 import random
 
@@ -65,6 +66,30 @@ def test_a_number_in_a_period_of_dates_is_not_in_1970(dated):
     for time in (slice("2020-01-02", 20200102.5), [False, True]):
         with pytest.raises(tw.BadInput, match="^time"):
             days(time)
+
+
+@pytest.mark.parametrize("start, end", [("2020-01-01", "2020-01-03"), ("2020-01-03", "2020-01-01")])
+def test_a_misread_end_selects_no_other_days(lab, tmp_path, start, end):
+    globe().to_netcdf(wind := tmp_path / "wind.nc")
+    time = {"start": start, "end": end, "step": "1h", "record_every": "1d"}
+    spec = {"field": {"files": [wind]}, "time": time, "particles": {"count": 1}, "physics": {"name": "rk4"}}
+    job = lab.submit(spec).wait(progress=False)
+
+    def days(period):
+        read = tidewright("read", job.id, "--cluster", lab.file, f"--time={period}").stdout
+        return sorted(pd.to_datetime(pd.read_csv(io.StringIO(read)).time, unit="s").dt.day)
+
+    for period in ("2020-01-02/2020-01-03", "2020-01-03/2020-01-02", "2020-01-02/2021-1-1", "20200102/20200110"):
+        assert days(period) == [2, 3]
+    misread = ["2020-01-02/20-01-03", "20-01-03/2020-01-02", "2020-01-02/03-01-20", "2020-01-02/3"]
+    if start < end:
+        misread += ["2020-01-02/2019-01-03", "2021-01-01/2020-01-02"]
+    else:
+        assert days("2020-01-10/2020-01-02") == [2, 3]
+    for period in misread:
+        tidewright("read", job.id, "--cluster", lab.file, f"--time={period}", expect=2)
+    first = job.scan("p.lat > -90", time=slice(np.int64(20200102), "2020-01-03")).time
+    assert pd.DatetimeIndex(first.values).day.tolist() == [2 if start < end else 3]
 
 
 def test_float32_times_stand_for_their_decimals(job):

@@ -9,11 +9,33 @@ import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 from ..command import BadInput
 from .__main__ import hand_over
 from .conditions import Condition, compile_condition
 from .loading import names_in, python_file
+
+
+def _takes_one_record(value: Any) -> bool:
+    try:
+        inspect.signature(value).bind(None)
+    except TypeError:
+        return False
+    except ValueError:  # it has no signature, so it may
+        pass
+    return not inspect.isclass(value)
+
+
+def _candidates(names: Mapping[str, Any], tree: ast.Module) -> list[str]:
+    """Every name that could be meant: any Condition, and whatever the file defines that takes one argument."""
+    defined = {node.name for node in ast.walk(tree) if isinstance(node, ast.FunctionDef)}
+    defined |= {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    return [
+        key
+        for key, value in names.items()
+        if isinstance(value, Condition) or (key in defined and _takes_one_record(value))
+    ]
 
 
 def compiled(source: str, recorded: Mapping[str, bool]) -> str:
@@ -26,22 +48,11 @@ def compiled(source: str, recorded: Mapping[str, bool]) -> str:
     if not file.is_file():
         raise BadInput(f"there is no file {file}")
     names = names_in(file, text := file.read_bytes())
-    conditions = [key for key, value in names.items() if isinstance(value, Condition)]
-    functions = [
-        key for key, value in names.items() if inspect.isfunction(value) and value.__module__ == names["__name__"]
-    ]
-    # Beside a condition of the file's own, a function that the file uses is a part of that.
-    has_its_own = any(getattr(names[key].function, "__module__", "") == names["__name__"] for key in conditions)
-    used = {
-        node.id for node in ast.walk(ast.parse(text)) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)
-    }
-    candidates = conditions + [key for key in functions if not (has_its_own and key in used)]
-    if name is None and len(candidates) == 1:
-        (name,) = candidates
+    candidates = _candidates(names, ast.parse(text))
+    if name is None and len({id(names[key]) for key in candidates}) == 1:
+        name = candidates[0]
     if name is None or name not in names:
-        raise BadInput(
-            f"say which condition is meant, as {file}:NAME; it has {', '.join(conditions + functions) or 'none'}"
-        )
+        raise BadInput(f"say which condition is meant, as {file}:NAME; it has {', '.join(candidates) or 'none'}")
     return compile_condition(names[name], recorded)
 
 
