@@ -103,6 +103,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Why a job cannot advance](why-a-job-cannot-advance.md)
 - [A failed sync, and then a restart](a-failed-sync-and-a-restart.md)
 - [Restless nodes](restless-nodes.md)
+- [A job's end, a retry and a disk, without guesses](ends-without-guesses.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)

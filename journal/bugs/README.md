@@ -91,7 +91,7 @@ Worst class first. Each entry names its test in full.
 | [porter-05](bug-porter-05-python-loses-the-folder-of-a-jobs-inputs.md) | Python loses the folder of a job's `inputs` | lost data | `system/test_inputs_kept.py` | fixed |
 | [usher-03](bug-usher-03-drain-gives-up-an-older-versions-unfinished-job.md) | `drain` gives up an unmounted disk with an older version's unfinished job | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [seventeenth-01](bug-seventeenth-01-an-older-jobs-export-replaces-the-result-behind-floats.md) | an older job's export replaces the result behind seeds that are 32-bit floats | lost data | `unit/export/older_jobs_test.cpp` | fixed |
-| [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `bugs/sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.py` | open |
+| [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [eighteenth-01](bug-eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.md) | a move from FILE.before takes a folder of the original | lost data | `system/test_moving_safely.py` | fixed |
 | [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `system/test_backups.py` | fixed |
 | [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
@@ -537,7 +537,7 @@ Worst class first. Each entry names its test in full.
 | [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
 | [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
-| [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `bugs/eighteenth-04-news-from-before-etcd-went-back-outranks-all.py` | open |
+| [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `system/test_starting_units.py` | fixed |
 | [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `bugs/nineteenth-04-a-done-job-fails-while-nodes-are-awaited.py` | open |
@@ -880,9 +880,9 @@ Worst class first. Each entry names its test in full.
 | [eighth-02](bug-eighth-02-up-fills-a-tight-disk-after-a-linked-copy.md) | after a copy by hard links, `up` fills a tight disk and does not start | other promise | `system/test_etcd_members.py` | fixed |
 | [eleventh-05](bug-eleventh-05-a-packed-current-in-a-strait-is-refused.md) | a packed current in a strait is refused | other promise | `system/test_faint_signs.py` | fixed |
 | [intake-02](bug-intake-02-sound-seeds-with-n-and-s-are-refused.md) | sound seeds with a column of N and S are refused | other promise | `system/test_seed_meanings.py` | fixed |
-| [left-09](bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md) | a cancellation dies with all of etcd's nodes | other promise | `bugs/left-09-a-cancellation-dies-with-all-of-etcds-nodes.py` | open |
+| [left-09](bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md) | a cancellation dies with all of etcd's nodes | other promise | `unit/control/safety_test.cpp` | fixed |
 | [left-10](bug-left-10-read-of-an-unfinished-job-fails-without-etcd.md) | `read` of an unfinished job fails without etcd | other promise | `bugs/left-10-read-of-an-unfinished-job-fails-without-etcd.py` | open |
-| [left-11](bug-left-11-a-killed-submit-leaves-its-job.md) | a killed `submit` leaves its job | other promise | `bugs/left-11-a-killed-submit-leaves-its-job.py` | open |
+| [left-11](bug-left-11-a-killed-submit-leaves-its-job.md) | a killed `submit` leaves its job | other promise | `system/test_submit_keys.py` | fixed |
 | [left-14](bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md) | a job that was deleted with another cluster file is served again | other promise | `bugs/left-14-a-job-deleted-with-another-cluster-file-is-served-again.py` | open |
 | [queue-02](bug-queue-02-submissions-together-pass-the-limit-of-unfinished-jobs.md) | submissions together pass the limit of unfinished jobs | other promise | `unit/control/places_test.cpp` | fixed |
 | [queue-03](bug-queue-03-sixteen-jobs-of-one-priority-are-traced.md) | sixteen jobs of one priority are traced | other promise | `unit/control/places_test.cpp` | fixed |

@@ -109,15 +109,18 @@ class Cluster:
         seeds: Any = None,
         release: npt.ArrayLike | None = None,
         priority: int | None = None,
+        key: str | None = None,
     ) -> "Job":
         """Checks a job file, or a dict of the same shape, and returns once the job is durable.
 
         `changes` is like --set: {"particles.count": 1000}. `seeds` has a row of x, y, z for each
         particle, and replaces the job's own seeding. `release` has a time for each seed.
         A job with a higher `priority` than others starts at once, with most of the cores.
+        With a `key` it is safe to repeat: it returns the job that has that key, and refuses if that one differs.
         """
         with job_file(job, changes, seeds, release) as path:
-            return Job(self, run("submit", path, "--cluster", self.file, *_options(priority=priority)).strip())
+            options = _options(priority=priority, key=key)
+            return Job(self, run("submit", path, "--cluster", self.file, *options).strip())
 
     def status(self) -> dict[str, Any]:
         """What `tidewright status --json` prints."""

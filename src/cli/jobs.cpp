@@ -18,12 +18,14 @@ struct Options {
   std::vector<std::string> settings;
   std::optional<double> timeout_s;
   std::optional<int> priority;
+  std::optional<std::string> key;
 };
 
 // Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
 std::string fingerprint_of(const job::Submission& submission) {
   job::Job job = submission.job;
   job.inputs.clear();         // a file that a parameter names may come and go
+  job.physics.path.clear();   // the Python package writes it to a new folder each time
   job.physics.trial.clear();  // whether there is one depends on the machine's speed
   for (field::File& file : job.field.files.files) {
     file.object.sighting.reset();  // it has the present time
@@ -46,6 +48,9 @@ Result<job::Submission> prepare(const Options& options) {
 }
 
 Result<> submit(Options options) {
+  constexpr std::size_t key_bytes_max = 256;
+  if (options.key && (options.key->empty() || options.key->size() > key_bytes_max))
+    return bad_input(fmt::format("--key: give a text of 1 to {} bytes", key_bytes_max));
   if (options.priority) options.settings.push_back(fmt::format("priority={}", *options.priority));
   auto submission = prepare(options);
   TW_TRY(submission);
@@ -56,7 +61,9 @@ Result<> submit(Options options) {
     TW_TRY(platform::write_private(std::filesystem::path(options.ids_folder) / fingerprint_of(*submission),
                                    control::job_id_text(drawn) + "\n"));
   }
-  const Result<JobId> id = (*client)->submit(std::move(*submission), drawn);
+  std::optional<control::JobKey> key;
+  if (options.key) key = {*options.key, fingerprint_of(*submission)};
+  const Result<JobId> id = (*client)->submit(std::move(*submission), drawn, key);
   TW_TRY(id);
   fmt::print("{}\n", control::job_id_text(*id));
   return {};
@@ -110,6 +117,10 @@ void add_submit(CLI::App& app, Action& action) {
       .add_option("--priority", options->priority,
                   "From -100 to 100: a higher one starts at once, with most of the cores (default 0)")
       ->type_name("N");
+  command
+      .add_option("--key", options->key,
+                  "Makes it safe to repeat: if a job has this key, print that one's id")
+      ->type_name("TEXT");
   command.footer(
       "Examples:\n"
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"

@@ -107,6 +107,21 @@ Result<JobId> withdraw(Enquirer& enquirer, platform::Clock& clock, JobId id, con
                   why, control::job_id_text(id)));
 }
 
+// Such a job is never withdrawn: another `submit` with its key may have printed its id.
+Result<JobId> outcome_with_key(Enquirer& enquirer, Result<Enquirer::Outcome> outcome, JobId id) {
+  // The `submit` that began it may have died before it was durable.
+  if (const auto* found = outcome ? std::get_if<JobStatus>(&outcome->answer) : nullptr) {
+    id = found->id;
+    outcome = enquirer.ask(ask::Submit{id});
+  }
+  const Result<> accepted = acceptance_in(std::move(outcome));
+  if (!accepted && accepted.error().kind == Error::Kind::unavailable)
+    return unavailable(accepted.error().message +
+                       " (the job may have been taken: submit it again with its key)");
+  TW_TRY(accepted);
+  return id;
+}
+
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
 void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
   if (control::has_ended(status.state) || (enquirer.is_crowded() && !status.reason.empty())) return;
@@ -135,9 +150,17 @@ Client::Client(std::unique_ptr<Connection> connection)
 
 Client::~Client() = default;
 
-Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> drawn) {
+Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> drawn,
+                             const std::optional<control::JobKey>& key) {
   const auto shape = answer_in<job::ClusterShape>(enquirer_->ask(ask::Shape{}));
   TW_TRY(shape);
+  // Before any check, since that job may have taken the room which this one would need.
+  if (key) {
+    auto found = enquirer_->ask(ask::Find{*key});
+    TW_TRY(found);
+    if (std::holds_alternative<JobStatus>(found->answer))
+      return outcome_with_key(*enquirer_, std::move(found), 0);
+  }
   if (shape->nodes < submission.job.copies)
     return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
@@ -155,7 +178,10 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
 
   const JobId id = drawn ? *drawn : connection_->random();
   TW_TRY(upload_seeds(*enquirer_, id, submission));
-  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, sealed(std::move(submission.job))}));
+  auto outcome =
+      enquirer_->ask(ask::Submit{.job = id, .definition = sealed(std::move(submission.job)), .key = key});
+  if (key) return outcome_with_key(*enquirer_, std::move(outcome), id);
+  const Result<> accepted = acceptance_in(std::move(outcome));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable)
     return withdraw(*enquirer_, connection_->clock(), id, accepted.error().message);
   TW_TRY(accepted);

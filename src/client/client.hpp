@@ -20,7 +20,9 @@ class Client {
   Connection& connection() { return *connection_; }
 
   // Completes the plan to suit the cluster, and returns once the job is durable.
-  Result<JobId> submit(job::Submission submission, std::optional<JobId> drawn = {});  // an unused id
+  // `drawn` is an unused id. If a job has the key already, that one's id is returned instead.
+  Result<JobId> submit(job::Submission submission, std::optional<JobId> drawn = {},
+                       const std::optional<control::JobKey>& key = {});
 
   // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.hpp"
+#include "client/merged_news.hpp"
 #include "control/keys.hpp"
 
 namespace tidewright::client {
@@ -23,7 +24,7 @@ constexpr Duration give_up_after = 12s;
 // A pause of the client's own is not held against the cluster.
 constexpr Duration own_pause_min = 1s;
 constexpr std::size_t own_pauses_max = 16;
-constexpr std::size_t contacts_max = 16;
+constexpr std::size_t contacts_max = 16, informants_max = 2 * contacts_max;
 constexpr std::size_t large_request_bytes_min = 32 * KiB;
 constexpr std::size_t slowest_link_bytes_each_second = 8 * KiB;
 
@@ -54,8 +55,8 @@ class Enquirer::Enquiry {
     // Having had to fall back a moment ago, it does not wait as long again.
     const Duration patience = lately_orphaned() ? 2 * ask_around_after : fall_back_after;
     if (!lately_orphaned()) owner_.registry_answered_ = false;
-    if (lately_orphaned() && asks_for_news_ && !owner_.informant_.empty())
-      owner_.send(owner_.informant_, question_, true);
+    if (lately_orphaned() && asks_for_news_)
+      for (const auto& [news, informant] : owner_.informants_) owner_.send(informant, question_, true);
     while (!go_on || go_on()) {
       // What is arriving may be the answer, and more answers would only share the link with it.
       const Instant turn_began = now();
@@ -76,7 +77,7 @@ class Enquirer::Enquiry {
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
         owner_.is_crowded_ = fallback_ && fallback_->crowded;
-        if (has_widened_ || (asks_for_news_ && !owner_.informant_.empty())) owner_.informant_ = informant_;
+        if (has_widened_ || (asks_for_news_ && !owner_.informants_.empty())) owner_.informants_ = informants_;
         if (fallback_) return outcome({std::move(fallback_->answer), fallback_from_coordinator_, false});
         break;
       }
@@ -101,9 +102,10 @@ class Enquirer::Enquiry {
       if (!owner_.coordinator_.empty()) send_to_coordinator();
     }
     // The contacts may all have missed the news. Without etcd, only their view tells whom else to ask.
-    if (latest_news_ > 0 && now() - began_ > widen_after && !owner_.registry_answered_ &&
+    if (!informants_.empty() && now() - began_ > widen_after && !owner_.registry_answered_ &&
         !(fallback_ && fallback_->crowded) && !std::exchange(has_widened_, true))
-      owner_.send(informant_, ask::Cluster{~JobId{0}}, false);
+      for (const auto& [news, informant] : informants_)
+        owner_.send(informant, ask::Cluster{~JobId{0}}, false);
     if (now() < others_due_) return;
     others_due_ = now() + ask_around_after;
     if (!owner_.contacts_.empty()) {
@@ -142,21 +144,26 @@ class Enquirer::Enquiry {
     coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
   }
 
-  // Any reply shows how late its node's news is, so only a node that knows better is asked the question.
+  // Any reply shows which news its node has, so of the nodes that have the same only one is asked the
+  // question.
   void seek_news(const Sent& sent, const control::Reply& reply) {
-    const bool knows_better = informant_.empty() || reply.version > latest_news_;
-    if (knows_better) informant_ = sent.address, latest_news_ = reply.version;
+    const bool has_other_news =
+        reply.version > 0 && informants_.size() < informants_max &&
+        informants_.try_emplace({reply.version, reply.coordinator}, sent.address).second;
     if (sent.in_earnest) return;
-    if (knows_better) owner_.send(sent.address, question_, true);
+    if (has_other_news) owner_.send(sent.address, question_, true);
     if (const auto* cluster = std::get_if<control::ClusterStatus>(&reply.answer)) {
       owner_.learn_contacts(cluster->view);
-      for (const std::string& contact : owner_.contacts_) owner_.send(contact, ask::Shape{}, false);
+      const auto probe = [&](const std::string& address) {
+        if (probed_.insert(address).second) owner_.send(address, ask::Shape{}, false);
+      };
+      std::ranges::for_each(owner_.contacts_, probe);
       // To a node that was cut off, those that know better are the absent ones.
       std::size_t asked = 0;
       for (const membership::Member& member : cluster->view.members) {
         if (member.standing == membership::Standing::absent &&
             member.service != membership::Service::forgotten && asked++ < contacts_max)
-          owner_.send(member.address, ask::Shape{}, false);
+          probe(member.address);
       }
     }
   }
@@ -187,12 +194,26 @@ class Enquirer::Enquiry {
         if (reply.advancing) on_the_link_ = now() - began_;
       } else if (reply.confirmed || never_changes(reply.answer)) {
         return std::move(reply);
-      } else if (!fallback_ || reply.version >= fallback_->version) {
-        fallback_ = std::move(reply);
-        fallback_from_coordinator_ = from_coordinator;
+      } else {
+        fall_back_on(std::move(reply), from_coordinator);
       }
     }
     return std::nullopt;
+  }
+
+  // The version decides only what ranks leave open.
+  void fall_back_on(control::Reply reply, bool from_coordinator) {
+    if (!fallback_) {
+      fallback_ = std::move(reply);
+      fallback_from_coordinator_ = from_coordinator;
+      return;
+    }
+    if (reply.version >= fallback_->version) {
+      std::swap(*fallback_, reply);
+      std::swap(fallback_from_coordinator_, from_coordinator);
+    }
+    if (asks_for_news_ && merge_news(fallback_->answer, std::move(reply.answer)))
+      fallback_from_coordinator_ = from_coordinator;
   }
 
   std::string explanation() const {
@@ -224,8 +245,8 @@ class Enquirer::Enquiry {
   Duration upload_time_max_{};
   Duration on_the_link_{};  // the time that large frames have taken, which is not held against the cluster
 
-  std::string informant_;  // of the nodes that have replied, the one with the latest news
-  std::uint64_t latest_news_ = 0;
+  Informants informants_;
+  std::set<std::string> probed_;
   bool has_widened_ = false;
 
   bool heard_ = false;

@@ -40,6 +40,8 @@ class Enquirer final : private platform::Network::Receiver {
     bool was_sending;  // something else, such as slices that a reader has had from another node since
   };
   class Enquiry;
+  // A node for each version of the news, and the coordinator that it is from.
+  using Informants = std::map<std::pair<std::uint64_t, std::string>, std::string>;
   using Answers = std::vector<std::pair<std::string, control::Answer>>;  // with the address of each
 
   Answers gather(const std::vector<std::string>& addresses, const control::Question& question);
@@ -56,7 +58,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::vector<std::string> contacts_;
   std::size_t next_contact_ = 0;
   std::string coordinator_;
-  std::string informant_;     // the node that had the latest news when it last had to fall back
+  Informants informants_;     // when it last had to fall back
   control::Epoch epoch_ = 0;  // the latest that it has heard of
   bool has_heard_ = false;
   platform::Instant fell_back_at_;

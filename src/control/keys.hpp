@@ -27,6 +27,20 @@ struct Vigil {
   void serialize(auto& archive) { archive(period, reached, nodes, yielding); }
 };
 
+// The user's name for a submission, by which a retry finds its job.
+struct JobKey {
+  std::string text;
+  std::string fingerprint;  // of the job
+
+  void fields(auto& visit) {
+    visit(1, text);
+    visit(2, fingerprint);
+  }
+  void serialize(auto& archive) { archive(text, fingerprint); }
+};
+
+using DiskSet = std::vector<DiskId>;
+
 struct JobRecord {
   // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
   JobStatus status;
@@ -39,6 +53,8 @@ struct JobRecord {
   std::uint64_t definition_bytes = 0;  // 0.4.0 did not count them
   std::uint64_t seed_bytes = 0;        // nor did 0.5.0 count these
   bool restored = false;               // from the deeds, so the registry may have been without it for a while
+  DiskSet uncounted;                   // of a cancelled or failed job: see coordinator/uncounted.hpp
+  std::optional<JobKey> key;           // it goes when the job is deleted
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -51,6 +67,8 @@ struct JobRecord {
     visit(101, definition_bytes);
     visit(110, seed_bytes);
     visit(111, restored);
+    visit(112, uncounted);
+    visit(113, key);
   }
 };
 

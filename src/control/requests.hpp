@@ -7,6 +7,7 @@
 
 #include <variant>
 
+#include "control/keys.hpp"
 #include "control/seed_pieces.hpp"
 #include "control/status.hpp"
 
@@ -44,15 +45,23 @@ struct DropSeeds {
   void serialize(auto& archive) { archive(job); }
 };
 // Answer: Accepted, once the registry has the job, and its deed and its seeds are safe.
-// Its plan must be complete.
+// Its plan must be complete. If another job has its key, it is not taken, and is answered as Find is.
 struct Submit {
   JobId job = 0;
   job::Job definition;
   // Its client gives up, and sends no definition. Unless the job has ended, it is deleted, or barred from
   // coming, and the answer is no_such_job().
   bool is_withdrawn = false;
+  std::optional<JobKey> key;
 
-  void serialize(auto& archive) { archive(job, definition, is_withdrawn); }
+  void serialize(auto& archive) { archive(job, definition, is_withdrawn, key); }
+};
+// Answer: a JobStatus with only the id of the job that has this key, or Accepted if none has. It is bad input
+// if that job has another fingerprint.
+struct Find {
+  JobKey key;
+
+  void serialize(auto& archive) { archive(key); }
 };
 // Answer: JobStatus.
 struct Status {
@@ -97,7 +106,7 @@ struct Locate {
 
   void serialize(auto& archive) { archive(job, first_shard, end_shard, own, seeds); }
 };
-// Answer: Accepted, once that is safe in its deed; or after a few seconds, once one disk has it.
+// Answer: Accepted, once a note of it would outlast etcd's disks.
 struct Cancel {
   JobId job = 0;
 
@@ -136,9 +145,10 @@ struct Drained {
 
 }  // namespace ask
 
-using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
-                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
-                              ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds, ask::Room>;
+using Question =
+    std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
+                 ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed, ask::Outcomes,
+                 ask::SetService, ask::Drained, ask::DropSeeds, ask::Room, ask::Find>;
 
 struct Accepted {
   void serialize(auto&) {}

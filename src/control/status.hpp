@@ -130,9 +130,12 @@ struct ClusterStatus {
   std::optional<JobId> more_from;  // jobs from this id on did not fit
   std::vector<std::string> etcd_lacks;  // the addresses of its members that serve no reads
   std::vector<std::string> warnings;    // that the rest does not show
+  std::vector<JobId> deleted;           // only in an unconfirmed answer, to overrule nodes that list them
 
   static constexpr std::size_t page_bytes = 2 * MiB;
-  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from, etcd_lacks, warnings); }
+  void serialize(auto& archive) {
+    archive(view, nodes, jobs, trouble, more_from, etcd_lacks, warnings, deleted);
+  }
 };
 
 // How busy each node was while jobs ran: the latest few hundred samples by the present coordinator.

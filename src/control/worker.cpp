@@ -209,9 +209,14 @@ Answer Worker::answer(const Question& question, NodeId self) const {
   } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
     ClusterStatus cluster{.view = *bulletin_.view()};
     cluster.nodes.resize(cluster.view.members.size());
+    cluster.deleted.assign(store_.buried().lower_bound(page->first_job), store_.buried().end());
     std::size_t bytes = 0;
     for (const auto& [id, job] : bulletin_.jobs()) {
-      if (id < page->first_job || job.state == JobState::deleted) continue;
+      if (id < page->first_job || store_.buried().contains(id)) continue;
+      if (job.state == JobState::deleted) {
+        cluster.deleted.push_back(id);
+        continue;
+      }
       if (bytes >= ClusterStatus::page_bytes) {
         cluster.more_from = id;
         break;

@@ -2,6 +2,7 @@
 
 #include "control/coordinator/disk_room.hpp"
 #include "control/coordinator/job_queue.hpp"
+#include "control/coordinator/uncounted.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -303,7 +304,9 @@ void Coordinator::take_stock() {
     auto ending = supervisor.ending(census);
     if (!ending) ending = supervisor.unrecorded_share();
     if (!ending) continue;
-    if (ending->state != JobState::done) {
+    if (ending->state == JobState::failed) {
+      book_.stop(*ending, uncounted_disks(supervisor, roster_, census), [](Result<>) {});
+    } else if (ending->state != JobState::done) {
       book_.end(*ending, [](Result<>) {});
     } else if (deeds_->spread_ending(supervisor, *ending)) {
       book_.end(

@@ -106,18 +106,20 @@ Safety Departures::notes(Counted counted) const {
 
 std::string Departures::why_it_may_hide(NodeId node, const Supervisor& job) const {
   const Census census = nodes_.census();
-  const bool lacks_chunks = job.legs_missing() > 0;
+  const bool is_uncounted = has_uncounted_disk(node, job, roster_, census);
+  const bool lacks_chunks = job.legs_missing() > 0 || is_uncounted;
   const bool lacks_seeds =
       job.may_need_seeds() && seeds_.shortfall(job.id(), job.outline(), census.now) == 0U;
   const auto because = [&](bool of_chunks, std::string_view sign, std::string_view remedy) {
-    return fmt::format("{}, and job {} lacks {}: {}, or delete the job, or stop the node and `forget` it",
-                       sign, job_id_text(job.id()), of_chunks ? "chunks" : "seeds", remedy);
+    return fmt::format("{}, and job {} {} {}: {}, or delete the job, or stop the node and `forget` it", sign,
+                       job_id_text(job.id()), of_chunks && job.legs_missing() == 0 ? "may lack" : "lacks",
+                       of_chunks ? "chunks" : "seeds", remedy);
   };
   const store::Unseen& unseen = census.nodes[node].status.disk.unseen;
   const bool hides_chunks = lacks_chunks && unseen.includes(job.id());
   if (hides_chunks || (lacks_seeds && unseen.includes(store::seeds_id(job.id()))))
     return because(hides_chunks, "cannot read some files", "put them back, or mend its disk");
-  if ((lacks_chunks || lacks_seeds) && roster_.had_another_disk(node, job.place()))
+  if (is_uncounted || ((lacks_chunks || lacks_seeds) && roster_.had_another_disk(node, job.place())))
     return because(lacks_chunks, "had another data folder", "start it on that one");
   if (lacks_chunks && job.catalog().has_disputed_copy(node))
     return because(true, "has results that differ from another node's", "start the nodes that are away");

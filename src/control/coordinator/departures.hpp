@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/coordinator/deeds.hpp"
+#include "control/coordinator/uncounted.hpp"
 
 namespace tidewright::control {
 
@@ -23,6 +24,8 @@ class Departures {
   // Of the disks that have noted every change so far.
   Safety notes(Counted counted) const;
   Duration unchanged_for() const { return nodes_.census().now - changed_at_; }
+
+  DiskSet uncounted(const Supervisor& job) const { return uncounted_disks(job, roster_, nodes_.census()); }
 
   // What is yet to be done before these nodes may stop; or nothing, if all that nodes have claimed is true.
   Result<std::string> hindrance(const ask::Drained& question) const;

@@ -31,8 +31,9 @@ Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why
 
 Error too_few_notes(std::string_view what, Safety notes, std::string_view risk) {
   return not_now(fmt::format(
-      "{} in etcd, but no {}disk has noted that, so it may {} {}if etcd is lost: start another node, free "
-      "some space on one, or mend its disk, and it is noted",
+      "{} in etcd, but no {}disk has noted that, so it may {} {}if etcd is lost: start a node that runs no "
+      "etcd, free some space on one, or mend its disk, and it is noted; or `forget` those that are gone for "
+      "good",
       what, notes.copies > 0 ? "other " : "", risk, notes.copies > 0 ? "" : "after a move or "));
 }
 
@@ -60,6 +61,8 @@ void Desk::on_request(platform::Peer from, Request request) {
   const auto* deletion = std::get_if<ask::Delete>(&question);
   if (const auto* submission = std::get_if<ask::Submit>(&question)) {
     submission->is_withdrawn ? withdraw(ticket, submission->job) : submit(ticket, *submission);
+  } else if (const auto* sought = std::get_if<ask::Find>(&question)) {
+    reply(ticket, find(sought->key));
   } else if (const auto* upload = std::get_if<ask::DropSeeds>(&question)) {
     seeds_.abandon(upload->job);
     reply(ticket, Accepted{});
@@ -84,11 +87,31 @@ void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
   const JobId id = submission.job;
   const bool repeated = book_.find(id) != nullptr;
   if (!repeated && !outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
+  if (!repeated && submission.key) {
+    Answer found = find(*submission.key);
+    if (!std::holds_alternative<Accepted>(found)) return reply(ticket, std::move(found));
+  }
   if (!repeated && !seeds_.claim(id, submission.definition, nodes_.census()))
     return reply(ticket, not_now("some of the job's seeds are on no living node: submit it again"));
-  book_.submit(id, submission.definition, nodes_.census(), [this, ticket, id](Result<> written) {
+  book_.submit(submission, nodes_.census(), [this, ticket, id](Result<> written) {
     written ? wait(ticket, ask::Submit{id}) : reply(ticket, written.error());
   });
+}
+
+Answer Desk::find(const JobKey& key) const {
+  const Result<const JobRecord*> found = book_.find_by_key(key.text);
+  if (!found) return found.error();
+  if (const JobRecord* record = *found) {
+    if (record->key->fingerprint == key.fingerprint) return JobStatus{.id = record->status.id};
+    return Error{
+        Error::Kind::bad_input,
+        fmt::format("job {} has that key, and differs from this one in its keys, physics, seeds, wind "
+                    "files or version: give another key, or delete that job",
+                    job_id_text(record->status.id))};
+  }
+  if ((outlook_.gathering && supervisors_.empty()) || deeds_.is_any_returning())
+    return not_now("the nodes are still telling which jobs they hold");
+  return Accepted{};
 }
 
 // Also of a job that it does not know: the request may be on its way, or a successor may have had it.
@@ -116,7 +139,7 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
   status.share_done = std::max(status.share_done, book_.find(id)->status.share_done);
   status.state = JobState::cancelled;
   status.reason = "a client cancelled it";
-  book_.end(status, [this, ticket, id](Result<> written) {
+  book_.stop(status, departures_.uncounted(supervisors_.at(id)), [this, ticket, id](Result<> written) {
     written ? wait(ticket, ask::Cancel{id}) : reply(ticket, written.error());
   });
 }
@@ -344,12 +367,16 @@ Locations Desk::locate_seeds(const ask::Locate& question) const {
 
 // Any one deed that says so keeps the job from running again.
 std::optional<Answer> Desk::judge_cancellation(JobId id, Duration waited) const {
-  if (deeds_.is_safe(id)) return Accepted{};
   const Safety notes = deeds_.safety(id);
-  const bool will_do = notes.will_do_after(deeds_.short_for(id));
+  const bool will_do = notes.will_do() && notes.outlasts_etcd;
+  if (will_do && deeds_.is_safe(id)) return Accepted{};
   if (waited <= erasure_max && (!will_do || outlook_.trouble.empty())) return std::nullopt;
   if (will_do) return Accepted{};
-  return too_few_notes(fmt::format("job {} is cancelled", job_id_text(id)), notes, "run again");
+  Error error = too_few_notes(fmt::format("job {} is cancelled", job_id_text(id)), notes, "run again");
+  // The living nodes have done all that they can, so asking again would not help.
+  if (notes.will_do() && notes.is_distant && !outlook_.gathering && outlook_.trouble.empty())
+    error.kind = Error::Kind::failure;
+  return error;
 }
 
 // A drain is confirmed only by "safe to stop", and a node that was forgotten is not meant to stay so.
@@ -357,20 +384,24 @@ std::optional<Answer> Desk::judge_service(const ask::SetService& change, Duratio
   if (!departures_.is_made(change)) return std::nullopt;
   const Safety notes = departures_.notes(&membership::View::alive);
   if (change.service == membership::Service::draining || change.is_of_awaited() ||
-      (notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do_after({})))
+      (notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do()))
     return Accepted{};
   if (waited <= erasure_max) return std::nullopt;
-  if (change.service == membership::Service::forgotten || notes.will_do_after(departures_.unchanged_for()))
+  if (change.service == membership::Service::forgotten || (notes.will_do() && notes.is_distant))
     return Accepted{};
   return too_few_notes("the drain is undone", notes, "begin again");
 }
 
+// The time only decides when the client gives up. It confirms nothing.
 bool Desk::awaits_distant_note(const Question& question) const {
-  const auto awaits = [](Safety notes) { return !notes.is_distant && notes.will_do_after(Duration::max()); };
+  const auto awaits = [](Safety notes, Duration waited) {
+    return notes.will_do() && !notes.is_distant && waited <= distant_copy_awaited_for;
+  };
   if (const auto* cancellation = std::get_if<ask::Cancel>(&question))
-    return !outlook_.registry_lost && awaits(deeds_.safety(cancellation->job));
+    return !outlook_.registry_lost &&
+           awaits(deeds_.safety(cancellation->job), deeds_.short_for(cancellation->job));
   return std::holds_alternative<ask::SetService>(question) &&
-         awaits(departures_.notes(&membership::View::alive));
+         awaits(departures_.notes(&membership::View::alive), departures_.unchanged_for());
 }
 
 // Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
@@ -464,6 +495,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
+  if (tenure_.held_at() <= platform_.clock.now() - fresh_for) status.deleted = book_.deleted(first_job);
   std::multimap<std::uint64_t, JobStatus> by_place;
   std::size_t bytes = 0;
   for (auto each = supervisors_.lower_bound(first_job); each != supervisors_.end(); ++each) {

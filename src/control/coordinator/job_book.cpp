@@ -64,6 +64,12 @@ std::optional<NodeId> short_of(const Census& census, std::uint64_t wanted) {
   return std::nullopt;
 }
 
+JobRecord with_status(JobRecord record, const JobStatus& status) {
+  record.status = status;
+  record.status.share_stepped = record.status.seconds_left = std::nullopt;
+  return record;
+}
+
 auto busy() { return unavailable("etcd is still writing this job"); }
 
 }  // namespace
@@ -97,6 +103,25 @@ std::set<JobId> JobBook::damaged() const {
   for (const auto& [id, entry] : entries_)
     if (entry.damaged) jobs.insert(id);
   return jobs;
+}
+
+std::vector<JobId> JobBook::deleted(JobId first) const {
+  std::vector<JobId> jobs;
+  for (const auto& [id, entry] : entries_)
+    if (id >= first && entry.record.status.state == JobState::deleted && !entry.record.dropped)
+      jobs.push_back(id);
+  return jobs;
+}
+
+Result<const JobRecord*> JobBook::find_by_key(const std::string& key) const {
+  bool is_arriving = false;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.record.key || entry.record.key->text != key) continue;
+    if (!entry.record.uploading) return &entry.record;
+    is_arriving |= entry.busy || entry.doubtful;
+  }
+  if (is_arriving) return busy();
+  return nullptr;
 }
 
 void JobBook::load_records() {
@@ -244,7 +269,9 @@ Result<> JobBook::claim_disks(const Census& census, std::uint64_t bytes) {
   return {};
 }
 
-void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done done) {
+void JobBook::submit(const ask::Submit& submission, const Census& census, Done done) {
+  const JobId id = submission.job;
+  const job::Job& job = submission.definition;
   const auto entry = entries_.find(id);
   JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
   if (record.status.state == JobState::deleted) {
@@ -272,6 +299,7 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
                    .priority = job.priority};
   record.place = ++last_place_;
   record.outline = outline_of(job);
+  record.key = entries_[id].record.key = submission.key;  // the key is held before the write lands
   write_definition({record}, std::move(definition), 0, std::move(done));
 }
 
@@ -324,10 +352,13 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
     return write({.status = {.id = status.id, .state = JobState::deleted}, .uploading = false},
                  {.erase_prefixes = {keys::data(status.id)}}, std::move(done));
   }
-  JobRecord record = *find(status.id);
-  record.status = status;
-  record.status.share_stepped = record.status.seconds_left = std::nullopt;
-  write_with_outcomes({record, outcomes}, std::move(done));
+  write_with_outcomes({with_status(*find(status.id), status), outcomes}, std::move(done));
+}
+
+void JobBook::stop(const JobStatus& status, DiskSet uncounted, Done done) {
+  JobRecord record = with_status(*find(status.id), status);
+  record.uncounted = std::move(uncounted);
+  write(record, {}, std::move(done));
 }
 
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {

@@ -30,12 +30,17 @@ class JobBook {
   bool has(JobId id) const { return entries_.contains(id) && !was_dropped(id); }  // in any form
   bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
   std::set<JobId> damaged() const;
+  std::vector<JobId> deleted(JobId first) const;
+  // The job that has this key, or null. It is `unavailable` while one with that key is being written.
+  Result<const JobRecord*> find_by_key(const std::string& key) const;
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
   Duration written_at(JobId id) const { return entries_.at(id).written_at; }  // or first read
 
   // Each of these is `unavailable` while another write to the same job is under way.
-  void submit(JobId id, const job::Job& job, const Census& census, Done done);
+  void submit(const ask::Submit& submission, const Census& census, Done done);
+  // Cancels or fails a job.
+  void stop(const JobStatus& status, DiskSet uncounted, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
   // Writes what nodes have kept. The definition may be null if the registry has the job.

@@ -10,8 +10,10 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t nodes_max = 16384;
+constexpr std::size_t left_disks_max = 8;                   // of one node
 const std::string serials_key = keys::roster + "/serials";  // written with keys::services
 const std::string disks_key = keys::roster + "/disks";
+const std::string left_disks_key = keys::roster + "/left";
 const std::string starts_key = keys::roster + "/starts";
 const std::string awaited = "awaited";  // in the place of their addresses, which nobody knows
 
@@ -79,12 +81,30 @@ void Roster::note_disk(NodeId node, DiskId disk, const std::function<std::uint64
   if (node >= disks_.size()) disks_.resize(node + 1);
   Disks& known = disks_[node];
   if (known.last == disk) return;
+  if (disk == 0) {
+    left_disks_.erase(node);
+  } else if (known.last != 0) {
+    auto& left = left_disks_[node];
+    left.erase(disk);
+    if (left.size() >= left_disks_max)
+      left.erase(std::ranges::min_element(left, {}, [](const auto& each) { return each.second; }));
+    left[known.last] = end_of_places();
+  }
   known = {disk, known.last == 0 || disk == 0 ? 0 : end_of_places()};
   have_disks_changed_ = true;
 }
 
 bool Roster::had_another_disk(NodeId node, std::uint64_t place) const {
   return node < disks_.size() && place < disks_[node].first_place;
+}
+
+std::vector<DiskId> Roster::disks_since(NodeId node, std::uint64_t place) const {
+  std::vector<DiskId> disks;
+  if (node < disks_.size() && disks_[node].last != 0) disks.push_back(disks_[node].last);
+  if (!left_disks_.contains(node)) return disks;
+  for (const auto& [disk, first_place] : left_disks_.at(node))
+    if (place < first_place) disks.push_back(disk);
+  return disks;
 }
 
 void Roster::note_process(NodeId node, std::uint64_t incarnation,
@@ -103,7 +123,9 @@ bool Roster::has_run_since_before(NodeId node, std::uint64_t incarnation, std::u
 void Roster::write_disks() {
   if (!have_disks_changed_ || std::exchange(writing_disks_, true)) return;
   have_disks_changed_ = false;
-  tenure_.commit({.put = {{disks_key, wire::encode(disks_)}, {starts_key, wire::encode(starts_)}}},
+  tenure_.commit({.put = {{disks_key, wire::encode(disks_)},
+                          {starts_key, wire::encode(starts_)},
+                          {left_disks_key, wire::encode(left_disks_)}}},
                  [this](const Result<Tenure::Revision>& revision) {
                    writing_disks_ = false;
                    have_disks_changed_ |= !revision;
@@ -157,6 +179,8 @@ void Roster::load() {
         serials_ = wire::decode<Serials>(entry.value).value_or(serials_);
       } else if (entry.key == disks_key && disks_.empty()) {
         disks_ = wire::decode<std::vector<Disks>>(entry.value).value_or(disks_);
+      } else if (entry.key == left_disks_key && left_disks_.empty()) {
+        left_disks_ = wire::decode<decltype(left_disks_)>(entry.value).value_or(left_disks_);
       } else if (entry.key == starts_key && starts_.empty()) {
         starts_ = wire::decode<std::vector<Start>>(entry.value).value_or(starts_);
       }

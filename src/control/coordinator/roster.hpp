@@ -40,6 +40,8 @@ class Roster {
   // files on the last, which may only be unmounted. `end_of_places` gives a place after all of theirs.
   void note_disk(NodeId node, DiskId disk, const std::function<std::uint64_t()>& end_of_places);
   bool had_another_disk(NodeId node, std::uint64_t place) const;  // since the job in that place was taken
+  // Those, and the last that it was seen with.
+  std::vector<DiskId> disks_since(NodeId node, std::uint64_t place) const;
   // The process that a node is now. One that is older than a job knows of every file that it has had of it.
   void note_process(NodeId node, std::uint64_t incarnation,
                     const std::function<std::uint64_t()>& end_of_places);
@@ -93,6 +95,8 @@ class Roster {
   Duration first_came_at_{}, last_came_at_{};
   std::vector<Disks> disks_;   // by NodeId
   std::vector<Start> starts_;  // likewise, and written with those
+  // Likewise: the disks that each has left, with the first place of the jobs that they cannot hold.
+  std::map<NodeId, std::map<DiskId, std::uint64_t>> left_disks_;
   bool have_disks_changed_ = false, writing_disks_ = false;
 };
 

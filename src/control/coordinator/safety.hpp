@@ -18,13 +18,12 @@ struct Safety {
   std::uint32_t copies = 0;       // as store::count_copies() has it
   bool is_distant = false;        // no node that could take one lies further from etcd's disks than they do
   bool is_off_sole_disk = false;  // of etcd; or etcd has several
+  bool outlasts_etcd = false;     // like is_distant, but nodes that are absent or take nothing count too
 
   bool suffices(std::uint32_t wanted) const { return copies >= wanted && is_distant; }
   // Whether an operator's word that is in etcd may be confirmed with fewer notes than it should have, since
   // it must be possible in a cluster that is in trouble. One disk is never enough.
-  bool will_do_after(Duration waited) const {
-    return (copies > 1 || is_off_sole_disk) && (is_distant || waited > distant_copy_awaited_for);
-  }
+  bool will_do() const { return copies > 1 || is_off_sole_disk; }
 };
 
 // Where etcd's disks are, as of the last pulse.
@@ -41,9 +40,11 @@ class Sites {
  private:
   enum class Distance : std::uint8_t { same_disk, same_host, other_host };
   Distance distance_of(NodeId node, const Census& census) const;
+  Distance furthest_of_all(std::size_t unheard_members, const Census& census) const;
 
-  std::set<std::string> hosts_;  // of its members
-  Distance furthest_ = Distance::other_host;
+  std::set<std::string> hosts_;                      // of its members
+  Distance furthest_ = Distance::other_host;         // of the nodes that can take a copy
+  Distance furthest_of_all_ = Distance::other_host;  // of those that are serving
   std::uint32_t copies_like_etcd_ = 0;
   std::uint64_t changes_ = 0;
 };

@@ -40,6 +40,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       outline_(record.outline),
       place_(record.place),
       was_restored_(record.restored),
+      uncounted_(record.uncounted),
       clock_(clock),
       log_(log),
       submitted_at_(clock.now() - age),
@@ -63,6 +64,7 @@ void Supervisor::note_done() {
 
 void Supervisor::set_record(const JobRecord& record) {
   was_restored_ |= record.restored;
+  uncounted_ = record.uncounted;
   if (is_stranded()) recorded_.share_done = record.status.share_done;
   if (record.status.state == recorded_.state) return;
   recorded_ = record.status;

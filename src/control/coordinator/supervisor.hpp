@@ -57,7 +57,8 @@ class Supervisor {
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
-  std::uint64_t legs_missing() const;  // that will not be traced as a matter of course
+  std::uint64_t legs_missing() const;                      // that will not be traced as a matter of course
+  const DiskSet& uncounted() const { return uncounted_; }  // as its record has them
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
@@ -141,6 +142,7 @@ class Supervisor {
   const job::Job outline_;
   const std::uint64_t place_;
   bool was_restored_;
+  DiskSet uncounted_;
   platform::Clock& clock_;
   spdlog::logger& log_;
   platform::Instant submitted_at_;

@@ -32,5 +32,54 @@ TEST(CutOff, ItsWordThatANodeIsServingIsNotTaken) {
   with_the_coordinator_cut_off([](Operator& it) { EXPECT_FALSE(it.set({3}, membership::Service::serving)); });
 }
 
+// It has the highest epoch, and knows of neither the deletion nor the cancellation.
+TEST(CutOff, ANodeThatMissedTheRegistrysGoingBackOverrulesNoEnd) {
+  World world(1);
+  Cluster cluster(world, {});
+  for (std::size_t node = 0; node < 4; ++node) {
+    const std::string host = fmt::format("h{}", node);
+    cluster.add({.address = host + ":1", .host = host, .field_memory_bytes = MiB});
+    cluster.start(node);
+    cluster.idlers.insert(node);
+  }
+  User user(world, cluster, "user", [&](client::Client& client) {
+    const auto restart = [&](std::size_t first_nodes) {
+      for (std::size_t node = 0; node < first_nodes; ++node) cluster.machine(node).kill();
+      for (std::size_t node = 0; node < first_nodes; ++node) cluster.start(node);
+      sleep(client, 20s);
+    };
+    sleep(client, 5s);
+    const job::Submission submission = plain_scenario({"a"}).errands[0].job.submission;
+    const JobId deleted = client.submit(submission).value(), cancelled = client.submit(submission).value();
+    const RegistryService::Backup backup = world.registry.backup();
+    sleep(client, 5min);
+    restart(4);
+    cluster.machine(3).running()->loop.pause();
+    for (std::size_t node = 0; node < 3; ++node) {
+      world.fabric.cut(cluster.machine(3).number, cluster.machine(node).number);
+      world.fabric.cut(cluster.machine(node).number, cluster.machine(3).number);
+    }
+    world.registry.go_back_to(backup);
+    restart(3);
+    sleep(client, 30s);
+    ASSERT_TRUE(client.erase(deleted));
+    ASSERT_TRUE(client.cancel(cancelled));
+    world.registry.down = true;
+    cluster.machine(3).running()->loop.resume();
+    sleep(client, 10s);
+    for (int times = 0; times < 3; ++times) {
+      const std::vector<control::JobStatus> jobs = client.cluster_status().value().jobs;
+      ASSERT_EQ(jobs.size(), 1U);
+      EXPECT_EQ(jobs[0].state, control::JobState::cancelled);
+      EXPECT_EQ(client.status(cancelled).value().state, control::JobState::cancelled);
+      const Result<control::JobStatus> gone = client.status(deleted);
+      EXPECT_TRUE(!gone && gone.error().kind == Error::Kind::bad_input);
+    }
+  });
+  user.start();
+  EXPECT_TRUE(world.run_until([&] { return user.finished(); }, 20min));
+  world.end();
+}
+
 }  // namespace
 }  // namespace tidewright::sim

@@ -205,6 +205,42 @@ TEST(Safety, ACancellationWaitsForASlowDiskOutsideEtcd) {
   EXPECT_EQ(cluster.nodes[3].store->deeds().at(1).stamp.rank, store::Rank::stopped);
 }
 
+TEST(Safety, ACancellationIsNeverAcknowledgedOnEtcdsDisksAloneIfTheClusterHasAnother) {
+  enum class Harm { dead, dead_under_a_new_coordinator, hung, forgotten };
+  for (const Harm harm : {Harm::dead, Harm::dead_under_a_new_coordinator, Harm::hung, Harm::forgotten}) {
+    SCOPED_TRACE(static_cast<int>(harm));
+    Cluster cluster(4);
+    run_etcd_on_the_first(cluster, 3);
+    cluster.submit(1, 1, 100'000);
+    if (harm == Harm::hung) cluster.nodes[3].process().disk.freeze(4min);
+    if (harm != Harm::hung) cluster.nodes[3].machine->kill();
+    if (harm == Harm::dead_under_a_new_coordinator) {
+      cut_power(cluster);
+      for (const std::size_t node : {0, 1, 2}) cluster.start(node);
+    }
+    cluster.world.run_for(15s);
+    for (const Duration end = cluster.world.now() + 2min; cluster.world.now() < end;)
+      ASSERT_FALSE(is_accepted_in_time(cluster, ask::Cancel{1}));
+    EXPECT_EQ(cluster.status(1).state, JobState::cancelled);
+    if (harm == Harm::forgotten)
+      is_accepted_in_time(cluster, ask::SetService{{"host:4"}, membership::Service::forgotten});
+    else
+      start_the_stopped(cluster);
+    cluster.world.run_for(2min);
+    EXPECT_TRUE(is_accepted_in_time(cluster, ask::Cancel{1}));
+  }
+}
+
+TEST(Safety, ACancellationDoesNotWaitForAnAbsentMemberOfEtcd) {
+  Cluster cluster(3);
+  run_etcd_on_the_first(cluster, 3);
+  cluster.submit(1, 1, 1000);
+  cut_power(cluster);
+  for (const std::size_t node : {0, 1}) cluster.start(node);
+  cluster.world.run_for(15s);
+  EXPECT_TRUE(is_accepted_in_time(cluster, ask::Cancel{1}));
+}
+
 TEST(Safety, TheUndoingOfADrainOutlivesEtcdTheMomentItIsAcknowledged) {
   Cluster cluster(3);
   ASSERT_TRUE(accepted(cluster.ask(ask::SetService{{"host:3"}, membership::Service::draining})));

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/stored.hpp"
 #include "unit/control/losses.hpp"
 
@@ -229,6 +231,105 @@ TEST(VanishedFiles, ThatReadAsDamagedHoldUpTheirNodesDrain) {
   }
   cluster.world.run_for(2min);
   EXPECT_NE(drain(cluster, 1).find("cannot read some files"), std::string::npos);
+}
+
+// Returns the files of both holders of a running job, which have been stopped.
+std::map<std::size_t, sim::Drive::Files> stop_the_holders(Cluster& cluster) {
+  cluster.submit(1, 1, 1000);
+  cluster.world.run_for(60s);
+  std::map<std::size_t, sim::Drive::Files> holders;
+  for (std::size_t node = 0; node < cluster.nodes.size(); ++node) {
+    if (cluster.nodes[node].store->holdings().empty()) continue;
+    cluster.nodes[node].machine->kill();
+    holders[node] = cluster.nodes[node].machine->drive.files();
+  }
+  EXPECT_EQ(holders.size(), 2U);
+  cluster.world.run_for(10s);
+  return holders;
+}
+
+void restart_on(Cluster& cluster, std::size_t node, const sim::Drive::Files& files) {
+  if (cluster.nodes[node].machine->running() != nullptr) cluster.nodes[node].machine->kill();
+  cluster.nodes[node].machine->drive.replace_with(files);
+  cluster.start(node);
+  cluster.world.run_for(5s);
+}
+
+void stop_the_job(Cluster& cluster, JobState how) {
+  if (how == JobState::cancelled) cluster.ask(ask::Cancel{1});
+  for (const Cluster::Node& node : cluster.nodes)
+    if (how == JobState::failed && node.machine->running() != nullptr)
+      node.tracer->trouble = Error{Error::Kind::failure, "it failed"};
+  EXPECT_TRUE(cluster.await(1, how, 10s));
+}
+
+void restart_the_coordinator(Cluster& cluster) {
+  const NodeId node = cluster.view().coordinator;
+  cluster.nodes[node].machine->kill();
+  cluster.start(node);
+  cluster.world.run_for(20s);
+}
+
+TEST(VanishedFiles, ThatWereOutOfSightWhenTheirJobStoppedHoldUpADrainUntilTheyAreCopied) {
+  for (const JobState how : {JobState::cancelled, JobState::failed}) {
+    for (const std::string hidden : {"", ".chunks"}) {
+      for (const bool is_back_before : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} '{}' {}", name_of(how), hidden, is_back_before));
+        Cluster cluster(5);
+        const auto [node, files] = *stop_the_holders(cluster).begin();
+        sim::Drive::Files in_sight = files;
+        without(hidden)(in_sight);
+        if (is_back_before) restart_on(cluster, node, in_sight);
+        stop_the_job(cluster, how);
+        if (!is_back_before) restart_on(cluster, node, in_sight);
+        restart_the_coordinator(cluster);
+        EXPECT_NE(drain(cluster, node).find("lack"), std::string::npos);
+        in_sight = cluster.nodes[node].machine->drive.files();
+        sim::Drive::Files whole = files;
+        if (!hidden.empty()) whole.merge(in_sight);
+        restart_on(cluster, node, whole);
+        drain(cluster, node);
+        EXPECT_EQ(drain(cluster, node), "");
+        const auto has_the_prefix = [](const Cluster::Node& each) {
+          return each.machine->running() != nullptr &&
+                 std::ranges::any_of(each.store->holdings(), [](auto& held) { return held.end_leg > 150; });
+        };
+        EXPECT_EQ(std::ranges::count_if(cluster.nodes, has_the_prefix), 3);
+      }
+    }
+  }
+}
+
+TEST(VanishedFiles, ThatCameBackAfterTheirJobStoppedHoldUpADrainIfTheyGoAgain) {
+  Cluster cluster(5);
+  const auto [node, files] = *stop_the_holders(cluster).begin();
+  stop_the_job(cluster, JobState::cancelled);
+  restart_on(cluster, node, files);
+  cut_power(cluster);
+  for (Cluster::Node& each : cluster.nodes) remove_files(each, ".chunks");
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  EXPECT_NE(drain(cluster, node).find("cannot read some files"), std::string::npos);
+}
+
+TEST(VanishedFiles, OfANodeThatWasForgottenHoldUpNoDrainOfItsAddress) {
+  Cluster cluster(5);
+  const std::size_t node = stop_the_holders(cluster).begin()->first;
+  stop_the_job(cluster, JobState::cancelled);
+  cluster.ask(ask::SetService{{cluster.nodes[node].machine->address}, membership::Service::forgotten});
+  cluster.world.run_for(2s);
+  restart_on(cluster, node, {});
+  EXPECT_EQ(drain(cluster, node), "");
+}
+
+TEST(VanishedFiles, OfOneReplacedDiskHoldUpNoDrain) {
+  Cluster cluster(3);
+  cluster.submit(1, 6, 100);
+  cluster.world.run_for(3s);
+  const NodeId node = cluster.other(0);
+  restart_on(cluster, node, {});
+  stop_the_job(cluster, JobState::cancelled);
+  EXPECT_EQ(drain(cluster, node), "");
 }
 
 void expect_bystander_to_be_safe(bool restarts_itself) {

@@ -1,0 +1,64 @@
+# A job's end, a retry and a disk, without guesses
+
+Seven bugs of 0.13.0, each shown by a script. In each, the code took what it could see for all that there was.
+The options below were weighed by reading. Only the chosen ones were built.
+
+## What a stopped job had (sixteenth-04)
+
+`cancel` recorded the share in sight as if it were complete, so `drain` let go of a disk with the only prefixes.
+
+| Option | Verdict |
+|---|---|
+| A high mark in etcd while the job runs | It always lags, and costs a write for each leg. |
+| Hold the drain of any node that has had another folder | Every replaced disk would wait for every cancelled job. |
+| Record the *nodes* that were away, as the review proposed | Nothing says when to stop waiting: a node without its mount is back too. |
+| Record the *disks* | Chosen. The roster now keeps the last eight that each node has left. |
+
+At first a disk came off the record once it had reported. The simulator's judge refused that: a record must not change after its job has ended, and deeds rely on it.
+So the list is never rewritten, and `drain` asks each time whether those disks are in sight. That is less code. Its price is that such a disk holds up its node's drain even if it came back, and was replaced later.
+If only one node is in doubt nothing is recorded, since all that was stored went to two. So one replaced disk, or one torn file, holds up no drain.
+Left: a node that returns on an old copy of its own folder has the same disk id, and is taken as counted.
+
+## A disk that garbles (store-10b)
+
+Damage was dropped and copied to the same disk again, and a new job was done on its account.
+
+| Option | Verdict |
+|---|---|
+| Read every chunk back, on every disk | It doubles the traffic of sound disks. |
+| A fault after so many bad chunks | Old rot says nothing of new writes. And only a timer could clear it, after which a job is done there again. |
+| Probe with a file of its own | A disk may keep a small file, and damage large ones. |
+| Sample new chunks after any damage; after a bad sample, read back each before it counts | Chosen. The disk earns trust by the very thing that is asked of it. |
+
+Left: a disk on which nothing has yet been found damaged is trusted, and a restart begins with sampling again.
+
+## A cancellation on etcd's disks alone (left-09)
+
+The first idea was the review's: delete the timer in `Safety::will_do_after`. That does not mend the script, since "as far from etcd as can be" counted only living nodes.
+Now it counts every serving node. A new coordinator cannot tell which absent nodes run etcd, but it knows how many members it has not heard, and discounts that many.
+So three members with one dead still confirm. `drain --undo` lost the timer too. The 30 seconds now only say when the client gives up.
+Two of 200 seeds with a wrecker then failed: the only node outside etcd was gone for good, and "not now" made the user ask for ever. Where no living node could help, the error is now final, after 3 seconds.
+
+## News without etcd (eighteenth-04)
+
+Versions cannot order two histories, but a job's rank only rises. So the client asks one node for each version, and merges by rank.
+A job that a list lacks may be new or deleted, so unconfirmed lists name the deleted ones. Between equal ranks, and for the view, the version still decides.
+
+## Submitting again (left-11)
+
+The review would derive the id from the key. That fails twice. A deleted id can never be used again, and a `submit` that gives up deletes its own.
+And seeds are uploaded under the id before any record exists, so two jobs with one key could mix their seeds.
+So ids stay random, and the key and the job's fingerprint lie in its record, and thus in its deeds. The coordinator looks the key up before each write.
+Deleting a job erases its record, and frees its key. A job with a key is never withdrawn, since a twin may have printed its id.
+
+## Periods and conditions (query-03b, query-09b)
+
+An end within the run is checked by the run. One outside it is not, so it must have a four-digit year, and the ends must be in the calendar's order or in that traced.
+Refusing all reversed periods would have refused `slice(start, end)` of a backward job.
+
+`FILE.py` without a name chose by whether a function was used in the file. Now every name that could be a condition counts, and there must be one.
+`test_an_imported_condition_does_not_hide_a_files_own_function` pinned that guess for a helper beside a `@tw.condition`, which now needs `:NAME`.
+
+## Source
+
+632 lines were added to src/ and python/, and 106 removed. Three of the fixes needed a fact that nothing kept, so this group grew.
