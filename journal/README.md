@@ -157,6 +157,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Pinning the bytes of a wind](pinning-the-bytes.md)
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
+- [A map's zero is clean air, and a release has its mean time](maps-and-releases.md)
 - [Auditing the finished field](auditing-the-field.md)
 - [Python's types in compiled physics](python-types.md), and [a keyword has its declared type between steps](keywords-have-their-declared-type.md)
 - [Units are compared by their declarations](units-by-declaration.md)

@@ -22,6 +22,14 @@ inline double not_negative(const Parameters& parameters, std::string_view name, 
   return value;
 }
 
+inline double finite_start(const Parameters& start, std::string_view name, double otherwise) {
+  const double value = start.number(name, otherwise);
+  if (!std::isfinite(value))
+    throw std::invalid_argument("its starting " + std::string(name) +
+                                " is missing or infinite; give it a number");
+  return value;
+}
+
 // Metres above the ground: the variable that the parameter NAME names, or else the number NAME_height.
 class Ceiling {
  public:
@@ -288,7 +296,8 @@ struct Atmosphere {
       : diffusion(parameters), boundary_layer(parameters), convection(parameters), decay(parameters) {}
 
   void seed(Particle<State>& p, Random&, const Parameters& start) const {
-    p.state = {start.number("mass", 1), static_cast<std::int32_t>(start.number("source", 0)), 0};
+    p.state = {detail::finite_start(start, "mass", 1),
+               static_cast<std::int32_t>(detail::finite_start(start, "source", 0)), 0};
   }
 
   void step(Batch<State>& batch, const Field& field, double dt) const {

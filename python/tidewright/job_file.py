@@ -131,7 +131,8 @@ def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:
     offered = other_numbers(seeds)
     in_python = python_file(source)
     if not (in_python[0] if in_python else source).is_file():
-        return offered
+        is_atmosphere = isinstance(section, dict) and str(section.get("name")) == "atmosphere"
+        return offered + ["mass"] * (is_atmosphere and "mass" not in offered)
     if not in_python and source.suffix != ".json":
         if offered and "values" not in particles:
             particles |= {"values": offered, "offered": True}

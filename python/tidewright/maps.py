@@ -2,7 +2,7 @@
 
 import numpy as np
 import xarray as xr
-from matplotlib.colors import LogNorm, Normalize
+from matplotlib.colors import ListedColormap, LogNorm, Normalize
 from matplotlib.figure import Figure
 
 from .coasts import draw_coasts
@@ -87,6 +87,12 @@ def _title(grid: xr.Dataset) -> str:
     return f"{grid.attrs.get('title', '')}: {first} to {last}{depth if layers[0] != layers[1] else ''}"
 
 
+def _losses(grid: xr.Dataset) -> str:
+    kinds = {"missing_data": "ended on missing data", "left_domain": "left the field"}
+    counts = [f"{count:.0f} particles {words}" for kind, words in kinds.items() if (count := grid.attrs.get(f"tidewright_{kind}"))]
+    return "\nIn the whole run, " + ", and ".join(counts) if counts else ""
+
+
 def _draw(grid: xr.Dataset, maps: dict[str, Array], variable: xr.DataArray) -> Figure:
     x, y = _edges(grid, "x"), _edges(grid, "y")
     sphere = grid["x"].attrs.get("standard_name") == "longitude"
@@ -96,7 +102,10 @@ def _draw(grid: xr.Dataset, maps: dict[str, Array], variable: xr.DataArray) -> F
     figure = Figure(figsize=(8, len(maps) * height + 0.5), dpi=110, layout="compressed")
     panels = figure.subplots(len(maps), squeeze=False, sharex=True)[:, 0]
     scale = _scale(next(iter(maps.values())))
+    unknown = (_added_up(variable.isnull()) > 0) & (next(iter(maps.values())) == 0)
     for panel, (title, values) in zip(panels, maps.items(), strict=True):
+        if unknown.any():
+            panel.pcolormesh(x, y, np.ma.masked_equal(unknown, False), cmap=ListedColormap(["0.8"]), rasterized=True)
         mesh = panel.pcolormesh(x, y, np.ma.masked_equal(values, 0), norm=scale, cmap="YlOrRd", rasterized=True)
         panel.set(title=title, ylabel="latitude" if sphere else "y", xlim=x[[0, -1]], ylim=y[[0, -1]])
         if 0.1 < shape < 5:
@@ -107,5 +116,5 @@ def _draw(grid: xr.Dataset, maps: dict[str, Array], variable: xr.DataArray) -> F
     label = variable.attrs["long_name"].removeprefix("ensemble mean of the ")
     units = "" if variable.attrs["units"] == "1" else f" ({variable.attrs['units']})"
     figure.colorbar(mesh, ax=list(panels), label=label + units, aspect=30, extend="min" if isinstance(scale, LogNorm) else "neither")
-    figure.suptitle(_title(grid))
+    figure.suptitle(_title(grid) + _losses(grid) + "; grey is unknown" * bool(unknown.any()))
     return figure

@@ -183,9 +183,19 @@ def _holds_numbers(column: Any) -> bool:
     if values.dtype.kind not in "OUS":
         return values.dtype.kind in "biuf"
     try:
-        return not _holds_times(values) and bool(np.isfinite(values.astype(np.float64)).any())
+        return not _holds_times(values) and bool(np.isfinite(_floats(values)).any())
     except (TypeError, ValueError, OverflowError):
         return False
+
+
+def _floats(values: Any) -> Any:
+    """A blank is NaN, so that a column of numbers does not pass for text because one is missing."""
+    try:
+        return values.astype(np.float64)
+    except (TypeError, ValueError):
+        cells = values.astype(object)
+        is_blank = np.vectorize(lambda each: isinstance(each, str | bytes) and not each.strip(), [bool])
+        return np.where(pd.isna(cells) | is_blank(cells), np.nan, cells).astype(np.float64)
 
 
 def _holds_times(values: Any) -> bool:
@@ -364,7 +374,7 @@ def _checked(name: str, given: Any, meaning: str) -> Any:
     try:
         if values.dtype.kind == "c" or _holds_times(values):
             raise TypeError
-        numbers = values if values.dtype.kind in "biu" else values.astype(np.float64)
+        numbers = values if values.dtype.kind in "biu" else _floats(values)
     except (TypeError, ValueError, OverflowError):
         raise BadInput(f"seeds: `{name}` must hold plain numbers, and holds {values.dtype}") from None
     may_lack = meaning == "z" and name != "z"  # on a single level, which the program knows of

@@ -3,6 +3,20 @@
 #include <fmt/format.h>
 
 namespace tidewright::cli {
+namespace {
+
+// Without their values. None at all, if no particle was lost.
+job::TrackSource steps_and_endings(const client::Results& results) {
+  const job::Endings& endings = results.status().endings;
+  if (endings[job::index_of(job::Ending::reached_end)] + endings[job::index_of(job::Ending::stopped)] ==
+      results.job().trajectories())
+    return [](job::TrajectoryRange, const job::TrackSink&) { return Result<>(); };
+  job::Selection selection = job::Selection::all_of(results.job());
+  selection.columns.clear();
+  return results.selected(std::move(selection), {});
+}
+
+}  // namespace
 
 Result<> export_grid(const client::Results& results, const exports::GridRequest& request) {
   return export_grid(results, request, results.job(),
@@ -17,7 +31,9 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
                                control::job_id_text(results.status().id),
                                control::name_of(results.status().state)));
   }
-  return exports::write_grid(job, results.source(), source, request).map([](const job::Digest& digest) {
+  const job::TrackSource tracks =
+      exports::needs_records(job, request) ? results.source() : steps_and_endings(results);
+  return exports::write_grid(job, tracks, source, request).map([](const job::Digest& digest) {
     fmt::print(stderr, "digest {}\n", digest.hex());
   });
 }

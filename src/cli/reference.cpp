@@ -43,11 +43,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
                                const Options& options) {
   exports::GridRequest request = options.grid;
   request.out = options.out;
-  TW_TRY(exports::check(job, request));
   // The sums are made as the tracks are read.
-  if (!exports::needs_tracks(job, request))
-    TW_TRY(source(exports::trajectories_of(job, request),
-                  [](std::span<const job::Track>) { return Result<>(); }));
   std::optional<sums::Entries> entries;
   const auto sheets = [&](sums::Sheet sheet) {
     if (!entries) entries = table.take_sorted();

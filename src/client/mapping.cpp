@@ -2,6 +2,7 @@
 
 #include "client/inquiry.hpp"
 #include "job/grid_of_records.hpp"
+#include "job/grid_reach.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -24,7 +25,7 @@ store::query::Map map_of(const job::Job& job) {
   };
   const auto [x, y, z] = job::placing_columns(job, grid);
   return {.axes = {axis(0), axis(1)},
-          .layers = grid.edges[2],
+          .layers = job::counting_edges(job, grid),
           .classes = grid.classes,
           .every = grid.every,
           .steps = job.timeline.steps,

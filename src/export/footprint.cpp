@@ -62,6 +62,14 @@ Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
   const std::string units = job::weight_units(job, grid);
   if (job.timeline.dt > 0)
     return bad_input("--as footprint needs a job that is traced backward; put time.end before time.start");
+  if (job::decays(job.physics) && grid.weight.empty() && grid.weight_is != factor) {
+    return bad_input(fmt::format(
+        "--as footprint: half_life_days makes the mass decay, but the grid \"{}\" counts particles; add to "
+        "its [[grid]]:\n"
+        "  weight = \"mass\"\n"
+        "For a gas that does not decay, add weight_is = \"factor\" in its place, or --weight-is factor",
+        grid.name));
+  }
   if (seeding.continued > 0 && (kind == amount || (grid.weight == "mass" && kind == unstated) ||
                                 !grid.class_column.empty() || !seeding.releases.empty()))
     return bad_input(

@@ -19,13 +19,14 @@ template <class Writer>
 class GridWriter {
  public:
   GridWriter(const job::Job& job, std::uint32_t grid, Scaling scaling, const GridRequest& request,
-             const std::filesystem::path& path)
+             const Losses& losses, const std::filesystem::path& path)
       : job_(job),
         index_(grid),
         grid_(job.grids[grid]),
         scaling_(std::move(scaling)),
         request_(request),
-        layout_(job, grid_, scaling_, request),
+        losses_(losses),
+        layout_(job, grid_, scaling_, request, losses),
         writer_(path, layout_) {}
 
   Result<job::Digest> write(const sums::SheetSource& source) {
@@ -33,7 +34,7 @@ class GridWriter {
     for (std::size_t v = 0; v < layout_.coordinates.size(); ++v)
       TW_TRY(writer_.write(v, {0, 0}, layout_.coordinates[v]));
     for (std::uint32_t bin = 0; bin < cells_.bins(index_); ++bin) TW_TRY(write_bin(source, bin));
-    TW_TRY(writer_.finish(grid_provenance(job_, scaling_, request_, digest_)));
+    TW_TRY(writer_.finish(grid_provenance(job_, scaling_, request_, losses_, digest_)));
     return digest_;
   }
 
@@ -64,12 +65,13 @@ class GridWriter {
       for (const sums::Entry& entry : *entries) digest_.add(entry.cell, 0, bytes_of(entry.sum));
       for (std::size_t layer = 0; layer < layers; ++layer) {
         TW_TRY(unpack(*entries, sheet, request_.only_class.value_or(0) * grid_.cells(2) + layer, values));
-        if (layout_.each) TW_TRY(write_layer(*layout_.each, nth, bin, layer, values));
         for (std::size_t i = 0, at = layer * size; layout_.mean && i < size; ++i, ++at) {
           const double excess = values[i] - means[at];
           means[at] += excess / (nth + 1);
           add_product(excess, values[i] - means[at], squares[at], scales[at]);
         }
+        losses_.mark_unknown(sheet.member, bin, values);
+        if (layout_.each) TW_TRY(write_layer(*layout_.each, nth, bin, layer, values));
       }
     }
     for (std::size_t at = 0; at < squares.size(); ++at)
@@ -77,8 +79,12 @@ class GridWriter {
     if (!std::ranges::all_of(squares, [](double spread) { return std::isfinite(spread); }))
       return overflow_of(grid_);
     for (std::size_t layer = 0; layout_.mean && layer < layers; ++layer) {
-      TW_TRY(write_layer(*layout_.mean, 0, bin, layer, std::span(means).subspan(layer * size, size)));
-      TW_TRY(write_layer(*layout_.spread, 0, bin, layer, std::span(squares).subspan(layer * size, size)));
+      const std::span mean = std::span(means).subspan(layer * size, size),
+                      spread = std::span(squares).subspan(layer * size, size);
+      for (std::uint32_t nth = 0; nth < members; ++nth) losses_.mark_unknown(first + nth, bin, mean);
+      for (std::size_t i = 0; i < size; ++i) spread[i] = std::isnan(mean[i]) ? NAN : spread[i];
+      TW_TRY(write_layer(*layout_.mean, 0, bin, layer, mean));
+      TW_TRY(write_layer(*layout_.spread, 0, bin, layer, spread));
     }
     return {};
   }
@@ -117,6 +123,7 @@ class GridWriter {
   const job::Grid& grid_;
   const Scaling scaling_;
   const GridRequest& request_;
+  const Losses& losses_;
   const sums::Cells cells_{job_};
   const GridLayout layout_;
   Writer writer_;
@@ -131,18 +138,24 @@ job::Grid as_requested(const job::Job& job, const GridRequest& request) {
   return grid;
 }
 
-// By class, for a footprint.
-Result<std::vector<double>> weights_released(const job::Job& job, const job::TrackSource& source,
-                                             const GridRequest& request) {
+// Reads the tracks, for the losses. Returns the weight that each class released, for a footprint.
+Result<std::vector<double>> read_tracks(const job::Job& job, const job::TrackSource& source,
+                                        const GridRequest& request, Losses& losses) {
   const job::Grid grid = as_requested(job, request);
-  const std::vector<double> whole(grid.classes, released(job, grid));
-  if (!needs_tracks(job, request)) return whole;
+  const bool has_records = needs_records(job, request), has_receptors = has_records && grid.classes > 1;
+  const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
   Receptors receptors(job, grid);
-  TW_TRY(source(trajectories_of(job, request), [&](std::span<const job::Track> tracks) {
-    if (grid.classes > 1) receptors.add(tracks);
-    return needs_first_weights(job, grid) ? check_first_weights(job, grid, tracks) : Result<>();
-  }));
-  return grid.classes > 1 ? receptors.released_by_class(request.is_of_records) : whole;
+  TW_TRY(source({first, request.only_member ? first + job.seeding.count : job.trajectories()},
+                [&](std::span<const job::Track> tracks) {
+                  losses.add(tracks);
+                  if (has_receptors) receptors.add(tracks);
+                  return has_records && needs_first_weights(job, grid)
+                             ? check_first_weights(job, grid, tracks)
+                             : Result<>();
+                }));
+  losses.finish();
+  if (has_receptors) return receptors.released_by_class(request.is_of_records);
+  return std::vector<double>(grid.classes, released(job, grid));
 }
 
 }  // namespace
@@ -150,7 +163,8 @@ Result<std::vector<double>> weights_released(const job::Job& job, const job::Tra
 Result<> check(const job::Job& job, const GridRequest& request) {
   TW_TRY(job::grid_named(job, request.grid));
   const job::Grid grid = as_requested(job, request);
-  if (request.weight_is && (request.quantity != Quantity::footprint || grid.weight.empty()))
+  if (request.weight_is &&
+      (request.quantity != Quantity::footprint || (grid.weight.empty() && !job::decays(job.physics))))
     return bad_input("--weight-is is only for --as footprint of a grid that has a weight");
   if (request.class_is && (request.quantity != Quantity::footprint || grid.class_column.empty()))
     return bad_input("--class-is is only for --as footprint of a grid that has classes");
@@ -173,21 +187,17 @@ Result<> check(const job::Job& job, const GridRequest& request) {
   return {};
 }
 
-bool needs_tracks(const job::Job& job, const GridRequest& request) {
+bool needs_records(const job::Job& job, const GridRequest& request) {
   const job::Grid grid = as_requested(job, request);
   return request.quantity == Quantity::footprint && (grid.classes > 1 || needs_first_weights(job, grid));
-}
-
-job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request) {
-  const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
-  return {first, request.only_member ? first + job.seeding.count : job.trajectories()};
 }
 
 Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
                                const sums::SheetSource& source, const GridRequest& request) {
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
-  const Result<std::vector<double>> weights = weights_released(job, tracks, request);
+  Losses losses(job, job.grids[grid]);
+  const Result<std::vector<double>> weights = read_tracks(job, tracks, request, losses);
   TW_TRY(weights);
   const Scaling scaling =
       *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass, *weights);
@@ -195,13 +205,27 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   TW_TRY(format);
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
+  bool is_empty = true;
+  const sums::SheetSource watched = [&](sums::Sheet sheet) {
+    Result<sums::Entries> entries = source(sheet);
+    is_empty &= entries && entries->empty();
+    return entries;
+  };
+  const std::filesystem::path path = (*draft)->content();
   const Result<job::Digest> digest =
-      format == Format::parquet ? write_sparse(job, grid, scaling, request, source, (*draft)->content())
+      format == Format::parquet ? write_sparse(job, grid, scaling, request, losses, watched, path)
       : format == Format::netcdf
-          ? GridWriter<NetcdfFile>(job, grid, scaling, request, (*draft)->content()).write(source)
-          : GridWriter<ZarrStore>(job, grid, scaling, request, (*draft)->content()).write(source);
+          ? GridWriter<NetcdfFile>(job, grid, scaling, request, losses, path).write(watched)
+          : GridWriter<ZarrStore>(job, grid, scaling, request, losses, path).write(watched);
   TW_TRY(digest);
   TW_TRY((*draft)->publish());
+  losses.tell_the_user();
+  if (is_empty && losses.total(job::Ending::missing_data) == 0) {
+    fmt::print(
+        stderr,
+        "tidewright: warning: nothing was ever counted in the grid \"{}\"; look at its x, y, z and weight\n",
+        request.grid);
+  }
   return digest;
 }
 

@@ -29,11 +29,11 @@ struct GridRequest {
 Result<> check(const job::Job& job, const GridRequest& request);
 
 // For a request that has passed check(). Only the records tell what some footprints are divided by.
-bool needs_tracks(const job::Job& job, const GridRequest& request);
-job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request);
+bool needs_records(const job::Job& job, const GridRequest& request);
 
-// Reads those trajectories first, if it needs tracks. Then it asks for each sheet once, in the order traced.
-// Returns a digest of the sums in those sheets.
+// Reads its members' tracks first. Unless it needs records, the endings and last steps of those that were
+// lost will do. Then it asks for each sheet once, in the order traced. Returns a digest of the sums in those
+// sheets.
 Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
                                const sums::SheetSource& source, const GridRequest& request);
 

@@ -40,7 +40,7 @@ Attributes layer_attributes(const job::Job& job, const job::Grid& grid) {
 }  // namespace
 
 GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling,
-                       const GridRequest& request) {
+                       const GridRequest& request, const Losses& losses) {
   deflates = true;
   dimensions = {{"bounds", 2}};
   const bool sphere = job.field.radius > 0, has_members = !request.only_member && !request.summary;
@@ -58,6 +58,7 @@ GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling
                            layer_attributes(job, grid)));
   along.push_back(add_axis("y", grid.edges[1], position_attributes(sphere ? "lat" : "y", job.field)));
   along.push_back(add_axis("x", grid.edges[0], position_attributes(sphere ? "lon" : "x", job.field)));
+  add_losses(job, losses, scaling.name, has_members ? Shape{member, along[0]} : Shape{along[0]});
 
   const bool is_mean =
       request.quantity == Quantity::concentration || request.quantity == Quantity::mixing_ratio;
@@ -102,6 +103,28 @@ std::size_t GridLayout::add_count(const std::string& name, std::uint32_t count, 
   return dimensions.size() - 1;
 }
 
+// Without a dimension for the members, they are added up.
+void GridLayout::add_losses(const job::Job& job, const Losses& losses, const std::string& prefix,
+                            Shape along) {
+  Shape sizes;
+  for (const std::size_t d : along) sizes.push_back(dimensions[d].size);
+  const std::size_t bins = sizes.back(), rows = along.size() > 1 ? sizes[0] : 1;
+  for (const job::Ending kind : Losses::kinds) {
+    if (losses.total(kind) == 0) continue;
+    std::vector<double> counts(rows * bins);
+    for (std::uint32_t member = 0; member < job.field.members; ++member) {
+      for (std::uint32_t bin = 0; bin < bins; ++bin)
+        counts[member % rows * bins + (job.timeline.dt > 0 ? bin : bins - 1 - bin)] +=
+            losses.count(kind, member, bin);
+    }
+    const char* name = job::ending_names[job::index_of(kind)];
+    const Attributes attributes = {{"long_name", fmt::format("particles that have ended as {}", name)},
+                                   {"units", "1"}};
+    variables.push_back({fmt::format("{}_{}", prefix, name), Type::f64, false, attributes, along, sizes});
+    coordinates.push_back(bytes_in(counts));
+  }
+}
+
 std::size_t GridLayout::add_sums(std::string name, Shape along, Attributes attributes) {
   Shape chunk(along.size(), 1);  // one layer
   for (std::size_t d = along.size() - 2; d < along.size(); ++d) chunk[d] = dimensions[along[d]].size;
@@ -110,7 +133,7 @@ std::size_t GridLayout::add_sums(std::string name, Shape along, Attributes attri
 }
 
 Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
-                           const job::Digest& digest) {
+                           const Losses& losses, const job::Digest& digest) {
   Attributes global = provenance(job, digest, false);
   global.emplace_back("tidewright_grid", request.grid);
   global.emplace_back("tidewright_variable", scaling.name);
@@ -119,6 +142,7 @@ Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const Gr
     global.emplace_back("tidewright_member", static_cast<std::int32_t>(*request.only_member));
   if (request.only_class)
     global.emplace_back("tidewright_class", static_cast<std::int32_t>(*request.only_class));
+  std::ranges::move(losses.attributes(), std::back_inserter(global));
   return global;
 }
 

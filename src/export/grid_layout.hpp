@@ -2,16 +2,19 @@
 #pragma once
 
 #include "export/grid_export.hpp"
+#include "export/losses.hpp"
 #include "export/schema.hpp"
 
 namespace tidewright::exports {
 
 // The schema, with the values of all but the sums.
 struct GridLayout : Schema {
-  GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling, const GridRequest& request);
+  GridLayout(const job::Job& job, const job::Grid& grid, const Scaling& scaling, const GridRequest& request,
+             const Losses& losses);
 
   std::size_t add_axis(const std::string& name, const std::vector<double>& edges, Attributes attributes);
   std::size_t add_count(const std::string& name, std::uint32_t count, Attributes attributes);
+  void add_losses(const job::Job& job, const Losses& losses, const std::string& prefix, Shape along);
   std::size_t add_sums(std::string name, Shape along, Attributes attributes);
 
   std::vector<Bytes> coordinates;  // of the first variables
@@ -19,7 +22,7 @@ struct GridLayout : Schema {
 };
 
 Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
-                           const job::Digest& digest);
+                           const Losses& losses, const job::Digest& digest);
 tl::unexpected<Error> overflow_of(const job::Grid& grid);
 
 }  // namespace tidewright::exports

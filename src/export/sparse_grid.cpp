@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t rows_at_once = 1 << 18;
 constexpr std::array<std::string_view, 6> axes = {"member", "time", "class", "z", "y", "x"};
+constexpr std::uint64_t nowhere = ~std::uint64_t{0};  // as a place: NaN, or the class -1
 
 // The dense layout's coordinates that it has, and then its values.
 class Rows {
@@ -31,7 +32,9 @@ class Rows {
   Result<> add(const std::array<std::uint64_t, axes.size()>& place, double value) {
     auto column = columns_.begin();
     for (const auto& [axis, bytes, values] : coordinates_)
-      copy_small(values.subspan(place[axis] * bytes, bytes), column++->data() + rows_ * bytes);
+      copy_small(place[axis] == nowhere ? bytes_of(nowhere).first(bytes)
+                                        : values.subspan(place[axis] * bytes, bytes),
+                 column++->data() + rows_ * bytes);
     copy_small(bytes_of(value), column->data() + rows_ * sizeof value);
     return ++rows_ == rows_at_once ? flush() : Result<>();
   }
@@ -54,11 +57,11 @@ class Rows {
 }  // namespace
 
 Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const Scaling& scaling,
-                                 const GridRequest& request, const sums::SheetSource& source,
-                                 const std::filesystem::path& path) {
+                                 const GridRequest& request, const Losses& losses,
+                                 const sums::SheetSource& source, const std::filesystem::path& path) {
   const job::Grid& shape = job.grids[grid];
   const std::uint64_t size = shape.layer_cells(), width = shape.cells(0), layers = shape.cells(2);
-  const GridLayout layout(job, shape, scaling, request);
+  const GridLayout layout(job, shape, scaling, request, losses);
   const sums::Cells cells(job);
   Rows rows(layout, path);
   TW_TRY(rows.file.create());
@@ -77,6 +80,9 @@ Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const 
         TW_TRY(rows.add({sheet.member, time, layer / layers, layer % layers, column / width, column % width},
                         value));
     }
+    // Otherwise the cells that are not listed would pass for zero.
+    if (losses.has_unknown_cells(sheet.member, sheet.bin))
+      return rows.add({sheet.member, time, nowhere, nowhere, nowhere, nowhere}, NAN);
     return {};
   };
   // The bins of a leg that are stored in one slice are asked for together.
@@ -96,7 +102,7 @@ Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const 
     }
   }
   TW_TRY(rows.flush());
-  TW_TRY(rows.file.finish(grid_provenance(job, scaling, request, digest)));
+  TW_TRY(rows.file.finish(grid_provenance(job, scaling, request, losses, digest)));
   return digest;
 }
 

@@ -4,13 +4,14 @@
 #pragma once
 
 #include "export/grid_export.hpp"
+#include "export/losses.hpp"
 #include "export/schema.hpp"
 
 namespace tidewright::exports {
 
 // Returns a digest of the sums, as write_grid() does.
 Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const Scaling& scaling,
-                                 const GridRequest& request, const sums::SheetSource& source,
-                                 const std::filesystem::path& path);
+                                 const GridRequest& request, const Losses& losses,
+                                 const sums::SheetSource& source, const std::filesystem::path& path);
 
 }  // namespace tidewright::exports

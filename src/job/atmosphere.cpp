@@ -46,6 +46,18 @@ std::string why_not_above_ground(const field::Variable& variable) {
       variable.name);
 }
 
+std::string why_unfit_for_atmosphere(const Job& job, const Seed& seed) {
+  for (std::size_t v = 0; v < seed.values.size(); ++v) {
+    if (std::isfinite(seed.values[v]) || job.physics.builtin != "atmosphere") continue;
+    const std::string& name = job.seeding.columns[v];
+    if (name == "mass" || name == "source" ||
+        (name == "age" && job.physics.parameters.contains("max_age_days")))
+      return fmt::format(
+          "its {} is missing or infinite; give it a number, which may be 0, or remove that seed", name);
+  }
+  return {};
+}
+
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars) {
   for (const char* parameter : {"boundary_layer", "cape", "cloud_top"})
     if (const std::string* name = text_of(physics, parameter);

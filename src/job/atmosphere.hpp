@@ -15,5 +15,7 @@ std::string why_not_above_ground(const field::Variable& variable);
 // Those that its parameters name.
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars);
 void check_atmosphere(const Section& physics, const Job& job);
+// Empty, unless the physics is "atmosphere", and a starting value that it takes up is not finite.
+std::string why_unfit_for_atmosphere(const Job& job, const Seed& seed);
 
 }  // namespace tidewright::job

@@ -40,7 +40,7 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
   const auto sort_rows = [&](std::size_t first, std::size_t count) {
     rows.clear();
     for (std::size_t row = first; row < first + count; ++row)
-      if (seeds[row].release != Seed::ended)
+      if (!seeds[row].has_ended())
         rows[{windows.containing(seeds[row].release), bricks.containing(seeds[row].position)}].push_back(row);
   };
   const std::uint64_t own_rows = job.seeding.continued;

@@ -81,6 +81,8 @@ std::vector<Seed> seeds_from(LastRecords& last, const Coordinates& coordinates) 
   }
   for (std::size_t row = 0; row < seeds.size(); ++row) {
     if (last.endings[row] != static_cast<double>(Ending::reached_end)) seeds[row].release = Seed::ended;
+    if (last.endings[row] == static_cast<double>(Ending::missing_data))
+      seeds[row].release = Seed::ended_missing;
     seeds[row].values.reserve(last.variables.size());
     for (const LastRecords::Variable& variable : last.variables)
       seeds[row].values.push_back(variable.values[row]);
@@ -214,8 +216,7 @@ void check_chosen_wind(const Origin& earlier, const LastRecords& last, const Job
       last.wind == field.variables[0].name)
     return;
   for (std::size_t row = 0; row < seeds.size(); ++row)
-    if (const double z = seeds[row].position[2];
-        seeds[row].release != Seed::ended && !covers(field, 2, {z, z}))
+    if (const double z = seeds[row].position[2]; !seeds[row].has_ended() && !covers(field, 2, {z, z}))
       earlier.refuse(fmt::format(R"(trajectory {} was traced with "{}", and ends at z = {}, outside {})",
                                  last.rows_before + row, last.wind, z, extent_text(field, 2)));
 }
@@ -235,11 +236,11 @@ std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const J
   const int bounded_axes = job.field.axes[2].points.size() == 1 ? 2 : 3;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
     const Seed& seed = seeds[row];
-    for (int a = 0; a < bounded_axes && seed.release != Seed::ended; ++a) {
+    for (int a = 0; a < bounded_axes && !seed.has_ended(); ++a) {
       if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
         leave_out(row, fmt::format(" ends at {}, outside {}", x, extent_text(job.field, a)));
     }
-    if (seed.release == Seed::ended) continue;
+    if (seed.has_ended()) continue;
     const auto [x, y, z] = seed.position;
     if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
       leave_out(row, ": " + why);

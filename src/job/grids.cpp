@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dataset/cf/units.hpp"
+#include "job/grid_reach.hpp"
 #include "job/same_units.hpp"
 #include "job/times.hpp"
 
@@ -53,11 +54,12 @@ void read_edges(const Section& section, const field::Description& field, Grid& g
                    "must list the layers' edges from the lowest number up, such as [100, 500, 850, 1000]");
 }
 
-void read_weight(const Section& section, Grid& grid) {
+void read_weight(const Section& section, const Physics& physics, Grid& grid) {
   using enum Grid::WeightKind;
   if (section.has("weight")) grid.weight = section.text("weight", "\"mass\"");
   if (!section.has("weight_is")) return;
-  if (!section.has("weight")) section.refuse("weight_is", "has no use without a weight; remove it");
+  if (!section.has("weight") && !decays(physics))
+    section.refuse("weight_is", "has no use without a weight; remove it");
   const std::string kind = section.text("weight_is", "\"factor\"");
   if (kind != "factor" && kind != "amount") section.refuse("weight_is", R"(must be "factor" or "amount")");
   grid.weight_is = kind == "factor" ? factor : amount;
@@ -85,7 +87,7 @@ Grid grid_in(const Section& section, const Job& job) {
     section.refuse("name", "is another grid's too; change one");
   read_edges(section, job.field, grid);
   if (section.has("every")) grid.every = std::min(steps_in(section, "every", job), job.timeline.steps);
-  read_weight(section, grid);
+  read_weight(section, job.physics, grid);
   if (section.has("vertical")) grid.vertical = section.text("vertical", "\"height\"");
   if (section.has("vertical") && !section.has("z"))
     section.refuse("vertical", "has no use without z; give the layers' edges");
@@ -142,6 +144,7 @@ Result<> complete(Grid& grid, const Job& job) {
   if (grid.vertical_units.empty() && (grid.vertical.empty() || grid.vertical == "z"))
     grid.vertical_units = job.field.axes[2].units;
   if (grid.vertical == "height" && grid.vertical_units.empty()) grid.vertical_units = std::string("m");
+  TW_TRY(check_reach(job, grid));
   if (vertical.pascals_per_unit == 0 || grid.edges[2].empty()) return {};
   if (metres_in(grid.vertical_units) > 0) grid.air_sum = Grid::AirSum::over_density;
   if (pascals_in(grid.vertical_units) > 0 && vertical.temperature) grid.air_sum = Grid::AirSum::times_density;
@@ -166,6 +169,12 @@ std::string weight_units(const Job& job, const Grid& grid) {
   return column == job.physics.columns.end() ? "" : column->units;
 }
 
+bool decays(const Physics& physics) {
+  const auto found = physics.parameters.find("half_life_days");
+  const double* days = found == physics.parameters.end() ? nullptr : std::get_if<double>(&found->second);
+  return days && *days > 0;
+}
+
 Grid::WeightKind kind_of_weight(const Job& job, const Grid& grid) {
   return meaning_of_weight(grid, job.physics, !job.seeding.releases.empty()).first;
 }
@@ -175,7 +184,7 @@ field::Decisions decisions_on_weights(const Section& root, const Physics& physic
   field::Decisions decisions;
   for (const Section& section : root.sections("grid")) {
     Grid grid{.name = section.text("name", "\"residence\"")};
-    read_weight(section, grid);
+    read_weight(section, physics, grid);
     const auto [kind, evidence] = meaning_of_weight(grid, physics, !root.sections("release").empty());
     const char* what = kind == factor   ? "a factor"
                        : kind == amount ? "an amount"

@@ -81,7 +81,7 @@ std::vector<field::Vec> sample_of_seeds(const Submission& submission) {
   for (std::uint64_t nth = 0; nth < std::min(rows, sampled_max); ++nth) {
     const std::uint64_t row = sampled_row(rows, nth);
     for (const Seed& seed : submission.rows_of({row, row + 1}))
-      if (seed.release != Seed::ended && std::isfinite(seed.position[0])) places.push_back(seed.position);
+      if (!seed.has_ended() && std::isfinite(seed.position[0])) places.push_back(seed.position);
   }
   for (std::uint64_t nth = 0; nth < std::min(seeding.releases.size(), sampled_max); ++nth) {
     const auto& [x, y, z] = seeding.releases[sampled_row(seeding.releases.size(), nth)].region;

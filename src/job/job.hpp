@@ -38,7 +38,7 @@ struct Seeding {
   std::uint64_t seed = 0;
   Region region{};
   bool listed = false;  // positions come from a seed file
-  // Particle `id` is released at from + (until - from) * id / count. Otherwise all are at the start.
+  // Particles leave over this period, by id: see release_times.hpp. Otherwise all leave at the start.
   std::optional<std::array<double, 2>> release;
   std::vector<std::string> columns;  // those of the seed file that give each particle a starting value
   std::optional<Span> height;        // as a Release has them

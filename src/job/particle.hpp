@@ -72,6 +72,7 @@ class ParticleView {
 // One row of a seed file.
 struct Seed {
   static constexpr Step ended = ~Step{0};  // as a release: it ended in the job that this one continues
+  static constexpr Step ended_missing = ended - 1;  // likewise, as missing_data
   // A NaN among the values, in place of a whole number that no double holds. A physics may not take it up.
   static constexpr std::uint64_t too_long_bits = 0x7ff8'0000'0b16'0b16;
   static constexpr double too_long = std::bit_cast<double>(too_long_bits);
@@ -107,6 +108,7 @@ struct Seed {
   Step release = 0;
   std::vector<double> values;  // one for each of Seeding::columns
 
+  bool has_ended() const { return release >= ended_missing; }
   void serialize(auto& archive) { archive(position, release, values); }
 };
 

@@ -20,8 +20,9 @@ struct Release {
   Region region{};
   std::optional<Span> height;  // in metres above the ground, in place of the region's z
   Uniform uniform = Uniform::area;
-  Span period{};    // its nth particle is released at from + (until - from) * n / count
-  double mass = 0;  // of them all, in kg
+  Span period{};
+  double mass = 0;     // of them all, in kg
+  double phase = 0.5;  // see release_times.hpp
 
   void fields(auto& visit) {
     visit(1, name);
@@ -31,6 +32,7 @@ struct Release {
     visit(5, uniform);
     visit(6, period);
     visit(7, mass);
+    visit(8, phase);
   }
 };
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "job/headings.hpp"
 #include "job/table.hpp"
 #include "job/written_dates.hpp"
 
@@ -34,14 +35,11 @@ class Rows {
         job_(job) {
     const field::Description& field = job.field;
     using enum Table::Content;
-    // A column that was ignored might be meant for the time or the height.
     for (const std::string& heading : table.names()) {
       const std::string role = role_of(heading, field);
       if (heading.empty()) continue;
-      if (std::ranges::count(roles, role) == 0 || has(role))
-        table.refuse(
-            fmt::format("the column `{}` is unknown, or given twice; remove it, or call it one of {}",
-                        heading, fmt::join(roles, ", ")));
+      if (has(role)) refuse_column(heading);
+      if (std::ranges::count(roles, role) == 0) continue;
       const bool is_date = has_dates() && (role == "time" || role == "from" || role == "until");
       const bool is_angle = field.radius > 0 && (role == "x" || role == "y");
       columns_[role] = table.use(heading, role == "name" || is_date ? text
@@ -57,7 +55,11 @@ class Rows {
   bool next() {
     if (!table.next_row()) return false;
     for (std::size_t column = 0; column < table.names().size(); ++column) {
-      if (!table.names()[column].empty() || table.cell(column).empty()) continue;
+      if (table.is_used(column) || table.cell(column).empty()) continue;
+      if (const std::string& heading = table.names()[column]; !heading.empty()) {
+        if (!is_remark(heading, table.cell(column))) refuse_column(heading);
+        continue;
+      }
       const double value = number_in(table.cell(column)).value_or(-1);
       if (column == 0 && value == std::floor(value) && value > std::exchange(row_number_, value)) continue;
       table.refuse(fmt::format("column {} has no heading; remove it, or call it one of {}", column + 1,
@@ -88,6 +90,19 @@ class Rows {
   Table table;
 
  private:
+  // Any other column that was ignored might be meant for the time, the height or the mass, or for a sign.
+  bool is_remark(const std::string& heading, std::string_view text) const {
+    const Heading words(heading);
+    if (words.has_only("remark remarks comment comments note notes description")) return true;
+    return text.size() > 1 && text.find_first_of("0123456789") == text.npos && !words.names_a_time() &&
+           !words.names_a_time_zone() && !words.names_a_hemisphere() &&
+           !words.has_any("unit units datum ref reference") && has("name");
+  }
+  [[noreturn]] void refuse_column(const std::string& heading) const {
+    table.refuse(fmt::format(
+        "the column `{}` is unknown, or given twice; remove it, or call it one of {}, or `remarks`", heading,
+        fmt::join(roles, ", ")));
+  }
   bool has_dates() const { return job_.field.flow == field::Flow::files; }
   bool has(const std::string& role) const { return columns_.contains(role); }
   std::string_view cell(const char* role) const { return table.cell(columns_.at(role)); }

@@ -8,6 +8,7 @@
 
 #include "job/places.hpp"
 #include "job/release_table.hpp"
+#include "job/release_times.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -114,6 +115,7 @@ void read_releases(const Section& root, const Section& particles, const std::fil
     particles.refuse("count", "is too large; split the job");
   share_out(count - counted, uncounted);
   seeding.count += count;
+  stagger(seeding.releases);
   for (Release& release : seeding.releases)
     if (release.mass == 0) release.mass = static_cast<double>(release.count);
   for (const char* column : {"mass", "source"}) {

@@ -174,7 +174,9 @@ Table open_seed_file(const Section& particles, const std::string& path) {
 SeedColumns choose_columns(const Section& particles, const std::string& path, Table& table, Job& job) {
   using enum Table::Content;
   std::vector<std::string>& values = job.seeding.columns;
-  std::ranges::copy_if(job.physics.keywords, std::back_inserter(values),
+  std::vector<std::string> keywords = job.physics.keywords;
+  if (job.physics.builtin == "atmosphere") keywords.emplace_back("mass");
+  std::ranges::copy_if(keywords, std::back_inserter(values),
                        [&](const std::string& keyword) { return has(table.names(), keyword); });
   for (const std::string& name :
        particles.has("values") ? particles.texts("values", R"(["mass"])") : std::vector<std::string>()) {
@@ -193,7 +195,7 @@ SeedColumns choose_columns(const Section& particles, const std::string& path, Ta
   columns.time = use(time_role, job.field.flow == field::Flow::files ? text : numbers);
   if (columns.time && job.seeding.release)
     particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
-  refuse_near_misses(particles, path, table, job.physics.keywords);
+  refuse_near_misses(particles, path, table, keywords);
 
   const field::Description& field = job.field;
   for (int a = 0; a < 3; ++a) {

@@ -9,11 +9,13 @@
 #include <unordered_map>
 
 #include "base/huge_pages.hpp"
+#include "job/atmosphere.hpp"
 #include "job/attributes.hpp"
 #include "job/buried.hpp"
 #include "job/continuation.hpp"
 #include "job/packed_rows.hpp"
 #include "job/places.hpp"
+#include "job/release_times.hpp"
 #include "job/releases.hpp"
 #include "job/seed_columns.hpp"
 #include "job/times.hpp"
@@ -174,12 +176,8 @@ void refuse_or_drop_buried(const Section& particles, const std::string& path, co
                            std::vector<std::array<std::uint32_t, 2>> lines_and_numbers,
                            std::vector<Seed>& seeds, std::vector<std::size_t>& dropped) {
   const auto set_releases = [&](std::vector<Seed> all) {
-    const auto [from, until] = *job.seeding.release;
     for (std::size_t id = 0; id < all.size(); ++id)
-      all[id].release =
-          job.timeline
-              .release_step(from + (until - from) * static_cast<double>(id) / static_cast<double>(all.size()))
-              .value_or(0);
+      all[id].release = release_step_in(job.timeline, *job.seeding.release, id, all.size());
     return all;
   };
   // The times of a period depend on how many seeds are left, so those must be looked at again.
@@ -233,6 +231,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     int repeats_owed = 0;                  // two, since a grand total repeats a subtotal
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
+      if (const std::string why = why_unfit_for_atmosphere(job, *seed); !why.empty()) table.refuse(line, why);
       if (suspect &&
           (seed->position[0] != seeds.back().position[0] || seed->position[1] != seeds.back().position[1]))
         refuse_summary(*suspect);

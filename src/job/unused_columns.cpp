@@ -136,7 +136,9 @@ void UnusedColumns::check_without_times(const Watched& watched, std::string_view
                               ways_to_give_times(name, job_)));
   if (!watched.heading.names_a_time() || watched.heading.names_a_time_zone() || !has_digit(text)) return;
   // `release` may hold names such as R1.
-  if (std::isalpha(static_cast<unsigned char>(text[0])) != 0 && !watched.heading.has_any("time date")) return;
+  if (std::isalpha(static_cast<unsigned char>(text[0])) != 0 &&
+      !watched.heading.has_any("time times date dates datetime datetimes timestamp datestamp datum fecha"))
+    return;
   table_.refuse(fmt::format("the column `{}` is named like the time{}, but {}{}", name,
                             job_.field.flow == field::Flow::files
                                 ? fmt::format(" (though '{:.40}' would have to be a full date)", text)

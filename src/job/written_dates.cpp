@@ -56,6 +56,45 @@ bool is_a_date_of(const Job& job, std::string_view text, double number) {
          is_within(job, moment_of(text.substr(0, 8), job.field).value_or(NAN));
 }
 
+// Whether it is made only of what dates are made of, in any order and with any marks between.
+bool spells_a_date(std::string_view text, const Job& job) {
+  static const std::regex token(R"(\d+|[a-z]+)", std::regex::icase),
+      filler(
+          R"((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|st|nd|rd|th|of|at|[ap]m|[tzhms]|utc?|gmt|[a-z]{1,2}[sde]t)",
+          std::regex::icase);
+  std::vector<std::string> numbers;
+  int months = 0;
+  for (std::cregex_iterator each(text.begin(), text.end(), token), end; each != end; ++each) {
+    const std::string word = each->str();
+    if (std::isdigit(word[0]) != 0)
+      numbers.push_back(word);
+    else if (word.size() >= 3 && month_named(word) != 0)
+      ++months;
+    else if (!std::regex_match(word, filler))
+      return false;
+  }
+  const auto is_year = [](const std::string& part) {
+    return part.size() == 4 && part >= "1800" && part < "2400";
+  };
+  const auto is_up_to = [](const std::string& part, int most) {
+    return part.size() <= 2 && value_of(part) >= 1 && value_of(part) <= most;
+  };
+  const auto is_day = [&](const std::string& part) { return is_up_to(part, 31); };
+  if (months == 1)
+    return std::ranges::any_of(numbers, is_year) ||
+           (numbers.size() > 1 && std::ranges::any_of(numbers, is_day));
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    if (numbers[i].size() >= 8 && is_a_date_of(job, numbers[i], number_in(numbers[i]).value_or(0)))
+      return true;
+    if (i + 2 >= numbers.size()) continue;
+    const std::string &middle = numbers[i + 1], &other = numbers[is_year(numbers[i]) ? i + 2 : i];
+    if ((is_year(numbers[i]) || is_year(numbers[i + 2])) && is_day(middle) && is_day(other) &&
+        (is_up_to(middle, 12) || is_up_to(other, 12)))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<std::string> readings_of(std::string_view date) {
@@ -119,7 +158,9 @@ bool looks_like_a_time(std::string_view text, const Job& job) {
       std::regex::icase);
   if (text.size() > date_letters_max) return false;
   if (const std::optional<double> number = number_in(text)) return is_a_date_of(job, text, *number);
-  if (field::parse_date(text) || std::regex_match(text.begin(), text.end(), clock)) return true;
+  if (field::parse_date(text) || std::regex_match(text.begin(), text.end(), clock) ||
+      spells_a_date(text, job))
+    return true;
   const std::optional<std::cmatch> parts = parts_of(text);
   if (!parts) return false;
   const int a = value_of((*parts)[1]), b = value_of((*parts)[3]);

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "job/grid_reach.hpp"
+
 namespace tidewright::sums {
 namespace {
 
@@ -53,7 +55,7 @@ Binner::Binner(const job::Job& job, std::uint32_t grid)
       index_(grid),
       cells_(job),
       lines_{Line(grid_.edges[0], job.field.radius > 0), Line(grid_.edges[1], false),
-             Line(grid_.edges[2], false)},
+             Line(job::counting_edges(job, grid_), false)},
       axes_{EvenAxis(grid_.edges[0], job.field.radius > 0), EvenAxis(grid_.edges[1], false)},
       sheet_size_(cells_.range_of({grid, 0, 1}).first - cells_.range_of({grid, 0, 0}).first) {}
 

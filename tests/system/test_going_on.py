@@ -425,7 +425,8 @@ def test_nan_that_was_added_to_an_export_is_taken_up_only_if_it_is_said_to_be_me
     assert "tidewright_without_nan" in tidewright("reference", hour_job(folder, 1, "1.nc", physics=physics), expect=2).stderr
     tidewright("reference", hour_job(folder, 1, "1.nc"))  # which does not take it up
     run.assign_attrs(tidewright_without_nan="lon lat z").to_netcdf(folder / "1.nc")
-    assert records(hour_job(folder, 1, "1.nc", physics=physics)).mass.eq(2).all()
+    after = records(hour_job(folder, 1, "1.nc", physics=physics))
+    assert after.mass[after.trajectory == 5].isna().all() and after.mass[after.trajectory != 5].eq(2).all()
 
 
 EVENT = """import math

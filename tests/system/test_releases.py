@@ -35,7 +35,8 @@ def test_sources_have_their_places_periods_and_masses(folder, cluster):
     stack, town, aloft = (first[first.source == source] for source in range(3))
     assert (len(stack), len(town), len(aloft)) == (200, 100, 2)
     assert first.groupby("source").mass.sum().values == pytest.approx([5 * 21600, 54e3, 7])
-    assert (stack.time - START).values == pytest.approx(600 * np.ceil(np.arange(200) * 36 / 200))
+    assert (stack.time - START).values == pytest.approx(108 * (np.arange(200) + 0.5), abs=300)
+    assert (stack.time - START).mean() == 10800
     assert (town.time == START + 3600).all()
     assert stack.height.values == pytest.approx(150, abs=1e-6)
     assert 0 <= town.height.min() < 50 and 750 < town.height.max() < 800

@@ -25,7 +25,7 @@ struct Ageing {
 
   void seed(Particle<State>& p, Random& random, const Parameters& start) const {
     atmosphere.seed(p, random, start);
-    const double given = start.number("age", 0);
+    const double given = detail::finite_start(start, "age", 0);
     p.state.*age = given > 0 ? static_cast<std::int32_t>(std::min<double>(given, INT32_MAX)) : 0;
   }
 

@@ -44,16 +44,18 @@ class JobParameters final : public Parameters {
 class StartingValues final : public Parameters {
  public:
   // It sets `taken`, which has a place for each name, for those whose numbers are asked for.
-  StartingValues(const std::vector<std::string>& names, std::span<const double> values,
+  // A release has NaN for what only an earlier job's particles bring. Any other NaN is a value.
+  StartingValues(const std::vector<std::string>& names, std::span<const double> values, bool is_released,
                  std::span<std::uint8_t> taken, Complaint& complaint)
       : names_(std::span(names).first(std::min(names.size(), values.size()))),
         values_(values),
+        is_released_(is_released),
         taken_(taken),
         complaint_(complaint) {}
 
   bool has(std::string_view name) const override {
     const std::size_t place = place_of(name);
-    return place < names_.size() && !std::isnan(value_at(place));
+    return place < names_.size() && !(std::isnan(value_at(place)) && is_released_);
   }
   double number(std::string_view name) const override {
     const std::size_t place = place_of(name);
@@ -83,6 +85,7 @@ class StartingValues final : public Parameters {
 
   std::span<const std::string> names_;
   std::span<const double> values_;
+  bool is_released_;
   std::span<std::uint8_t> taken_;
   Complaint& complaint_;
 };

@@ -192,7 +192,9 @@ Result<> Runner::seed(Bunch& bunch) {
     alone_.copy_identity(bunch, 0, 0);
     alone_.copy_outcome(bunch, 0, 0);
   }
-  const StartingValues start(job_.seeding.columns, bunch.starting_values, values_taken_, complaint_);
+  const bool is_released = !job_.seeding.releases.empty() && bunch.id[0] >= job_.seeding.continued;
+  const StartingValues start(job_.seeding.columns, bunch.starting_values, is_released, values_taken_,
+                             complaint_);
   const auto seed = [&](Bunch& one) {
     announce(Function::seed, one, 0);
     field_.for_seeds();

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "job/buried.hpp"
+#include "job/release_times.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -79,21 +80,19 @@ field::Vec Placer::draw_on_grid(const job::Release& release, std::uint64_t id) c
 
 job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
   const job::Seeding& seeding = job_.seeding;
-  const auto step_in = [&](job::Span period, std::uint64_t nth, std::uint64_t count) {
-    const double time =
-        period[0] + (period[1] - period[0]) * static_cast<double>(nth) / static_cast<double>(count);
-    return job_.timeline.release_step(time).value_or(0);
-  };
   if (id < seeding.continued) return *row;
   if (firsts_.empty()) {
     job::Seed seed = row ? *row : job::Seed{draw_on_grid(whole_, id)};
-    if (seeding.release) seed.release = step_in(*seeding.release, id, seeding.count);
+    if (seeding.release)
+      seed.release = job::release_step_in(job_.timeline, *seeding.release, id, seeding.count);
     return seed;
   }
   const job::Release& release = release_of(id);
   const std::size_t nth = &release - seeding.releases.data();
   const std::size_t source = sources_.empty() ? nth : sources_[nth];
-  job::Seed seed{draw_on_grid(release, id), step_in(release.period, id - firsts_[nth], release.count)};
+  job::Seed seed{
+      draw_on_grid(release, id),
+      job::release_step_in(job_.timeline, release.period, id - firsts_[nth], release.count, release.phase)};
   for (const std::string& column : seeding.columns) {
     seed.values.push_back(column == "mass"     ? release.mass / static_cast<double>(release.count)
                           : column == "source" ? static_cast<double>(source)

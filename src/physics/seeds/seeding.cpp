@@ -50,7 +50,7 @@ Result<> Seeder::read_at(Place place, const auto& code) {
 Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch) {
   const std::uint64_t id = trajectory % job_.seeding.count;
   job::Seed seed = placer_.place(id, row);
-  const bool has_ended = seed.release == job::Seed::ended;
+  const bool has_ended = seed.has_ended(), was_lost = seed.release == job::Seed::ended_missing;
   if (has_ended) seed.release = 0;
   Placer::Fit fit = Placer::Fit::in_the_air;
   if (const bool fits = placer_.needs_ground(id); fits || runner_.seeds_with_field()) {
@@ -80,7 +80,7 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   if (id < job_.seeding.continued) {  // it goes on as it was, though the physics may scatter or stop new ones
     set_lane(bunch.position, 0, seed.position);
     bunch.time[0] = job_.timeline.start;
-    bunch.stopped[0] = has_ended;
+    bunch.stopped[0] = has_ended && !was_lost;
   }
 
   job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
@@ -96,7 +96,7 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   header.step = *release;
   const double z = header.position[2];
   const std::uint8_t fate = bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed
-                            : fit == Placer::Fit::gap && z == seed.position[2]
+                            : was_lost || (fit == Placer::Fit::gap && z == seed.position[2])
                                 ? job::ParticleHeader::placeless
                                 : job::ParticleHeader::sets_out;
   header.flags = job::ParticleHeader::at_release | fate;

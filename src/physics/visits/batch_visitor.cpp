@@ -304,7 +304,7 @@ class BatchVisitor final : public Visitor {
       recorded |= LaneMask{end_as_missing(lane)} << lane;
       leave(lane, Destination::home());
     }
-    TW_TRY(grids_.add(bunch_, field::first_lanes(bunch_.size) & ~missing));
+    TW_TRY(grids_.add(bunch_, field::first_lanes(bunch_.size) & ~missing, grounded_.left));
 
     const Turnover turnover = see_off((timed & ~missing) | ended | astray, ended, astray);
     const auto send_to = [&](int lane, field::BrickIndex brick) {

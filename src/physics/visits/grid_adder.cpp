@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "field/air.hpp"
+#include "job/grid_reach.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -25,18 +26,15 @@ using AirSum = job::Grid::AirSum;
 }
 
 // Gives each lane's term for the grid's air sums, or 0 outside its layers. Returns those that have none.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask weigh_air(const job::Grid& grid,
-                                                                               const Lanes<double>& z,
-                                                                               const Lanes<double>* weights,
-                                                                               const Lanes<double>& densities,
-                                                                               Lanes<double>& terms) {
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask weigh_air(
+    const job::Grid& grid, const std::vector<double>& edges, const Lanes<double>& z,
+    const Lanes<double>* weights, const Lanes<double>& densities, Lanes<double>& terms) {
   static constexpr Lanes<double> ones = [] {
     Lanes<double> all{};
     all.fill(1);
     return all;
   }();
   // Clang cannot link the iterators of front() and back() into a cloned function.
-  const std::vector<double>& edges = grid.edges[2];
   const double low = edges[0],
                high = edges[edges.size() - 1], *const given = (weights ? *weights : ones).data();
   if (grid.air_sum == AirSum::times_density)
@@ -60,7 +58,8 @@ GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(r
   picks_.reserve(3 * job.grids.size());  // so that none moves
   for (const job::Grid& grid : job.grids) {
     grids_.push_back({grid, sums::Binner(job, grids_.size()), pick_named(grid.weight),
-                      pick_named(grid.vertical), pick_named(grid.class_column)});
+                      pick_named(grid.vertical), pick_named(grid.class_column),
+                      job::is_layered_by_z(job, grid), job::counting_edges(job, grid)});
     needs_heights_ |= !grid.vertical.empty() && !grids_.back().verticals;
     needs_densities_ |= grid.air_sum != AirSum::none;
   }
@@ -78,7 +77,7 @@ void GridAdder::begin(std::uint32_t member) {
   sums_.clear();
 }
 
-Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
+Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left) {
   if (!picks_.empty()) TW_TRY(runner_.pick(bunch, lanes, picks_, needs_position_));
   if (needs_heights_ || needs_densities_) {
     TW_TRY(runner_.read([&](field::Sampler& sampler) {
@@ -100,11 +99,50 @@ Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
       }
     }));
   }
-  for (Plan& plan : grids_) TW_TRY(add_to(plan, bunch, lanes));
+  if (left != 0) {
+    within_walls_ = bunch.position[2];
+    TW_TRY(runner_.read([&](field::Sampler& sampler) {
+      for (LaneMask rest = left; rest != 0; rest &= rest - 1) {
+        const int lane = std::countr_zero(rest);
+        const field::Walls walls = sampler.walls(lane_of(bunch.position, lane), bunch.time[lane]);
+        // A layer excludes its upper edge.
+        within_walls_[lane] =
+            std::fmax(std::fmin(within_walls_[lane], std::nextafter(walls.high, walls.low)), walls.low);
+      }
+    }));
+  }
+  for (Plan& plan : grids_) TW_TRY(add_to(plan, bunch, lanes, left != 0 ? within_walls_ : bunch.position[2]));
   return {};
 }
 
-Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
+// A gap in the ground ends a particle, and exports tell of that. One in the temperature alone would hide it
+// from the grid while it goes on.
+Result<> GridAdder::check_heightless(const Plan& plan, const Bunch& bunch, LaneMask lanes) {
+  alignas(64) Lanes<double> in_a_layer;
+  in_a_layer.fill(plan.layers.front());
+  const sums::Terms terms{bunch.position[0], bunch.position[1], in_a_layer, bunch.step};
+  for (; lanes != 0 && job_.field.vertical.has_altitudes(); lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    if (!plan.binner.has_cell_for(lane, terms) || (plan.weights && (*plan.weights)[lane] == 0)) continue;
+    bool is_hidden = false;
+    TW_TRY(runner_.read([&](field::Sampler& sampler) {
+      const field::Air air(job_.field, sampler);
+      const field::Vec at = lane_of(bunch.position, lane);
+      is_hidden =
+          std::isnan(air.height(at, bunch.time[lane])) && !std::isnan(air.ground(at, bunch.time[lane]));
+    }));
+    if (is_hidden) {
+      return tl::unexpected(runner_.blame(
+          bunch, lane, Function::record,
+          fmt::format(
+              "gave a place without a height for the grid \"{}\"; look for fill values in field.temperature",
+              plan.grid.name)));
+    }
+  }
+  return {};
+}
+
+Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const Lanes<double>& own_z) {
   const job::Grid& grid = plan.grid;
   const auto refuse = [&](LaneMask wrong, const Lanes<double>& values, std::string_view what,
                           std::string_view rule) {
@@ -114,14 +152,14 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
         runner_.blame(bunch, lane, Function::record,
                       fmt::format("gave {} = {} for the grid \"{}\"; {}", what, value, grid.name, rule)));
   };
-  const Lanes<double>& z = plan.verticals          ? *plan.verticals
-                           : grid.vertical.empty() ? bunch.position[2]
-                                                   : heights_;
+  const Lanes<double>& z = plan.is_by_z || grid.vertical.empty() ? own_z
+                           : plan.verticals                      ? *plan.verticals
+                                                                 : heights_;
   if (!grid.vertical.empty()) {
-    // Where the field has a gap, a particle has no height, and so no cell.
     const LaneMask unknown = lanes & beyond(z, std::numeric_limits<double>::max());
     if (unknown != 0 && grid.vertical != "height")
       return refuse(unknown, z, grid.vertical, "it must be finite");
+    if (unknown != 0) TW_TRY(check_heightless(plan, bunch, unknown));
     lanes &= ~unknown;
   }
   if (const LaneMask wrong = plan.weights ? lanes & beyond(*plan.weights, sums::term_max) : 0)
@@ -139,7 +177,8 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes) {
                           plan.classes,
                           plan.weights,
                           has_air ? &air_weights_ : nullptr};
-  for (LaneMask wrong = has_air ? lanes & weigh_air(grid, z, plan.weights, densities_, air_weights_) : 0;
+  for (LaneMask wrong =
+           has_air ? lanes & weigh_air(grid, plan.layers, z, plan.weights, densities_, air_weights_) : 0;
        wrong != 0; wrong &= wrong - 1) {
     const int lane = std::countr_zero(wrong);
     if (plan.binner.has_cell_for(lane, terms) && !(plan.weights && (*plan.weights)[lane] == 0))

@@ -14,8 +14,9 @@ class GridAdder {
   // Forgets what was added and not taken.
   void begin(std::uint32_t member);
   // These lanes have taken a step and been settled, and their clocks have moved on. Their brick is in focus.
-  Result<> add(const Bunch& bunch, LaneMask lanes) {
-    return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes);
+  // Those that have `left` are beyond an uneven wall.
+  Result<> add(const Bunch& bunch, LaneMask lanes, LaneMask left = 0) {
+    return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes, left & lanes);
   }
   void take(sums::Entries& into) { sums_.take(into); }
 
@@ -24,11 +25,14 @@ class GridAdder {
     const job::Grid& grid;
     sums::Binner binner;
     const Lanes<double>*weights, *verticals, *classes;  // among the picks, or null
+    bool is_by_z;
+    std::vector<double> layers;  // job::counting_edges()
   };
 
   const Lanes<double>* pick_named(std::string_view name);
-  Result<> add_to_all(const Bunch& bunch, LaneMask lanes);
-  Result<> add_to(Plan& plan, const Bunch& bunch, LaneMask lanes);
+  Result<> add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left);
+  Result<> check_heightless(const Plan& plan, const Bunch& bunch, LaneMask lanes);
+  Result<> add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const Lanes<double>& own_z);
 
   const job::Job& job_;
   Runner& runner_;
@@ -36,7 +40,7 @@ class GridAdder {
   std::vector<detail::Pick> picks_;
   std::vector<Plan> grids_;
   bool needs_position_ = false, needs_heights_ = false, needs_densities_ = false;
-  alignas(64) Lanes<double> heights_{}, densities_{}, air_weights_{};
+  alignas(64) Lanes<double> heights_{}, densities_{}, air_weights_{}, within_walls_{};
 };
 
 }  // namespace tidewright::physics

@@ -94,7 +94,7 @@ class PlainVisitor final : public Visitor {
     if (!stage_.edges.settle(particle.position) || grounded->left != 0) particle.ending = Ending::left_domain;
     set_lane(one_.position, 0, particle.position);
     one_.step[0] = particle.step;
-    TW_TRY(grids_.add(one_, 1));
+    TW_TRY(grids_.add(one_, 1, grounded->left));
     if (particle.ending != Ending::not_yet || particle.step % timeline.record_every == 0)
       return record(particle);
     return {};

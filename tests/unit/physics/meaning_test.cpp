@@ -47,10 +47,10 @@ TEST(Records, OfABackwardRunWaitForTheNextStepBack) {
   Case test = box(steady(2, 0, 0));
   test.job().timeline = {10, -1, 10, 4};
   test.start_at(std::vector<Vec>(2, {50, 1, 1}));
-  test.job().seeding.release = {{10, 5}};
+  test.job().seeding.release = {{7.5, 7.5}};
   const Outcome outcome = trace(test);
   EXPECT_EQ(outcome.tracks[1].steps, (Steps{3, 4, 8, 10}));  // released at 7.5
-  EXPECT_EQ(outcome.last(0)[0], 30);
+  EXPECT_EQ(outcome.last(0)[0], 36);
 }
 
 TEST(Edges, ASideWallEndsAParticleAndTheTopHoldsIt) {

@@ -1,0 +1,50 @@
+# A map's zero is clean air, and a release has its mean time
+
+Five studies by a new user found the transport right, and the input before it and the maps after it wrong in plain use.
+`tests/system/test_honest_maps.py` holds every case below. The change adds about 470 lines of source and removes about 90.
+
+## Releases (study-01)
+
+Particle n left at the start of the nth slice of its period, rounded up to a step. With one particle to a row, a day's mean burden was twice the true one.
+
+| Option | Each row's mean time | An inventory's burden by the hour |
+|---|---|---|
+| Random times | Wrong by up to half the period | Noisy |
+| The slices' middles | Right | With one particle to a row, nothing before noon and all after |
+| Middles, but large inventories take turns (chosen) | Right, except for an inventory's rows of one particle | Within 0.3% of the day's mass, for 600 unequal rows |
+
+One particle cannot both leave at noon and stand for the morning. So 100 or more releases with a mass, one period and one count are an inventory:
+each takes a share of a slice by its mass, which makes the total's mean time exact. The second half of a row mirrors the first, so any row of two or more keeps its own mean.
+Receptors have no mass, and never take turns.
+
+Times go to the nearest step. Rounding halves to even looked enough, but with as many particles as steps every time is a tie, and they would leave in pairs. Ties go towards the period's middle.
+A single time still waits for the next step. `particles.release` follows the same rule. Stored jobs are never traced by another version, so their results stand.
+
+## Lost particles (study-03)
+
+An export now reads the endings, but no values, and only if some particle ended early. So it works for stored jobs, and tracing costs no more.
+
+- A warning alone is gone once the file is passed on. Refusing would refuse every ocean job with a coast.
+- NaN in whole bins would discard a map for one particle in a million. NaN beyond some share of losses is a guess.
+- Chosen: counted cells keep their values, as lower bounds, and empty ones are NaN. xarray's sums are unchanged.
+
+A particle that has left the field is truly gone from it, so only cells beyond the field are unknown, and only then is there a warning.
+A job that went on turned `missing_data` into `stopped`, which hid the loss again. It now keeps that ending.
+A particle with a gap in its temperature had no height, and dropped out of the sums while it went on. That fails the job, as it did for layers of pressure.
+Grids of records still pass over a record whose height is NaN.
+
+## Grids out of reach, and walls (study-04, study-06)
+
+A grid outside the field's area or levels is refused. Grids have no period of their own. A single level stands for any z, and a recorded variable may be anything, so there the export warns if the grid stayed empty.
+
+What lands under `"leave"` lies beyond the wall, and what is held lies on an edge that its cell excluded. An outer layer that reaches the wall now has its edge moved outwards, once, so the inner loop is the same.
+That fails for layers of pressure over a ground, since there is air beyond 1000 hPa. There the particles that have left are put on their wall first; grids of records cannot do that.
+A particle that leaves by a side has landed nowhere, and is among the losses.
+
+## The rest
+
+- **study-10.** `has` was false for any NaN, since releases use NaN for what they do not give. That now holds only for a release's particles. `"atmosphere"` refuses a NaN.
+  A seed file's `mass` was ignored without `particles.values`, and so was a Python column with one blank. Both also gave 1 kg.
+- **A half-life.** Unweighted sums cannot give a decayed footprint, and `submit` does not know what will be exported. So the export refuses. A decay written into a physics' own code is not seen.
+- **user-04b.** A cell is a date if it is made only of a date's words and numbers, in any order, whatever its heading.
+- **field-27.** A table of releases may have remarks, and columns of plain words beside `name`. Any other might be a misspelt height or time.

@@ -1,0 +1,85 @@
+#include "export/losses.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "job/grid_reach.hpp"
+#include "job/times.hpp"
+
+namespace tidewright::exports {
+
+using enum job::Ending;
+
+Losses::Losses(const job::Job& job, const job::Grid& grid)
+    : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)) {}
+
+void Losses::add(std::span<const job::Track> tracks) {
+  for (const job::Track& track : tracks) {
+    if (track.ending != missing_data && track.ending != left_domain) continue;
+    const Step last = track.steps.empty() ? 0 : track.steps.back();
+    std::vector<double>& counts = counts_[{track.ending, track.trajectory / job_.seeding.count}];
+    counts.resize(bins_);
+    ++counts[std::min(last / grid_.every, bins_ - 1)];  // the bin of the first step that it lacks
+    if (track.ending == missing_data) first_missing_ = std::min(first_missing_, last);
+  }
+}
+
+void Losses::finish() {
+  for (auto& [key, counts] : counts_) std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  for (int a = 0; a < 2 && total(left_domain) > 0; ++a) {
+    for (std::size_t i = 0; i < grid_.cells(a); ++i) {
+      is_beyond_[a].push_back(!job::reaches(job_.field, a, {grid_.edges[a][i], grid_.edges[a][i + 1]}));
+      has_cells_beyond_ |= is_beyond_[a].back();
+    }
+  }
+}
+
+double Losses::count(job::Ending kind, std::uint32_t member, std::uint32_t bin) const {
+  const auto found = counts_.find({kind, member});
+  return found == counts_.end() ? 0 : found->second[bin];
+}
+
+double Losses::total(job::Ending kind) const {
+  double total = 0;
+  for (const auto& [key, counts] : counts_) total += key.first == kind ? counts.back() : 0;
+  return total;
+}
+
+bool Losses::has_unknown_cells(std::uint32_t member, std::uint32_t bin) const {
+  return count(missing_data, member, bin) > 0 || (has_cells_beyond_ && count(left_domain, member, bin) > 0);
+}
+
+void Losses::mark_unknown(std::uint32_t member, std::uint32_t bin, std::span<double> layer) const {
+  if (!has_unknown_cells(member, bin)) return;
+  const bool anywhere = count(missing_data, member, bin) > 0;
+  for (std::size_t i = 0, width = grid_.cells(0); i < layer.size(); ++i)
+    if (layer[i] == 0 && (anywhere || is_beyond_[0][i % width] || is_beyond_[1][i / width])) layer[i] = NAN;
+}
+
+Attributes Losses::attributes() const {
+  Attributes attributes;
+  for (const job::Ending kind : kinds) {
+    if (total(kind) > 0)
+      attributes.emplace_back(fmt::format("tidewright_{}", job::ending_names[job::index_of(kind)]),
+                              total(kind));
+  }
+  return attributes;
+}
+
+void Losses::tell_the_user() const {
+  if (total(missing_data) > 0) {
+    fmt::print(
+        stderr,
+        "tidewright: warning: the grid \"{}\" lacks {:.0f} particles that ended as missing_data, on a fill "
+        "value, the first at {}. From then on it is too low, and its empty cells are unknown (NaN)\n",
+        grid_.name, total(missing_data), job::moment_text(job_.timeline.time_at(first_missing_), job_.field));
+  }
+  if (total(left_domain) == 0) return;
+  fmt::print(stderr, "{}the grid \"{}\" lacks {:.0f} particles from when they left the field{}\n",
+             has_cells_beyond_ ? "tidewright: warning: " : "", grid_.name, total(left_domain),
+             has_cells_beyond_ ? ". Its empty cells beyond the field are then unknown (NaN)" : "");
+}
+
+}  // namespace tidewright::exports

@@ -1,0 +1,267 @@
+"""A map's zero is clean air, and a release emits at its mean time."""
+
+import warnings
+
+import numpy as np
+import pandas as pd
+import pytest
+import tidewright as tw
+import tomli_w
+import xarray as xr
+from harness import tidewright
+
+DAY, STEP = 86400, 600
+START = np.datetime64("2020-01-02T00:00")
+GRID = {"name": "g", "x": [0, 20, 2], "y": [-10, 10, 1]}
+SOURCE = {"name": "a", "place": [5, 0], "height": 10, "mass": 1.0, "count": 20}
+STILL = {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}
+
+
+def air(u=0.0):
+    axes = {
+        "time": xr.date_range("2020-01-01", periods=6),
+        "lev": ("lev", np.array([1e5, 85000, 50000, 20000]), {"units": "Pa"}),
+        "lat": ("lat", np.arange(-10.0, 11), {"units": "degrees_north"}),
+        "lon": ("lon", np.arange(0.0, 21), {"units": "degrees_east"}),
+    }
+    data = xr.Dataset(coords=axes)
+    for name, speed in (("u", u), ("v", 0.0)):
+        data[name] = (list(axes), np.full([data.sizes[each] for each in axes], speed), {"units": "m/s"})
+    return data.assign(sp=(0 * data.u.isel(lev=0, drop=True) + 1e5).assign_attrs(units="Pa"))
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    air().to_netcdf("air.nc")
+    air().drop_vars("sp").to_netcdf("flat.nc")
+
+
+def trace(physics="atmosphere", field=None, **keys):
+    field = {"files": ["air.nc"]} | (field or {})
+    if field["files"] != ["flat.nc"]:
+        field["surface_pressure"] = "sp"
+    return tw.trace(
+        physics, field, **{"start": START, "runtime": "1d", "step": "10min", "progress": False, "threads": 1} | keys
+    )
+
+
+def job_file(folder, **sections):
+    field = {"files": [str(folder / "air.nc")], "surface_pressure": "sp"} | sections.pop("field", {})
+    job = {
+        "field": field,
+        "time": {"start": str(START), "runtime": "3d", "step": "10min"},
+        "physics": {"name": "atmosphere"},
+    }
+    (folder / "job.toml").write_text(tomli_w.dumps(job | sections))
+    return folder / "job.toml"
+
+
+def steps_of(result):
+    return np.abs(result.time.values[:, 0] - START) / np.timedelta64(STEP, "s")
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_each_release_has_its_mean_time_in_the_middle(sign):
+    cases = [
+        (count, first, last)
+        for count in (1, 2, 3, 12, 24, 100)
+        for first, last in ((0, 144), (5, 17), (30, 6), (8, 10))
+    ]
+    moment = lambda step: str(START + np.timedelta64(sign * step * STEP, "s"))  # noqa: E731
+    releases = [
+        SOURCE | {"name": str(case), "count": case[0], "period": [moment(each) for each in case[1:]]} for case in cases
+    ]
+    result = trace(releases=releases, runtime=f"{sign}d")
+    means = pd.Series(steps_of(result)).groupby(result.source.values[:, 0]).mean()
+    assert means.tolist() == pytest.approx([(first + last) / 2 for _, first, last in cases])
+    spread = trace(count=2, height=10, release=[moment(0), moment(144)], runtime=f"{sign}d")
+    assert steps_of(spread).tolist() == [36, 108]
+
+
+@pytest.mark.parametrize("each", [1, 2])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_an_inventory_has_the_right_burden_at_every_hour(each, sign):
+    random = np.random.default_rng(1)
+    cells = pd.DataFrame(
+        {"lon": random.uniform(1, 19, 600), "lat": 0, "mass": random.uniform(0.1, 5, 600), "count": each}
+    )
+    cells.assign(**{"from": START, "until": START + np.timedelta64(sign, "D")}).to_csv("cells.csv", index=False)
+    keys = {"releases": [{"file": "cells.csv", "height": 10}], "runtime": f"{sign}d", "parameters": STILL}
+    burden = (
+        trace(**keys, grid=GRID | {"weight": "mass", "every": "1h"}).g.sum(["member", "z", "y", "x"]).values[::sign]
+    )
+    assert burden / 3600 / cells.mass.sum() == pytest.approx((np.arange(24) + 0.5) / 24, abs=0.003)
+    if each == 2:
+        assert steps_of(trace(**keys)).reshape(-1, 2).mean(axis=1) == pytest.approx(72)
+
+
+def test_every_way_to_a_map_tells_of_lost_particles(tmp_path, cluster):
+    data = air()
+    data["u"] = data.u.where((data.time < np.datetime64("2020-01-04")) | (data.lon > 8))
+    data.to_netcdf("gap.nc")
+    grid = GRID | {"weight": "mass", "every": "1d"}
+    job = job_file(
+        tmp_path,
+        field={"files": [[str(tmp_path / name)] for name in ("air.nc", "gap.nc")]},
+        time={"start": str(START), "runtime": "3d", "step": "10min", "record_every": "6h"},
+        release=[SOURCE, SOURCE | {"name": "b", "place": [15, 0], "count": 5}],
+        grid=[grid],
+    )
+    done = cluster.trace(job)
+    ways = [("reference", job), ("export", done), ("export", done, "--from-records", job)]
+    for number, way in enumerate(ways):
+        run, out = tidewright if way[0] == "reference" else cluster, tmp_path / f"{number}.nc"
+        assert 'warning: the grid "g" lacks 20 particles' in run(*way, "--grid", "g", "-o", out).stderr
+        result = tw.open_dataset(out)
+        assert result.tidewright_missing_data == 20
+        assert result.g_missing_data.values.tolist() == [[0, 0, 0], [0, 20, 20]]
+        np.testing.assert_allclose(result.g.squeeze() / DAY, [[[1, 1]] * 3, [[1, 1], [np.nan, 1], [np.nan, 1]]])
+    assert "lacks" not in cluster("export", done, "--grid", "g", "--member", 0, "-o", tmp_path / "sound.nc").stderr
+    assert "tidewright_missing_data" not in tw.open_dataset("sound.nc").attrs
+    cluster("export", done, "--grid", "g", "--summary", "-o", tmp_path / "mean.zarr")
+    assert tw.open_dataset("mean.zarr").g_missing_data.values.tolist() == [0, 20, 20]
+    cluster("export", done, "--grid", "g", "-o", tmp_path / "g.parquet")
+    assert pd.read_parquet("g.parquet").query("g != g").member.tolist() == [1, 1]
+    title = tw.plot(tw.open_dataset("0.nc").isel(member=[1]), time=2).get_suptitle()
+    assert "20 particles ended on missing data" in title and "unknown" in title
+
+
+def test_a_footprints_losses_grow_into_the_past():
+    data = air()
+    data["u"] = data.u.where((data.time > np.datetime64("2020-01-03")) | (data.lon > 8))
+    data.to_netcdf("gap.nc")
+    grid = GRID | {"every": "1d", "vertical": "height", "z": [0, 1000], "quantity": "footprint"}
+    with pytest.warns(UserWarning, match="lacks 20 particles"):
+        result = trace(field={"files": ["gap.nc"]}, releases=[SOURCE], start="2020-01-05", runtime="-2d", grid=grid)
+    assert result.footprint_missing_data.values.tolist() == [[20, 0]]
+    assert result.footprint_mean.isnull().squeeze().values.tolist() == [[True, True], [False, False]]
+
+
+def test_a_job_that_goes_on_knows_what_was_lost():
+    data = air()
+    data["u"] = data.u.where(data.time != np.datetime64("2020-01-02"))
+    data["u"].loc[{"lon": slice(10, None)}] = 0
+    data.to_netcdf("gap.nc")
+    with pytest.warns(UserWarning, match="20 of 20"):
+        first = trace(field={"files": ["gap.nc"]}, releases=[SOURCE])
+    with pytest.warns(UserWarning, match="lacks 20 particles"):
+        assert trace(continue_from=first, start="2020-01-03", grid=GRID).g.isnull().all()
+
+
+def test_a_particle_without_a_height_does_not_drop_out_of_a_map():
+    data = air()
+    data["t"] = (280 + data.u).where((data.time < np.datetime64("2020-01-03")) | (data.lon > 8)).assign_attrs(units="K")
+    data.to_netcdf("gap.nc")
+    keys = {"field": {"files": ["gap.nc"], "temperature": "t"}, "lon": [5, 15], "lat": 0, "z": 9e4}
+    layer = GRID | {"vertical": "height", "z": [0, 3000]}
+    assert trace("rk4", **keys, grid=layer | {"x": [10, 20, 1]}).g.sum() == DAY
+    with pytest.raises(tw.TidewrightError, match="fill values in temperature"):
+        trace("rk4", **keys, grid=layer)
+
+
+def test_cells_beyond_the_field_are_unknown_once_a_particle_has_left():
+    air(u=15.0).to_netcdf("windy.nc")
+    keys = {"field": {"files": ["windy.nc"]}, "releases": [SOURCE], "runtime": "2d"}
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        within = trace(**keys, grid=GRID | {"every": "1d"})
+    assert within.g_left_domain.values.tolist() == [[0, 20]] and within.g.notnull().all()
+    with pytest.warns(UserWarning, match="left the field"):
+        wider = trace(**keys, grid=GRID | {"every": "1d", "x": [0, 40, 4]})
+    assert wider.g.isnull().squeeze().values.tolist() == [[False] * 4, [False, False, False, True]]
+
+
+@pytest.mark.parametrize(
+    ("keys", "words"),
+    [
+        ({"z": [0, 100]}, 'grid.z.*vertical = "height"'),
+        ({"z": [900, 1000]}, "grid.z.*Pa"),
+        ({"z": [0, 20000]}, "grid.z"),
+        ({"z": [85000, 100000], "vertical": "height"}, "grid.z.*above the top"),
+        ({"z": [-100, 0], "vertical": "height"}, "grid.z.*under the ground"),
+        ({"x": [-20, 0, 4]}, "grid.x"),
+        ({"x": [100, 360, 4]}, "grid.x"),
+        ({"y": [40, 50, 4]}, "grid.y"),
+    ],
+)
+def test_a_grid_that_no_particle_can_reach_is_refused(keys, words):
+    with pytest.raises(tw.BadInput, match=words):
+        trace(releases=[SOURCE], grid=GRID | keys)
+
+
+def test_a_grid_is_taken_in_any_turn_of_the_globe_and_says_if_it_stays_empty():
+    for x in ([-360, -340, 1], [300, 370, 1], [-180, 180, 1]):
+        assert trace(releases=[SOURCE], grid=GRID | {"x": x}).g.sum() == 20 * DAY
+    with pytest.warns(UserWarning, match="nothing was ever counted"):
+        trace(releases=[SOURCE], grid=GRID | {"z": [20000, 30000]})
+
+
+@tw.physics(mass=(1.0, "kg"), deposit=(0.0, "kg/s"))
+def settle(p, field, dt, speed=0.13):
+    p.z += speed * dt
+    if not 20000 < p.z < 1e5:
+        p.deposit, p.mass = p.mass / dt, 0.0
+        p.stop()
+
+
+@pytest.mark.parametrize("walls", ["leave", "hold"])
+@pytest.mark.parametrize(
+    ("file", "z", "speed", "layers"),
+    [
+        ("air.nc", 98000, 0.13, {"vertical": "height", "z": [0, 100, 200]}),
+        ("air.nc", 98000, 0.13, {"z": [90000, 99000, 100000]}),
+        ("air.nc", 22000, -0.13, {"z": [20000, 21000]}),
+        ("flat.nc", 98000, 0.13, {"z": [99000, 100000]}),
+        ("flat.nc", 22000, -0.13, {"z": [20000, 21000]}),
+    ],
+)
+def test_what_meets_a_wall_is_in_the_layer_beside_it(walls, file, z, speed, layers):
+    field, grid = {"files": [file], "top_and_bottom": walls}, GRID | {"weight": "deposit"} | layers
+    result = trace(settle, field, lon=[5, 6], lat=0, z=z, parameters={"speed": speed}, grid=grid)
+    assert result.g.max().item() == pytest.approx(2)
+
+
+@pytest.mark.parametrize("masses", [[2, np.nan], [2, None], [2, pd.NA], ["2", ""], [None, None], [2, np.inf]], ids=str)
+def test_a_missing_mass_is_refused(masses):
+    with pytest.raises(tw.BadInput, match="seed .: its mass is missing"):
+        trace(seeds=pd.DataFrame({"lon": 5.0, "lat": 0.0, "z": 9e4, "mass": pd.Series(masses, dtype=object)}))
+
+
+def test_a_seed_file_gives_the_atmosphere_its_masses(tmp_path):
+    job = job_file(tmp_path, particles={"file": "seeds.csv"})
+    (tmp_path / "seeds.csv").write_text("lon,lat,z,mass\n5,0,9e4,0.25\n6,0,9e4,0\n")
+    tidewright("reference", job, "-o", tmp_path / "out.nc")
+    assert tw.open_dataset("out.nc").mass[:, -1].values.tolist() == [0.25, 0]
+    for table in ("mass\n5,0,9e4,", "mass\n5,0,9e4,nan", "Mass\n5,0,9e4,2"):
+        (tmp_path / "seeds.csv").write_text(f"lon,lat,z,{table}\n")
+        assert "mass" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_footprint_does_not_pass_over_a_half_life():
+    grid = GRID | {"vertical": "height", "z": [0, 1000], "quantity": "footprint"}
+    keys = {"releases": [SOURCE], "runtime": "-1d", "parameters": STILL | {"half_life_days": 1}}
+    with pytest.raises(tw.BadInput, match='weight = "mass"'):
+        trace(**keys, grid=grid)
+    decayed = trace(**keys, grid=grid | {"weight": "mass"}).footprint.sum()
+    inert = trace(**keys, grid=grid | {"weight_is": "factor"}).footprint.sum()
+    assert (decayed / inert).item() == pytest.approx(0.5 / np.log(2), rel=0.01)
+
+
+@pytest.mark.parametrize(
+    "date", ["Thu Jan  2 00:00:00 2020", "02JAN2020", "2020_01_02", "06Z02JAN2020", "January 2nd, 2020", "20200102_06"]
+)
+def test_a_column_of_dates_is_noticed_under_any_heading(date):
+    with pytest.raises(tw.BadInput, match="`obs` holds the time"):
+        trace("rk4", seeds=pd.DataFrame({"lon": [5.0], "lat": 0.0, "z": 9e4, "obs": date}))
+
+
+def test_a_table_of_releases_may_have_remarks(tmp_path):
+    def traced(heading, cell):
+        (tmp_path / "rows.csv").write_text(f"name,lon,lat,count,{heading}\nmast,5,0,1,{cell}\n")
+        return trace(releases=[{"file": "rows.csv", "height": 10}])
+
+    for heading, cell in (("Remarks", "inlet 2"), ("country", "Ghana")):
+        assert traced(heading, cell).sizes["trajectory"] == 1
+    for heading, cell in (("hieght", "10"), ("when", "2020-01-02"), ("EW", "W"), ("units", "tonnes")):
+        with pytest.raises(tw.BadInput, match=f"`{heading}`"):
+            traced(heading, cell)
