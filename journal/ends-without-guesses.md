@@ -36,7 +36,8 @@ Left: a disk on which nothing has yet been found damaged is trusted, and a resta
 
 The first idea was the review's: delete the timer in `Safety::will_do_after`. That does not mend the script, since "as far from etcd as can be" counted only living nodes.
 Now it counts every serving node. A new coordinator cannot tell which absent nodes run etcd, but it knows how many members it has not heard, and discounts that many.
-So three members with one dead still confirm. `drain --undo` lost the timer too. The 30 seconds now only say when the client gives up.
+So three members with one dead still confirm. That count missed `up`, where every node is on etcd's one disk, and a fault test showed it: an absent node there is now taken to be so too.
+`drain --undo` lost the timer too. The 30 seconds now only say when the client gives up.
 Two of 200 seeds with a wrecker then failed: the only node outside etcd was gone for good, and "not now" made the user ask for ever. Where no living node could help, the error is now final, after 3 seconds.
 
 ## News without etcd (eighteenth-04)

@@ -8,7 +8,9 @@ Sites::Distance Sites::distance_of(NodeId node, const Census& census) const {
 }
 
 // An absent node has not said whether it runs etcd, so the furthest are taken to be its unheard members.
-Sites::Distance Sites::furthest_of_all(std::size_t unheard_members, const Census& census) const {
+Sites::Distance Sites::furthest_of_all(std::uint32_t members, std::uint32_t heard,
+                                       const Census& census) const {
+  const std::size_t unheard_members = members - std::min(members, heard);
   std::size_t off_disks = 0, off_hosts = 0;
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const membership::Member& member = census.view.members[node];
@@ -17,6 +19,8 @@ Sites::Distance Sites::furthest_of_all(std::size_t unheard_members, const Census
     off_disks += distance > Distance::same_disk ? 1 : 0;
     off_hosts += distance > Distance::same_host && !member.host.empty() ? 1 : 0;
   }
+  // Under `up` all of a host's nodes share etcd's disk, so more are heard of than there are members.
+  if (heard > members) off_disks = 0;
   return off_hosts > unheard_members   ? Distance::other_host
          : off_disks > unheard_members ? Distance::same_host
                                        : Distance::same_disk;
@@ -36,7 +40,7 @@ void Sites::survey(const Census& census) {
     if (census.view.stays(node) && census.nodes[node].status.disk.fault.empty())
       furthest_ = std::max(furthest_, distance_of(node, census));
   }
-  furthest_of_all_ = std::max(furthest_, furthest_of_all(disks - std::min(disks, heard), census));
+  furthest_of_all_ = std::max(furthest_, furthest_of_all(disks, heard, census));
   copies_like_etcd_ = std::min(disks / 2 + 1, static_cast<std::uint32_t>(census.ring.size()));
   changes_ += hosts != hosts_ || furthest != furthest_ ? 1 : 0;
 }

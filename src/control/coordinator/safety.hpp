@@ -40,7 +40,7 @@ class Sites {
  private:
   enum class Distance : std::uint8_t { same_disk, same_host, other_host };
   Distance distance_of(NodeId node, const Census& census) const;
-  Distance furthest_of_all(std::size_t unheard_members, const Census& census) const;
+  Distance furthest_of_all(std::uint32_t members, std::uint32_t heard, const Census& census) const;
 
   std::set<std::string> hosts_;                      // of its members
   Distance furthest_ = Distance::other_host;         // of the nodes that can take a copy

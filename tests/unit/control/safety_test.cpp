@@ -241,6 +241,15 @@ TEST(Safety, ACancellationDoesNotWaitForAnAbsentMemberOfEtcd) {
   EXPECT_TRUE(is_accepted_in_time(cluster, ask::Cancel{1}));
 }
 
+TEST(Safety, ACancellationDoesNotWaitForAnAbsentNodeWhereAllShareEtcdsDisk) {
+  Cluster cluster(4);
+  for (Cluster::Node& node : cluster.nodes) node.etcd_room = {GiB, 1};
+  cluster.submit(1, 1, 1000);
+  cluster.nodes[cluster.view().coordinator].machine->kill();
+  cluster.world.run_for(15s);
+  EXPECT_TRUE(is_accepted_in_time(cluster, ask::Cancel{1}));
+}
+
 TEST(Safety, TheUndoingOfADrainOutlivesEtcdTheMomentItIsAcknowledged) {
   Cluster cluster(3);
   ASSERT_TRUE(accepted(cluster.ask(ask::SetService{{"host:3"}, membership::Service::draining})));
