@@ -410,7 +410,7 @@ Worst class first. Each entry names its test in full.
 | [rest-04](bug-rest-04-going-on-flips-the-sign-of-a-zero.md) | going on can flip the sign of a zero, if a keyword is an int on one path and a float on another | wrong answer | `system/test_keyword_types.py` | fixed |
 | [rest-06](bug-rest-06-times-and-hemispheres-under-bare-headings-are-ignored.md) | hours are ignored under the heading `h` | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [rest-10](bug-rest-10-a-seeds-altitude-is-taken-for-a-height.md) | a seed array that is marked as an altitude is taken for a height above the ground | wrong answer | `system/test_seed_meanings.py` | fixed |
-| [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed in part |
+| [rest-11](bug-rest-11-a-marker-averaged-below-400-is-traced-as-wind.md) | a lone undeclared marker that averaging has brought under 400 m/s is traced as wind | wrong answer | `system/test_faint_signs.py` | fixed |
 | [second-01](bug-second-01-a-back-up-revives-a-job-deleted-before-it-began.md) | opening a back-up revives a job that was deleted before it began, while a node was down | wrong answer | `system/test_moving_safely.py` | fixed |
 | [sixth-01](bug-sixth-01-an-unused-column-of-seeds-makes-land-and-sea-receptors.md) | an unused column of seeds makes land and sea receptors | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [sixth-02](bug-sixth-02-a-column-of-east-and-west-is-ignored-again.md) | a column of E and W is ignored under a heading such as `LongDir` | wrong answer | `system/test_seed_meanings.py` | fixed |
@@ -505,7 +505,7 @@ Worst class first. Each entry names its test in full.
 | [steward-03](bug-steward-03-slurm-exports-the-job-of-an-edit-that-was-undone.md) | the Slurm script exports the job of an edit that was undone | wrong answer | `system/test_slurm.py` | fixed |
 | [tenth-01](bug-tenth-01-a-flag-that-stays-set-is-taken-for-a-receptor.md) | a flag that stays set is taken for a receptor | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [wind-60](bug-wind-60-a-few-values-that-ncpdq-lost.md) | a few missing values that `ncpdq` stored as a wind are traced | wrong answer | `system/test_faint_signs.py` | fixed |
-| [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `bugs/left-15-a-smoothed-marker-across-the-grid-is-traced.py` | open |
+| [left-15](bug-left-15-a-smoothed-marker-across-the-grid-is-traced.md) | a smoothed marker across the whole grid is traced | wrong answer | `system/test_judged_values.py` | fixed |
 | [left-16](bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) | a redirect moves on to a file with the same ETag | wrong answer | `system/test_odd_answers.py` | fixed |
 | [fourteenth-01](bug-fourteenth-01-a-flag-is-a-receptor-if-it-matches-the-releases.md) | a flag is taken for a receptor if it matches the releases' numbers | wrong answer | `system/test_footprint_classes.py` | fixed |
 | [fourteenth-02](bug-fourteenth-02-a-stations-elevation-makes-heights-altitudes.md) | a station's elevation makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
@@ -531,7 +531,7 @@ Worst class first. Each entry names its test in full.
 | [fifteenth-05](bug-fifteenth-05-a-description-still-makes-heights-altitudes.md) | a description still makes heights altitudes | wrong answer | `system/test_faint_signs.py` | fixed |
 | [porter-20](bug-porter-20-a-seeds-grams-are-recorded-as-kilograms.md) | a seed's grams are recorded as kilograms | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [books-05](bug-books-05-cams-means-are-late-without-source.md) | CAM's means are late once the attribute `source` is lost | wrong answer | `system/test_declared_meanings.py` | fixed |
-| [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `bugs/books-06-cfgribs-maxima-and-spreads-are-traced.py` | open |
+| [books-06](bug-books-06-cfgribs-maxima-and-spreads-are-traced.md) | cfgrib's maxima and spreads are traced as wind | wrong answer | `system/test_judged_values.py` | fixed |
 | [fifteenth-07](bug-fifteenth-07-a-redirect-that-head-does-not-show.md) | a redirect that HEAD does not show | wrong answer | `system/test_pins.py` | fixed |
 | [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |

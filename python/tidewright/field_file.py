@@ -12,7 +12,7 @@ import xarray as xr
 
 from .command import BadInput
 from .field_times import calendar_of, counted_in, encoding_of_times, recall_units_of_time, with_own_bounds
-from .fills import check_lost_fill, note_fills
+from .fills import check_lost_fill, note_fills, note_unwritten
 from .joins import check_join
 from .limits import check_plain_marks, settle_limits
 from .netcdf import add_headers, write
@@ -96,6 +96,8 @@ def write_field(
         if is_sampled:
             check_join(dataset[key], origins)
             check_lost_fill(name, variable, origins)
+        if key in wind:
+            note_unwritten(variable, origins)
         note_fills(variable, origins)
         settle_limits(name, variable, origins, is_sampled, key in wind)
         if is_sampled and is_from_zarr and not origins and "dtype" not in variable.encoding:

@@ -13,7 +13,7 @@ import xarray as xr
 
 from .command import BadInput
 from .headers import FILLS, LIMITS, PACKING, packing_of
-from .origins import Origin, scale_and_offset, ways_of
+from .origins import Origin, is_packed, scale_and_offset, ways_of
 
 
 def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
@@ -35,19 +35,30 @@ def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
             variable.attrs = variable.attrs | {"missing_value": own}
 
 
+def note_unwritten(variable: xr.Variable, origins: Sequence[Origin]) -> None:
+    """Tells the program what a wind's store gives where nothing was written, so that it can tell a gap from a calm."""
+    is_decoded = not variable.attrs.keys() & {*FILLS, *PACKING}
+    for way in [variable.encoding, *(origin.stored for origin in origins if not origin.is_guess)]:
+        if way.get("fill_value") is not None and np.isfinite(fill := float(way["fill_value"])):
+            scale, offset = scale_and_offset(way) if is_decoded else (1, 0)
+            variable.attrs = variable.attrs | {"tidewright_unwritten": fill * scale + offset}
+            return
+
+
 def check_lost_fill(name: str, variable: xr.Variable, origins: Sequence[Origin]) -> None:
     """`ncpdq` stores a _FillValue that does not fit as an ordinary number. Only the packed values can show that."""
     for way in [*ways_of(variable, origins), *(origin.stored for origin in origins)]:  # xarray drops a NaN
-        kind, fill = np.dtype(way["dtype"]), way.get("_FillValue")
+        kind, fill = np.dtype(way["dtype"]), next((way[key] for key in FILLS if way.get(key) is not None), None)
         scale, offset = scale_and_offset(way)
-        if kind.kind == "f" or "scale_factor" not in way or not isinstance(fill, float | np.floating):
+        if kind.kind == "f" or not is_packed(way) or not isinstance(fill, float | np.floating):
             continue
-        if scale == 0 or len(_marks(way | {"fill_value": None, "missing_value": None})):
+        # Beside another _FillValue, the library's default is no mark.
+        if scale == 0 or len(_marks(way | {"fill_value": None, "_FillValue": fill})):
             continue
         value = int(np.int64(round(fill) if abs(float(fill)) < 9e18 else 0).astype(kind)) * scale + offset
         if abs(value) > abs(scale) and (abs(variable - value) < abs(scale) / 2).sum() >= max(4, variable.size / 1000):
             raise BadInput(
-                f"field: `{name}` was packed with a _FillValue that cannot be stored, as by `ncpdq`, and its many values "
+                f"field: `{name}` was packed with a marker that cannot be stored, as by `ncpdq`, and its many values "
                 f"of {value:g} may be what was missing. Give the file's path, or use the file from before it was packed"
             )
 

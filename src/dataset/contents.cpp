@@ -1,5 +1,6 @@
 #include "dataset/contents.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <set>
@@ -9,6 +10,7 @@
 #include "dataset/cf/ground.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
+#include "dataset/grib/statistic.hpp"
 #include "dataset/layout.hpp"
 #include "dataset/pins.hpp"
 #include "dataset/second_store.hpp"
@@ -54,6 +56,19 @@ Result<field::File> find_all(platform::Objects& objects, field::Format format, c
   return all;
 }
 
+Result<> refuse_statistic(const Array& array, const std::string& path) {
+  const bool is_grib = array.has(grib::statistic_key);
+  const std::string sign = is_grib ? array.text(grib::statistic_key) : grib::statistic_in_attributes(array);
+  if (sign.empty()) return {};
+  return cf::refusal(
+      path, array.name,
+      fmt::format(
+          "its {} a statistic such as a spread, an extreme or an error, or something unknown; supply the "
+          "values themselves or their mean, or if that key is wrong, correct it with `{}`",
+          is_grib ? "messages have " + sign + ", so they hold" : sign + ", so it holds",
+          is_grib ? "grib_set" : "ncatted"));
+}
+
 }  // namespace
 
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
@@ -76,15 +91,9 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     const Array* array = (*container)->find(name);
     if (array == nullptr || (passed_over && cf::spans(*array, passed_over))) continue;
     // A physics may well sample a sum or a spread.
-    if (array->has(grib::statistic_key) &&
-        (std::ranges::count(request.scalars, name) == 0 || std::ranges::count(request.wind, name) > 0 ||
-         name == request.temperature))
-      return cf::refusal(
-          path, name,
-          "its messages have " + array->text(grib::statistic_key) +
-              ", so they hold a statistic such as a spread, an extreme or an error, or something unknown; "
-              "supply the values themselves or their mean, or if that key is wrong, correct it with "
-              "`grib_set`");
+    if (std::ranges::count(request.scalars, name) == 0 || std::ranges::count(request.wind, name) > 0 ||
+        name == request.temperature)
+      TW_TRY(refuse_statistic(*array, path));
     std::optional<Request> with_times;
     if (dated.contains(name)) with_times.emplace(request).steady = false;
     Result<cf::Survey> found =

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/wire.hpp"
+#include "dataset/audit/gaps.hpp"
 #include "dataset/audit/values.hpp"
 #include "dataset/buffered.hpp"
 #include "dataset/cf/packing.hpp"
@@ -19,6 +20,12 @@ namespace tidewright::dataset {
 
 class OpenContainers : public Recent<std::uint32_t, Container> {
   using Recent::Recent;
+};
+
+struct DecodedSlab {
+  std::shared_ptr<field::Slab> slab;
+  Content content = Content::values;
+  std::string refusal;  // of its values, if it is not empty
 };
 
 namespace {
@@ -88,8 +95,8 @@ cf::Rows rows_of(Shape shape) {
 
 // Of one variable of one file. Each is read to where it belongs, and unpacked there, except that values
 // of 8 bytes need more room than their floats.
-Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& field, Means means,
-                                                  const Container& container, std::span<const SlabKey> keys) {
+Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Means means,
+                                            const Container& container, std::span<const SlabKey> keys) {
   const field::Slabs any(field, keys.front());
   const auto changed = [&] {
     return failure(any.file().path + " has changed since the job was submitted; submit it again");
@@ -107,7 +114,7 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
   if (!packing) return changed();
 
   const std::size_t value_bytes = size_of(array->type);
-  std::vector<field::SharedSlab> slabs;
+  std::vector<DecodedSlab> slabs;
   std::vector<Selection> selections;
   std::vector<Scratch> wide;
   std::vector<const std::byte*> raws;
@@ -116,7 +123,8 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
     const field::Slabs geometry(field, key);
     std::vector<Selection> boxes = selections_of(geometry, key, *array);
     if (boxes.empty()) return changed();
-    const field::Slab& slab = *slabs.emplace_back(make_slab(field, geometry, key, boxes, means.pages));
+    const field::Slab& slab =
+        *slabs.emplace_back(DecodedSlab{make_slab(field, geometry, key, boxes, means.pages)}).slab;
     const std::size_t box_bytes = values_in(boxes.front().count) * value_bytes,
                       raw_bytes = boxes.size() * box_bytes;
     // Narrow values lie at the end, so unpacking never overtakes them.
@@ -131,14 +139,23 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
     }
   }
   TW_TRY(container.read(means, *array, selections));
+  std::span<const Selection> rest(selections);
   for (std::size_t s = 0; s < slabs.size(); ++s) {
-    const std::span values(slabs[s]->values.get(), slabs[s]->bytes / sizeof(float));
+    field::Slab& slab = *slabs[s].slab;
+    const std::span values(slab.values.get(), slab.bytes / sizeof(float));
+    const std::span boxes = rest.first(values.size() / values_in(rest.front().count));
+    rest = rest.subspan(boxes.size());
     const Result<> is_sound =
-        cf::unpack_and_judge(*packing, raws[s], values, rows[s], field, keys[s].variable);
-    if (!is_sound)
-      return failure(
-          fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, is_sound.error().message));
-    if (field.rings) line_up(*field.rings, *slabs[s]);
+        cf::unpack_and_judge(*array, *packing, raws[s], values, rows[s], field, keys[s].variable);
+    if (!is_sound) {
+      slabs[s].refusal = is_sound.error().message;
+      continue;
+    }
+    const Result<Content> content =
+        content_of(field, keys[s], slab, means, {container, *array, *packing, boxes});
+    TW_TRY(content);
+    slabs[s].content = *content;
+    if (field.rings) line_up(*field.rings, slab);
   }
   return slabs;
 }
@@ -146,7 +163,8 @@ Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& fiel
 }  // namespace
 
 Identity identity_of(const field::Description& field) {
-  return hash_of(field.files, field.variables, field.axes, field.times, field.rings);
+  return hash_of(field.files, field.variables, field.axes, field.times, field.rings, field.wind_components,
+                 field.radius, field.fastest, field.calm);
 }
 
 Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_t session) {
@@ -158,8 +176,13 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   const platform::Object& file = slabs.file();
   const std::string& name = field.variables[slab.variable].name;
   const ByteView levels = std::as_bytes(std::span(layout.levels));
+  // A slab that passed under one job's rules must not be served under another's.
+  const std::array rules{field.radius, field.fastest.value_or(0), field.calm ? 1.0 : 0.0,
+                         field.variables[slab.variable].to_grid_units};
+  const XXH64_hash_t judged = slab.variable < field.wind_components ? XXH3_64bits(&rules, sizeof rules) : 0;
   const XXH64_hash_t seed = XXH3_64bits_withSeed(
-      name.data(), name.size(), levels.empty() ? 0 : XXH3_64bits(levels.data(), levels.size()));
+      name.data(), name.size(),
+      levels.empty() ? judged : XXH3_64bits_withSeed(levels.data(), levels.size(), judged));
   const XXH128_hash_t names = XXH3_128bits_withSeed(file.path.data(), file.path.size(), seed);
   const std::array reordered{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed,
                              field.rings && field.rings->is_nested};
@@ -184,7 +207,8 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
 Dataset::Dataset(std::shared_ptr<const field::Description> field, std::size_t scratch_bytes_max)
     : field_(std::move(field)),
       scratch_bytes_max_(scratch_bytes_max),
-      open_(std::make_unique<OpenContainers>(containers_bytes_max)) {}
+      open_(std::make_unique<OpenContainers>(containers_bytes_max)),
+      gaps_(std::make_unique<Gaps>(*field_)) {}
 
 Dataset::~Dataset() = default;
 
@@ -194,12 +218,52 @@ std::size_t Dataset::scratch_bytes(SlabKey slab) const {
 
 Result<std::vector<field::SharedSlab>> Dataset::read(platform::Objects& objects,
                                                      std::span<const SlabKey> slabs, Pages& pages) const {
+  const Result<JudgedSlabs> judged = read_each(objects, slabs, pages);
+  TW_TRY(judged);
+  std::vector<field::SharedSlab> all;
+  for (const Result<field::SharedSlab>& slab : *judged) {
+    TW_TRY(slab);
+    all.push_back(*slab);
+  }
+  return all;
+}
+
+Result<JudgedSlabs> Dataset::read_each(platform::Objects& objects, std::span<const SlabKey> slabs,
+                                       Pages& pages) const {
+  const auto contents_of = [](const std::vector<DecodedSlab>& decoded) {
+    std::vector<Content> contents(decoded.size());
+    std::ranges::transform(decoded, contents.begin(), &DecodedSlab::content);
+    return contents;
+  };
+  const Result<std::vector<DecodedSlab>> decoded = decode(objects, slabs, pages);
+  TW_TRY(decoded);
+  const auto gaps = gaps_->judge(slabs, contents_of(*decoded), [&](std::span<const SlabKey> others) {
+    return decode(objects, others, pages).map(contents_of);
+  });
+  TW_TRY(gaps);
+  JudgedSlabs all;
+  for (std::size_t s = 0; s < slabs.size(); ++s) {
+    const auto& [slab, content, refusal] = (*decoded)[s];
+    const std::string& gap = (*gaps)[s];
+    if (!gap.empty() && field_->calm) std::fill_n(slab->values.get(), slab->bytes / sizeof(float), 0.0f);
+    if (const std::string& why = gap.empty() || field_->calm ? refusal : gap; why.empty())
+      all.emplace_back(slab);
+    else
+      all.emplace_back(
+          failure(fmt::format("{}: variable \"{}\": {}", field::Slabs(*field_, slabs[s]).file().path,
+                              field_->variables[slabs[s].variable].name, why)));
+  }
+  return all;
+}
+
+Result<std::vector<DecodedSlab>> Dataset::decode(platform::Objects& objects, std::span<const SlabKey> slabs,
+                                                 Pages& pages) const {
   const field::Files& files = field_->files;
   std::map<std::array<std::uint32_t, 2>, std::vector<std::size_t>> by_file_and_variable;
   for (std::size_t s = 0; s < slabs.size(); ++s)
     by_file_and_variable[{field::Slabs(*field_, slabs[s]).stretch().file, slabs[s].variable}].push_back(s);
 
-  std::vector<field::SharedSlab> all(slabs.size());
+  std::vector<DecodedSlab> all(slabs.size());
   for (const auto& [where, places] : by_file_and_variable) {
     const std::uint32_t file = where[0];
     const SlabKey first = slabs[places.front()];

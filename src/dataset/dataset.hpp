@@ -22,7 +22,11 @@ Identity identity_of(const field::Description& field);
 // `session`, which the caller may number as it likes, is the same.
 Identity identity_of(const field::Description& field, field::SlabKey slab, std::uint64_t session = 0);
 
+class Gaps;
 class OpenContainers;
+struct DecodedSlab;
+
+using JudgedSlabs = std::vector<Result<field::SharedSlab>>;
 
 class Dataset {
  public:
@@ -38,15 +42,24 @@ class Dataset {
   // Beyond the slabs themselves, it takes about scratch_bytes() of memory, however large a piece is. Values
   // of 8 bytes also take twice the slabs' size for a moment.
   //
-  // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged.
+  // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged,
+  // or its values are refused.
   Result<std::vector<field::SharedSlab>> read(platform::Objects& objects,
                                               std::span<const field::SlabKey> slabs, Pages& pages) const;
+  // The same, for a caller that reads some slabs only because they come cheaply: values that are refused are
+  // an error of their own slab alone.
+  Result<JudgedSlabs> read_each(platform::Objects& objects, std::span<const field::SlabKey> slabs,
+                                Pages& pages) const;
   std::size_t scratch_bytes(field::SlabKey slab) const;
 
  private:
+  Result<std::vector<DecodedSlab>> decode(platform::Objects& objects, std::span<const field::SlabKey> slabs,
+                                          Pages& pages) const;
+
   std::shared_ptr<const field::Description> field_;
   const std::size_t scratch_bytes_max_;
   std::unique_ptr<OpenContainers> open_;
+  std::unique_ptr<Gaps> gaps_;
 };
 
 }  // namespace tidewright::dataset

@@ -95,10 +95,11 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
   });
   being_read_.insert(keys.begin(), keys.end());
   lock.unlock();
-  const auto read = dataset_.read(*objects_, keys, pages_);
+  const auto read = dataset_.read_each(*objects_, keys, pages_);
   lock.lock();
   TW_TRY(read);
-  for (std::size_t k = keys.size(); k-- > 0;) keep(keys[k], (*read)[k]);
+  for (std::size_t k = keys.size(); k-- > 0;)
+    if ((*read)[k]) keep(keys[k], *(*read)[k]);
   return read->front();
 }
 

@@ -40,7 +40,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::size_t parts_missing = 0;
     std::vector<std::shared_ptr<Waiter>> waiters;
     int ticks = 0;
-    std::optional<Error> error;  // the last that any of its parts met
+    std::optional<Error> error;    // the last that any of its parts met
+    std::optional<Error> failure;  // of a part that was read here. It is not tried again
   };
   struct Need {
     std::shared_ptr<Fetch> fetch;  // null once it is met
@@ -106,6 +107,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void begin_cutting();
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
   void take_delivery(const Delivery& delivery, ByteView floats);
+  static bool is_needed(const Job& job, const Fetch& fetch);
   void count_part(Fetch& fetch);
   std::vector<Need> withdraw(Ticket request);
   void repeat(Ticket request);

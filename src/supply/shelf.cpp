@@ -89,8 +89,10 @@ Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
   const auto slabs = shelf.read(keys, pages, headway);
   TW_TRY(slabs);
   for (const field::Part& part : parts) {
-    const field::Slab& slab = *(*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
-    field::fill_part(shelf.bricks, key.brick, part, slab, values);
+    const Result<field::SharedSlab>& slab =
+        (*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
+    TW_TRY(slab);
+    field::fill_part(shelf.bricks, key.brick, part, **slab, values);
   }
   return {};
 }
@@ -105,13 +107,19 @@ Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
 
 }  // namespace
 
-Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKey> slabs,
-                                                   dataset::Pages& pages, Headway& headway) {
+Result<dataset::JudgedSlabs> Shelf::read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
+                                         Headway& headway) {
   const AtWork at_work(id);
   CountingObjects counting(*this, headway);
-  auto read = counting.without_cached_damage([&] { return dataset->read(counting, slabs, pages); });
+  Result<dataset::JudgedSlabs> read;
+  std::ignore = counting.without_cached_damage([&]() -> Result<> {
+    read = dataset->read_each(counting, slabs, pages);
+    TW_TRY(read);
+    for (const Result<field::SharedSlab>& slab : *read) TW_TRY(slab);
+    return {};
+  });
   TW_TRY(read);
-  for (const field::SharedSlab& slab : *read) bytes_loaded += slab->bytes;
+  for (const Result<field::SharedSlab>& slab : *read) bytes_loaded += slab ? (*slab)->bytes : 0;
   return read;
 }
 

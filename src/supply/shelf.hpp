@@ -39,8 +39,8 @@ class Shelf {
     return dataset::identity_of(field(), slab, sessions[field::Slabs(field(), slab).stretch().file]);
   }
   // Blocks, and counts what it reads.
-  Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
-                                              Headway& headway);
+  Result<dataset::JudgedSlabs> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
+                                    Headway& headway);
   Result<dataset::GridTables> read_grid_tables(Headway& headway);  // likewise
 
   const JobId id;

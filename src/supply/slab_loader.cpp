@@ -247,13 +247,10 @@ void SlabLoader::finish_read(const std::shared_ptr<Read>& read) {
   }
   for (std::size_t i = 0; i < read->keys.size(); ++i) {
     being_read_.erase(read->ids[i]);
-    if (!read->slabs) {
-      listener_(read->ids[i], tl::unexpected(read->slabs.error()));
-      continue;
-    }
-    const field::SharedSlab slab = std::move((*read->slabs)[i]);
+    const Result<field::SharedSlab> slab =
+        read->slabs ? std::move((*read->slabs)[i]) : tl::unexpected(read->slabs.error());
     const field::SlabKey key = read->keys[i];
-    cache_.add(read->ids[i], Moment::of(read->shelf->field(), key.member, key.snapshot), slab);
+    if (slab) cache_.add(read->ids[i], Moment::of(read->shelf->field(), key.member, key.snapshot), *slab);
     listener_(read->ids[i], slab);
   }
   work();

@@ -57,7 +57,7 @@ class SlabLoader {
     Headway headway;
     int ticks = 0;  // since its store last gave it anything
     bool hung = false;
-    Result<std::vector<field::SharedSlab>> slabs;
+    Result<dataset::JudgedSlabs> slabs;
   };
 
   bool may_begin(const Queue& queue) const;

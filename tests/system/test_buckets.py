@@ -39,6 +39,7 @@ def test_such_a_bucket_denies_absent_keys_and_no_chunk_is_then_taken_for_unwritt
     store = write_zarr(bucket / "w.zarr", as_dataset(exact_winds()), version=version, chunks=(1, 3, 19, 18))
     server.intercept = guard
     assert trace(job("s3://wind/w.zarr"), server.env) == trace(job("wind/w.zarr"))
+    assert trace(job(f"{server.url}/wind/w.zarr")) == trace(job("wind/w.zarr"))
     (store / ("u/1.0.0.0" if version == 2 else "u/c/1/0/0/0")).unlink()
     assert "right to list" in complaint(job("s3://wind/w.zarr"), server.env)
 

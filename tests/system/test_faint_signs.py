@@ -78,12 +78,11 @@ def test_a_slope_in_grib(tmp_path, ground, file):
 
 def test_an_islets_mark_that_was_averaged(bench):
     data = box(u=lambda d: xr.where((d.lon == 10) & (d.lat == 19), -999, 10 + d.lat / 10), v=0)
-    bench.refusal("at one point alone", data.coarsen(lon=3, lat=3, boundary="trim").mean())
+    bench.refusal("in one spot alone", data.coarsen(lon=3, lat=3, boundary="trim").mean())
     storm = box(u=lambda d: 10 + 110 * np.exp(-((d.lon - 40) ** 2) - (d.lat - 30) ** 2), v=0)
     assert bench.end(storm) == blown_east(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rest-11: it looks like a small storm")
 def test_an_islets_mark_that_was_smoothed(bench):
     data = box(u=lambda d: xr.where((d.lon == 10) & (d.lat == 19), -999, 10), v=0)
     bench.run(data.rolling(lon=3, lat=3, min_periods=1).mean(keep_attrs=True), (10, 20), 2)
@@ -93,7 +92,7 @@ def test_a_spits_mark_that_was_interpolated(bench):
     data = box(u=lambda d: xr.where((d.lon == 30) & (abs(d.lat - 20) < 5), -999, 0.5), v=0)
     bench.refusal("no wind blows", data.interp(lon=np.arange(0.25, 60, 0.5), lat=np.arange(0.25, 40, 0.5)))
     streak = box(u=lambda d: 10 + 450 * np.exp(-(((d.lon - 40) / 1.4) ** 2) - ((d.lat - 20) / 8) ** 2), v=0)
-    assert bench.end(streak) == blown_east(10)
+    assert bench.end(streak, fastest=500) == blown_east(10)
 
 
 def test_one_missing_value_that_ncpdq_stored_as_a_wind(bench):
@@ -330,13 +329,13 @@ def test_a_spit_from_east_to_west(bench):
 
 def test_a_jet_that_runs_into_missing_values(bench):
     jet = box(u=lambda d: (10 + 450 * np.exp(-(((d.lat - 30) / 1.4) ** 2))).where((d.lon <= 45) | (d.lat < 20)), v=0)
-    assert bench.end(jet) == blown_east(10)
+    assert bench.end(jet, fastest=500) == blown_east(10)
 
 
 @pytest.mark.parametrize("length", [3, 8, 30, np.inf])
 def test_a_jet_from_east_to_west(bench, length):
     streak = box(u=lambda d: 10 + 450 * np.exp(-(((d.lon - 40) / length) ** 2) - ((d.lat - 30) / 1.4) ** 2), v=0)
-    assert bench.end(streak) == blown_east(10)
+    assert bench.end(streak, fastest=500) == blown_east(10)
 
 
 @pytest.mark.parametrize(

@@ -273,7 +273,7 @@ def write_heights(path, heights, name_of):
 
 def on_heights(folder, z, **keys):
     winds = replace(WINDS, values={name: WINDS.values[name] for name in "uv"}, seeds=WINDS.seeds * [1, 1, 0] + [0, 0, z])
-    return digest(folder, "grib", "*.grib", winds, **keys)
+    return digest(folder, "grib", "*.grib", winds, fastest=1000, **keys)
 
 
 UV = {"u": "u", "v": "v"}
@@ -461,3 +461,14 @@ def test_zarr_2_stores_of_one_snapshot_each_as_xarray_writes_them(tmp_path):
     write(tmp_path / "a.nc", winds)
     truth = Reference(write_job(tmp_path, winds)).digest
     assert Reference(write_job(tmp_path, winds, source="zarr", files=["*.zarr"])).digest == truth
+
+
+def test_a_zarr_2_store_that_xarray_appended_to(tmp_path):
+    winds = exact_winds()
+    data = xarray.decode_cf(as_dataset(winds)).drop_encoding()
+    data.isel(time=[0]).to_zarr(tmp_path / "a.zarr", zarr_format=2, encoding={"time": {"units": f"seconds since {winds.epoch}"}})
+    data.isel(time=slice(1, None)).to_zarr(tmp_path / "a.zarr", append_dim="time")
+    assert not (tmp_path / "a.zarr/time/0").exists()
+    write(tmp_path / "a.nc", winds)
+    truth = Reference(write_job(tmp_path, winds)).digest
+    assert Reference(write_job(tmp_path, winds, source="zarr", files=["a.zarr"])).digest == truth

@@ -43,6 +43,11 @@ def test_a_forecast_may_be_dated_by_when_it_is_valid(tmp_path):
     assert end_of(job_of(tmp_path, *files, start_h=1))[0] == moved_at(20)
 
 
+def test_a_forecast_by_machine_learning_is_a_wind(tmp_path):
+    files = [snapshot(hour, typeOfProcessedData=10) for hour in (0, 2)]
+    assert end_of(job_of(tmp_path, *files))[0] == moved_at(10)
+
+
 LAMBERT = {"gridType": "lambert", "Nx": 11, "Ny": 11, "scanningMode": 64, "DxInMetres": 200_000, "DyInMetres": 200_000}
 LAMBERT |= {"latitudeOfFirstGridPoint": 35_000_000, "longitudeOfFirstGridPoint": 352_000_000, "LoV": 352_000_000}
 LAMBERT |= dict.fromkeys(["Latin1", "Latin2", "LaD"], 45_000_000)

@@ -100,7 +100,7 @@ def test_heights_over_a_pole_and_the_seam(tmp_path):
         | {"alt": (on, z / 1000, {"units": "km"})},
         {"lon": ("lon", lon, {"units": "degrees_east"}), "lat": ("lat", lat, {"units": "degrees_north"})},
     )
-    found = ends(job_of(tmp_path, data, [(-1e-7, 78, 4000), (-1e-7, 78, 6000)], level_heights="alt"))
+    found = ends(job_of(tmp_path, data, [(-1e-7, 78, 4000), (-1e-7, 78, 6000)], level_heights="alt", fastest=1000))
     assert_near(np.abs(found), [(180, 82, 4000), (180, 72, 6000)], 20, 1e-6)
 
 

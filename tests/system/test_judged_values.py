@@ -1,6 +1,7 @@
 """Stored values are held against the attributes that say how to read them."""
 
 import closed_forms
+import netCDF4
 import numpy as np
 import pytest
 import tidewright as tw
@@ -91,14 +92,14 @@ def test_nor_is_it_once_it_has_been_mixed_with_winds(bench, mark, land, how):
 def test_a_thermospheres_winds_are_traced(bench):
     levels = ("z", 25e3 * np.arange(17), {"units": "m", "positive": "up"})
     data = box(levels=levels, u=lambda d: 10 + 1500 * (d.z / 4e5) ** 16 * np.cos(d.lon / 9), v=0)
-    assert bench.end(data, (10, 20, 0)) == blown_east(10, (10, 20, 0))
+    assert bench.end(data, (10, 20, 0), fastest=1600) == blown_east(10, (10, 20, 0))
 
 
 @pytest.mark.parametrize("order", [("lat", "lon"), ("lon", "lat")])
 def test_a_narrow_jet_is_traced_in_either_order(bench, order):
     axes = {"lon": range(0, 360, 5), "lat": range(-85, 86, 5)}
     data = box(**axes, u=lambda d: 30 + 450 * np.exp(-(((d.lat - 60) / 7) ** 2)), v=0)
-    assert bench.end(data.transpose("time", *order)) == blown_east(30)
+    assert bench.end(data.transpose("time", *order), fastest=500) == blown_east(30)
 
 
 def test_nor_is_it_in_a_later_snapshot_on_a_cluster(bench, start_cluster):
@@ -129,3 +130,77 @@ def test_a_dataset_is_judged_as_its_file_is(bench):
     plateau = box(levels=("zh", [100.0, 1000, 3000], {"units": "m"}), u=1, v=0, altitude=lambda d: d.zh + 2000)
     plateau.altitude.attrs = {"units": "m"}
     bench.refusal("follow the ground", written(plateau), (10, 20, 2800))
+
+
+@pytest.mark.parametrize(("said", "bound"), [({}, 250), ({"standard_name": "eastward_sea_water_velocity"}, 15)])
+@pytest.mark.parametrize(("units", "factor"), [("m s-1", 1), ("cm/s", 100)])
+def test_no_wind_is_faster_than_its_bound(bench, said, bound, units, factor):
+    def flow(peak):
+        data = box(u=lambda d: factor * (1 - (1 + peak) * np.exp(-(((d.lon - 45) / 5) ** 2))), v=0)
+        data.u.attrs |= said | {"units": units}
+        return data
+
+    assert bench.end(flow(0.99 * bound)) == blown_east(1)
+    bench.refusal(rf"raise \[field\] fastest from {bound} m/s", flow(1.01 * bound))
+    assert bench.end(flow(1.01 * bound), fastest=1.02 * bound) == blown_east(1)
+    bench.refusal("fastest from 5 m/s", flow(6), fastest=5)
+
+
+@pytest.mark.parametrize(
+    ("name", "units", "mark"),
+    [("water_u", "m/s", -30), ("uo", "m/s", -32.767), ("uo", "cm/s", -999), ("u", "m/s", -99.9)],
+)
+def test_a_slow_mark_is_no_current(bench, name, units, mark):
+    def coast(fill):
+        data = box(**{name: lambda d: xr.where(d.lon > 12, mark, 0.5), "v": 0})
+        data[name].attrs["units"] = units
+        return bench.save(data, encoding={name: {"_FillValue": np.float32(fill)}})
+
+    bench.refusal("at which no", coast(-30000), wind=[name, "v"])
+    assert bench.end(coast(mark), wind=[name, "v"]) == blown_east(0.5 if units == "m/s" else 0.005)
+
+
+def test_a_smoothed_strip_of_marks_across_the_grid_is_refused(bench):
+    data = box(u=lambda d: xr.where(d.lon == 30, -999, 0.5), v=0)
+    bench.refusal("no wind blows", data.rolling(lon=3, min_periods=1).mean(keep_attrs=True))
+
+
+@pytest.mark.parametrize("mark", [np.float32(1e37), np.float64(np.nan), np.int32(-(2**20))])
+def test_a_missing_value_that_cannot_be_stored_is_a_sign(bench, mark):
+    def packed(data):
+        codes = np.round((data.u - 11.75) / 1e-4).fillna(0).astype("i2")
+        said = SPEED | {"scale_factor": np.float32(1e-4), "add_offset": np.float32(11.75), "mark": mark}
+        path = bench.save(data.assign(u=(codes.dims, codes.values, said)))
+        with netCDF4.Dataset(path, "a") as file:
+            file["u"].renameAttribute("mark", "missing_value")
+        return path
+
+    bench.refusal("cannot be stored", packed(sea()), land="still")
+    assert bench.end(packed(sea().fillna(10))) == blown_east(10)
+    if mark == np.float32(1e37):
+        with pytest.raises(tw.BadInput, match="may be what was missing"):
+            field_section(xr.open_dataset(packed(sea())), {}, [], bench.folder)
+
+
+@pytest.mark.parametrize(
+    ("attribute", "plain", "statistics"),
+    [
+        ("GRIB_stepType", ["instant", "avg", "avgua"], ["max", "accum", "sd", "novel"]),
+        ("GRIB_dataType", ["an", "pf", "em", "10"], ["es", "efi", "ep", "novel"]),
+        (
+            "cell_methods",
+            ["time: point", "yh:mean xq:point", "area: mean where sea", "lat: lon: mean (comment: of a maximum)"],
+            ["time: maximum", "lat:mean time:minimum(interval: 1 h)", "realization: standard_deviation"],
+        ),
+    ],
+)
+def test_only_listed_statistics_are_winds(bench, attribute, plain, statistics):
+    def described(text):
+        data = box(u=10, v=0, t=280)
+        data.v.attrs[attribute], data.t.attrs[attribute] = text, statistics[0]
+        return data
+
+    for text in plain:
+        assert bench.end(described(text), wind=["u", "v"], scalars=["t"]) == blown_east(10)
+    for text in statistics:
+        bench.refusal(f'"v": its {attribute} is .* statistic', described(text), wind=["u", "v"])

@@ -14,7 +14,8 @@ struct Rows {
 };
 
 // As Packing::unpack(). It refuses values that belie their attributes, and a wind that no air or sea has.
-Result<> unpack_and_judge(const Packing& packing, const std::byte* raw, std::span<float> values, Rows rows,
-                          const field::Description& field, std::uint32_t variable);
+Result<> unpack_and_judge(const Array& array, const Packing& packing, const std::byte* raw,
+                          std::span<float> values, Rows rows, const field::Description& field,
+                          std::uint32_t variable);
 
 }  // namespace tidewright::dataset::cf

@@ -125,11 +125,13 @@ Result<> Packing::read_missing(const Array& array) {
   const auto add = [&](double stored) {
     if (std::ranges::count(missing_, stored) == 0) missing_.push_back(stored);
   };
+  std::vector<double> declared;
   for (const std::string& name : names_of_marks(array)) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
     missing_is_float_ |= type_ == Type::f64 && attribute->type == Type::f32;
     for (const double given : attribute->numbers) {
+      if (name != stored_fill) declared.push_back(given);
       const double value = in_own_type(given);
       const bool is_unpacked = !is_real(type_) && !can_store(value) && (scale_ != 1 || offset_ != 0);
       add(is_unpacked ? std::round((given - offset_) / scale_) : value);
@@ -139,7 +141,7 @@ Result<> Packing::read_missing(const Array& array) {
         add(static_cast<float>(given));
     }
   }
-  doubt_fill_value(array);
+  doubt_marks(declared);
   return {};
 }
 
@@ -201,6 +203,10 @@ std::vector<double> Packing::marks() const {
       marks.push_back(std::strtod(fmt::format("{}", static_cast<float>(mark)).c_str(), nullptr));
   }
   return marks;
+}
+
+bool Packing::is_zero_missing() const {
+  return std::ranges::any_of(missing_, [&](double mark) { return mark * scale_ + offset_ == 0; });
 }
 
 std::array<double, 2> Packing::limits() const {

@@ -24,6 +24,8 @@ class Packing {
   bool range_suits_type() const;
   // The stored numbers that stand for what is missing.
   std::vector<double> marks() const;
+  // Whether a true 0 would be stored as one of those.
+  bool is_zero_missing() const;
   // The least and the most that an unpacked value may be.
   std::array<double, 2> limits() const;
 
@@ -34,7 +36,7 @@ class Packing {
   Result<> read_range(const Array& array);
   double in_own_type(double stored) const;
   bool can_store(double value) const;
-  void doubt_fill_value(const Array& array);
+  void doubt_marks(const std::vector<double>& declared);
   void doubt_range(Type given_as);
   template <class Raw>
   void unpack_as(const std::byte* raw, std::size_t count, float* to) const;

@@ -59,14 +59,14 @@ bool sticks_out(std::int64_t mark, const std::byte* raw, std::size_t count, std:
 
 }  // namespace
 
-// NCO keeps the float, and stores the low bits of the nearest integer, or 0 if there is none.
-void Packing::doubt_fill_value(const Array& array) {
-  const std::vector<double> fill = array.numbers("_FillValue");
-  if (is_real(type_) || fill.size() != 1 || !is_real(array.attributes.at("_FillValue").type) ||
-      !array.has("scale_factor") || scale_ == 0 || can_store(in_own_type(fill[0])) ||
-      can_store(std::round((fill[0] - offset_) / scale_)))
-    return;
-  const std::int64_t nearest = std::abs(fill[0]) < 9e18 ? std::llround(fill[0]) : 0;
+// If no declared mark can be stored, what was missing has become some other number. NCO stores the low bits
+// of the first mark's nearest integer, or 0 if there is none.
+void Packing::doubt_marks(const std::vector<double>& declared) {
+  const auto applies = [&](double mark) {
+    return can_store(in_own_type(mark)) || can_store(std::round((mark - offset_) / scale_));
+  };
+  if (is_real(type_) || declared.empty() || scale_ == 0 || std::ranges::any_of(declared, applies)) return;
+  const std::int64_t nearest = std::abs(declared[0]) < 9e18 ? std::llround(declared[0]) : 0;
   const double mark =
       with_type(type_, [&]<class Raw>(Raw) { return static_cast<double>(static_cast<Raw>(nearest)); });
   // A flow that is as strong either way is often 0, and land that is 0 moves nothing.
@@ -126,13 +126,11 @@ Result<> Packing::vet_marks(const std::byte* raw, std::size_t count, std::size_t
       seen += its > 0 ? 1 : 0;
     }
   if (!is_astray && marks <= 3 * usual + (pairs >= 2 ? 0 : 12)) return {};
-  return bad_input(
-      fmt::format("its _FillValue cannot be stored in its packed type, and it is {:.6g} {} that this "
-                  "may be what was "
-                  "missing, as after `ncpdq`; use the file from before it was packed, or pack that again "
-                  "after `ncatted -a "
-                  "_FillValue,,m,f,-32767`. If no value is missing, remove its _FillValue",
-                  mark * scale_ + offset_, is_astray ? "so far from its neighbours" : "so often"));
+  return bad_input(fmt::format(
+      "its _FillValue or missing_value cannot be stored in its packed type, and it is {:.6g} {} that this "
+      "may be what was missing, as after `ncpdq`; use the file from before it was packed, or pack that again "
+      "after `ncatted -a _FillValue,,m,f,-32767`. If no value is missing, remove that attribute",
+      mark * scale_ + offset_, is_astray ? "so far from its neighbours" : "so often"));
 }
 
 Result<> Packing::vet_range(const std::byte* raw, std::size_t count) const {

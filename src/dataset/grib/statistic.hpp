@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "dataset/array.hpp"
+
 namespace tidewright::dataset::grib {
 
 struct Statistic {
@@ -17,5 +19,9 @@ struct Statistic {
 // `values_of` gives a key's values, or none if the message lacks it. Only listed codes pass for the
 // parameter.
 Statistic statistic_of(const std::function<std::vector<double>(const char*)>& values_of);
+
+// The same for any format, by what CF, cfgrib or THREDDS say: the attribute that shows it, with its value.
+// Empty if each has a listed value.
+std::string statistic_in_attributes(const Array& array);
 
 }  // namespace tidewright::dataset::grib

@@ -48,24 +48,16 @@ class Hdf5 final : public Container {
   }
 
   Result<> read(Means means, const Array& array, std::span<const Selection> selections) const override {
-    const Storage& storage = storage_[index_of(array)];
-    const Shape places = places_of(array);
-    const auto locate = [&](const Shape& place) -> Result<Piece> {
-      const std::uint64_t number = number_of(place, places);
-      const Result<Chunk> chunk = find_chunk(means.objects, array, number);
-      TW_TRY(chunk);
-      if (chunk->bytes == 0) return Piece{.fill = storage.fill};
-      const std::optional<Codecs> codecs = codecs_applied(storage.codecs, chunk->filters_skipped);
-      if (!codecs) return damaged(object_.path, fmt::format("a chunk of \"{}\" lacks a filter", array.name));
-      if (!storage.needs_library) return Piece{object_, chunk->offset, chunk->bytes, *codecs};
-      return Piece{.object = object_, .decoded = [&, number] {
-                     Buffered buffered(means.objects);
-                     return helper::run(decode_chunk, wire::encode(question(array, number)), object_.path,
-                                        ranges_of(buffered, object_));
-                   }};
-    };
-    return read_pieces(means, array, storage.big_endian ? std::endian::big : std::endian::little, locate,
-                       selections);
+    const bool is_big = storage_[index_of(array)].big_endian;
+    return read_pieces(means, array, is_big ? std::endian::big : std::endian::little,
+                       locator(means.objects, array), selections);
+  }
+
+  std::optional<double> fill_of(const Array& array) const override { return storage_[index_of(array)].fill; }
+
+  Result<bool> is_written(Means means, const Array& array,
+                          std::span<const Selection> selections) const override {
+    return has_written_piece(array, locator(means.objects, array), selections);
   }
 
   Result<std::vector<std::string>> labels(Means means, const Array& array) const override {
@@ -80,6 +72,24 @@ class Hdf5 final : public Container {
   }
 
  private:
+  Locate locator(platform::Objects& objects, const Array& array) const {
+    return [this, &objects, &array, places = places_of(array)](const Shape& place) -> Result<Piece> {
+      const Storage& storage = storage_[index_of(array)];
+      const std::uint64_t number = number_of(place, places);
+      const Result<Chunk> chunk = find_chunk(objects, array, number);
+      TW_TRY(chunk);
+      if (chunk->bytes == 0) return Piece{.fill = storage.fill};
+      const std::optional<Codecs> codecs = codecs_applied(storage.codecs, chunk->filters_skipped);
+      if (!codecs) return damaged(object_.path, fmt::format("a chunk of \"{}\" lacks a filter", array.name));
+      if (!storage.needs_library) return Piece{object_, chunk->offset, chunk->bytes, *codecs};
+      return Piece{.object = object_, .decoded = [this, &objects, &array, number] {
+                     Buffered buffered(objects);
+                     return helper::run(decode_chunk, wire::encode(question(array, number)), object_.path,
+                                        ranges_of(buffered, object_));
+                   }};
+    };
+  }
+
   Question question(const Array& array, std::uint64_t number) const {
     return {object_.bytes, {array.name}, false, number};
   }

@@ -188,6 +188,16 @@ Result<> read_pieces(Means means, const Array& array, std::endian order, const L
   return {};
 }
 
+Result<bool> has_written_piece(const Array& array, const Locate& locate,
+                               std::span<const Selection> selections) {
+  for (const auto& [place, touching] : places_touched(array, selections)) {
+    const Result<Piece> piece = locate(place);
+    TW_TRY(piece);
+    if (!piece->fill) return true;
+  }
+  return false;
+}
+
 Shape places_of(const Array& array) {
   Shape places = array.shape();
   for (std::size_t d = 0; d < places.size(); ++d) places[d] = divide_up(places[d], array.piece[d]);

@@ -27,6 +27,10 @@ using Locate = std::function<Result<Piece>(const Shape& place)>;
 Result<> read_pieces(Means means, const Array& array, std::endian order, const Locate& locate,
                      std::span<const Selection> selections, bool far_apart = false);
 
+// Whether any piece that the selections touch was written.
+Result<bool> has_written_piece(const Array& array, const Locate& locate,
+                               std::span<const Selection> selections);
+
 // How many pieces there are along each dimension.
 Shape places_of(const Array& array);
 // The number of a place, and back, with the last dimension varying fastest.

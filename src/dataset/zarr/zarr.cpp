@@ -9,6 +9,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/schema.hpp"
+#include "dataset/cf/variable.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "dataset/recent.hpp"
@@ -115,6 +116,16 @@ class Store final : public Container {
     return check_values(array, selections, path_);
   }
 
+  std::optional<double> fill_of(const Array& array) const override {
+    return stored_[index_of(array)].storage.fill;
+  }
+
+  Result<bool> is_written(Means means, const Array& array,
+                          std::span<const Selection> selections) const override {
+    return has_written_piece(
+        array, [&](const Shape& place) { return locate_chunk(means, array, place); }, selections);
+  }
+
   std::size_t memory_bytes() const override {
     std::size_t index_bytes = 0;
     for (const Array& array : arrays_)
@@ -165,11 +176,14 @@ class Store final : public Container {
     return unavailable(path_ + " was away for a moment, or is being written; submit again");
   }
 
-  // A bucket that may not be listed denies what is absent. Its consolidated metadata then says what is there.
+  // A bucket that may not be listed denies what is absent, also by its web address. Its consolidated metadata
+  // then says what is there.
   bool is_left_out(platform::Objects& objects, const std::string& key) {
-    if (!std::exchange(has_sought_consolidated_, true) && platform::is_in_bucket(path_)) {
-      const auto listed = objects.glob(pattern_within(path_));
-      if (listed || listed.error().kind != Error::Kind::bad_input) return false;
+    if (!std::exchange(has_sought_consolidated_, true)) {
+      if (platform::is_in_bucket(path_)) {
+        const auto listed = objects.glob(pattern_within(path_));
+        if (listed || listed.error().kind != Error::Kind::bad_input) return false;
+      }
       const auto text = read_document(objects, is_version_3_ ? "zarr.json" : ".zmetadata");
       if (!text || !*text) return false;
       std::ignore = interpreting(key, [&] {
@@ -580,9 +594,11 @@ class Store final : public Container {
                               storage.in_metadata_order(storage.object_chunks))];
     if (range != absent) return Piece{*object, range[0], range[1], storage.codecs};
     if (storage.fill) return Piece{.fill = storage.fill};
-    // xarray gives a lone snapshot the time 0, as an integer with no fill value, and writes no chunk of
+    // xarray gives the first snapshot the time 0, as an integer with no fill value, and writes no chunk of
     // zeros.
-    if (!is_real(array.type) && values_in(array.shape()) == 1) return Piece{.fill = 0};
+    const bool is_first_time = place == Shape{0} && array.piece[0] == 1 &&
+                               cf::has_any_of(array.text("units"), {"days", "hours", "minutes", "seconds"});
+    if (!is_real(array.type) && (values_in(array.shape()) == 1 || is_first_time)) return Piece{.fill = 0};
     return failure(grid_of(array).path_of(outer) +
                    " is missing, and its array has no fill value; fetch it again, or if it was left out for "
                    "being all zeros, write the store with write_empty_chunks=True");

@@ -31,7 +31,7 @@ class Zarr : public testing::Test {
     }
     for (const std::string wind : {"u", "v"})
       define(wind, "[3, 2, 2]", "[1, 2, 2]", R"(["time", "y", "x"])", "m/s");
-    for (const char* chunk : {"u/c/0/0/0", "u/c/1/0/0"}) put_floats(chunk, {1, 2, 3, 4});
+    for (const char* chunk : {"u/c/0/0/0", "u/c/1/0/0", "v/c/2/0/0"}) put_floats(chunk, {1, 2, 3, 4});
     field_ = submit();
   }
   ~Zarr() override { fs::remove_all(folder_); }

@@ -1,0 +1,52 @@
+# A snapshot without wind is a gap, and one bound replaces the shapes of jets
+
+## The problem
+
+Independent reviews of 0.13.0 showed three ways in which a wind's values were taken on trust.
+
+- **Lost snapshots.** A day without chunks, or a record of fill values, was still water under `land = "still"`, and so on every C-grid. A particle ended 43 km short. An unfinished Zarr 3 store read as 0, and so as calm. On ARCO-ERA5's layout, a job without `start` began in 1900, and exited 0.
+- **Markers.** HYCOM's unpacked -30 passed for a current, and a smoothed -999 for a jet (rest-11, left-15). Four functions told jets from spits of land by their shape. Each had been added to mend the one before.
+- **Statistics.** Only GRIB's own codes were asked (books-06), and their list lacked AIFS's.
+
+## Gaps
+
+| Option | Why not, or why |
+|---|---|
+| `submit` reads every snapshot | 40 members of 721 files, at 30 to 100 ms each, take minutes. |
+| `submit` looks at Zarr's absent chunks | It misses every other format, and a chunk with several times. |
+| An empty brick fails the job | Land is empty too, so the verdict would depend on the bricks. |
+| **A reader that meets an empty slab searches that snapshot for a value** | Chosen. A wind with no empty slab pays a look at each slab's first values. A sea pays about one more slab for each snapshot, component and reader, since the search begins where values were last seen. |
+
+`audit/gaps.cpp` ranks a slab as missing, blank, or with values. Blank is what the store gives where nothing was written, and may be a true 0. In a gap, both horizontal components are no more than blank. Where land is still, one that is wholly missing is enough. So a zero `v` or `w` needs no chunks.
+`[field] calm = true` turns a gap into zeros.
+
+Wrong first guesses:
+
+- **That absent chunks are the sign.** zarr-python's default chunk may hold all times, and then an unwritten snapshot is zeros in a chunk that exists. Zeros count as written only if their chunk has one snapshot of one member.
+- **That a read may fail as a whole.** Slabs of later snapshots are decoded along with those that are wanted, so a run that ends before the gap would have failed. `Dataset::read_each` gives each slab its own verdict.
+- **That a node may fail for what it fetches ahead.** `reference` does not, so a job whose particles all end before the gap had two verdicts. Such a failure now waits until the brick is needed, or for ten seconds, since it keeps its room meanwhile.
+- **That a missing component is always lost.** In a C-grid's channel of one row, every face across it is closed. The other component shows that. A steady C-grid may close them all, as a slice model does. And under `land = "end"` nothing passes for land: NCL's `Vstorm.cdf` lacks one v, and its particles end as `missing_data`, as before.
+- **That slabs can be shared as before.** One that passed under `calm` or a high `fastest` would have been served to the next job. Both keys are now part of a wind slab's identity.
+
+A Dataset forgets its chunks, so Python passes on its store's fill value, and zeros from such a store never count as written.
+
+What stays on trust has the bytes of sound input: one lost component or tile in a store whose fill value is 0, and a classic NetCDF record that was written without fill values. A fill value of NaN closes both.
+
+## Markers
+
+`is_peak`, `is_jet`, `is_spit` and `is_spit_along_a_row` are gone. `[field] fastest` bounds each component: 250 m/s on the Earth, and 15 for what is named as a current. Thermospheres and made-up jets need the key.
+So the scripts of sixth-10 and fourteenth-08, whose jets of 460 m/s had to pass with no key, are deleted. Their input is refused, and the tests trace it rightly with `fastest = 500`.
+
+`check_spikes` now also looks round a spot of three points by three, which closes rest-11. Its first form compared only the centre with the ring, and refused a small storm of 120 m/s. Now all nine points must lie 90 m/s beyond the ring.
+
+A `missing_value` that the packed type cannot hold raises the same doubt as such a `_FillValue`. It does not if another declared marker applies, since xarray's packed copies keep the old one beside their own.
+
+## Statistics and Zarr
+
+cfgrib's `GRIB_stepType` and `GRIB_dataType`, THREDDS's interval type, and `cell_methods` have lists of allowed values. GRIB's list gains the WMO's codes for experimental data and for machine learning.
+
+An absent first chunk of integer times, with one time in it, is the 0 that xarray did not write. A web server's denial of a key that the consolidated metadata lacks is an absence, as a bucket's is.
+
+## Source
+
+723 lines added, and 229 removed. The shapes of jets took 75 lines. The search for gaps is new, and takes 310.
