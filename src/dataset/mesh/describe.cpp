@@ -379,8 +379,7 @@ class MeshFinder {
       if (!oblateness)
         return u_.refuse(
             fmt::format("it lies along a map, whose figure of the Earth is not known, since its projection "
-                        "{}; give a PROJ "
-                        R"(string in [field] projection, or for a sphere, set [field] projection = "ignore")",
+                        "{}; give a PROJ string in [field] projection",
                         oblateness.error().message));
       field_.mesh->oblateness = *oblateness;
     }
