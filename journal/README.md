@@ -167,3 +167,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
 - [A back-up and its cluster are independent](independent-back-ups.md)
 - [A wind's times, directions, axes and levels come from declarations](declared-meanings.md)
+- [What a neighbour can reach](what-a-neighbour-can-reach.md)

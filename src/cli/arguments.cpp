@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client/results.hpp"
+#include "deploy/folders.hpp"
 
 namespace tidewright::cli {
 
@@ -116,6 +117,12 @@ void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::
   command.add_option("--set", settings, "Overrule a key of the job file; may be repeated")
       ->type_name("section.key=TOML_VALUE")
       ->allow_extra_args(false);
+}
+
+void add_trust_option(CLI::App& command) {
+  command.add_flag_callback(
+      "--trust-parents", [] { ::setenv(deploy::trust_parents_variable, "1", 1); },
+      "Take the folder though other users can change one above it");
 }
 
 }  // namespace tidewright::cli

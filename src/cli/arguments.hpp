@@ -42,6 +42,8 @@ void add_memory_option(CLI::App& command, const char* name, auto& bytes, const c
       ->type_name("SIZE");
 }
 
+void add_trust_option(CLI::App& command);
+
 // --threads, --field-memory, --particle-memory and --cache-disk.
 void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
   command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));

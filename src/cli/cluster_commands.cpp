@@ -217,6 +217,7 @@ void add_up(CLI::App& app, Action& action) {
   add_backup_options(up, options->is_backup, options->verdict,
                      "The folder is a back-up: make it a cluster of its own, with new keys");
   add_resource_options(up, *options, "Stepping threads in each node (default: its share of the cores)");
+  add_trust_option(up);
   when_chosen(up, action, [options] { return deploy::up(options->folder, *options); });
 }
 
@@ -262,6 +263,7 @@ void add_move(CLI::App& app, Action& action) {
       ->type_name("DIR");
   add_backup_options(command, move->is_backup, move->verdict,
                      "The file and the folders are copies, whose cluster may still run. Needs --data");
+  add_trust_option(command);
   when_chosen(command, action, [move] { return deploy::move_cluster(*move); });
 }
 
@@ -337,6 +339,7 @@ void add_node(CLI::App& app, Action& action) {
   node.add_flag(
       "--trust-etcd-disk", options->trust_etcd_disk,
       "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");
+  add_trust_option(node);
   when_chosen(node, action, [&node, options] {
     node::Settings& settings = options->settings;
     const deploy::NodeMemory usual =

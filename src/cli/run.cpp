@@ -160,6 +160,7 @@ void add_run(CLI::App& app, Action& action) {
   command.add_option("--nodes", options->cluster.nodes, "How many: at least 2");
   add_resource_options(command, options->cluster,
                        "Stepping threads in each node (default: its share of the cores)");
+  add_trust_option(command);
   command.footer(
       "Without --nodes there is one for each core. Their data goes in a folder under TMPDIR, which is "
       "removed.\n\n"

@@ -15,8 +15,11 @@ Result<> check_private(const std::filesystem::path& path);
 // to all, as a newly mounted tmpfs is, if all that it holds is private: others cannot replace any of that.
 Result<> check_data_folder(const std::filesystem::path& data);
 
+// Set to 1, it lets claim_folder() pass over the folders on the way. The nodes of `up` inherit it.
+constexpr const char* trust_parents_variable = "TIDEWRIGHT_TRUST_PARENTS";
+
 // Creates it if need be, checks it, and returns its path with no link in it. What the process creates from
-// then on is private too. It warns if a folder above would let another user move it.
+// then on is private too. Bad input too if a folder on the way would let another user move it.
 using Check = Result<> (*)(const std::filesystem::path&);
 Result<std::filesystem::path> claim_folder(const std::filesystem::path& folder, Check check = check_private);
 

@@ -1,6 +1,6 @@
 #include "supply/arena.hpp"
 
-#include <algorithm>
+#include <utility>
 
 namespace tidewright::supply {
 namespace {
@@ -11,19 +11,20 @@ std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit -
 
 }  // namespace
 
-Arena::Arena(std::size_t bytes)
-    : memory_(SharedMemory::create(bytes)), populated_(bytes / page + 1), gaps_{{0, bytes}} {}
+Arena::Arena(std::size_t bytes, std::size_t brick_bytes)
+    : memory_(SharedMemory::create(bytes)),
+      stride_(round_up(brick_bytes, cache_line)),
+      populated_(memory_->size() / page + 1) {}
 
-std::shared_ptr<float> Arena::allocate(std::size_t bytes) {
-  bytes = round_up(bytes, cache_line);
+std::shared_ptr<float> Arena::allocate() {
   const std::lock_guard lock(mutex_);
-  const auto gap = std::ranges::find_if(gaps_, [&](const auto& entry) { return entry.second >= bytes; });
-  if (gap == gaps_.end()) return nullptr;
-  const auto [offset, size] = *gap;
-  gaps_.erase(gap);
-  if (size > bytes) gaps_[offset + bytes] = size - bytes;
+  std::set<std::size_t>& free = spare_.empty() ? trimmed_ : spare_;
+  if (free.empty() && end_ + stride_ > memory_->size()) return nullptr;
+  const std::size_t offset =
+      free.empty() ? std::exchange(end_, end_ + stride_) : free.extract(free.begin()).value();
+  spare_bytes_ = spare_.size() * stride_;
   return {reinterpret_cast<float*>(memory_->data() + offset),
-          [arena = shared_from_this(), at = offset, bytes](float*) { arena->release(at, bytes); }};
+          [arena = shared_from_this(), offset](float*) { arena->release(offset); }};
 }
 
 bool Arena::is_fresh(const float* values, std::size_t bytes) {
@@ -45,24 +46,27 @@ void Arena::populate(const float* values, std::size_t bytes) {
   }
 }
 
+// Free neighbours are discarded with each brick, since a page may hold parts of several.
 void Arena::trim() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [offset, size] : gaps_)
-    for (std::size_t index = round_up(offset, page) / page; (index + 1) * page <= offset + size; ++index) {
-      if (populated_[index]) memory_->discard(index * page, page);
+  while (!spare_.empty()) {
+    std::size_t first = *spare_.begin(), end = first;
+    while (first > 0 && *spare_.begin() - first < page && trimmed_.contains(first - stride_))
+      first -= stride_;
+    for (std::size_t last = end; spare_.contains(end) || (trimmed_.contains(end) && end - last <= page);
+         end += stride_)
+      if (trimmed_.insert(spare_.extract(end)).inserted) last = end;
+    memory_->discard(first, end - first);
+    for (std::size_t index = round_up(first, page) / page; (index + 1) * page <= end; ++index)
       populated_[index] = false;
-    }
+  }
+  spare_bytes_ = 0;
 }
 
-void Arena::release(std::size_t offset, std::size_t bytes) {
+void Arena::release(std::size_t offset) {
   const std::lock_guard lock(mutex_);
-  if (auto after = gaps_.extract(offset + bytes)) bytes += after.mapped();
-  const auto gap = gaps_.emplace(offset, bytes).first;
-  if (gap == gaps_.begin()) return;
-  if (const auto before = std::prev(gap); before->first + before->second == offset) {
-    before->second += bytes;
-    gaps_.erase(gap);
-  }
+  spare_.insert(offset);
+  spare_bytes_ = spare_.size() * stride_;
 }
 
 }  // namespace tidewright::supply

@@ -1,12 +1,14 @@
-// One stretch of memory on huge pages, handed out first fit. Reusing it spares a page fault for
-// every 4 KiB of every brick, and the huge pages spare most TLB misses while stepping.
-// Workers map it read-only, so a brick that lies here reaches them without a copy.
+// Room for one job's bricks, on huge pages. Reusing it spares a page fault for every 4 KiB of every brick,
+// and the huge pages spare most TLB misses while stepping.
+// The job's workers map all of it read-only, so a brick reaches them without a copy. Nothing of another job
+// may ever lie here.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/shared_memory.hpp"
@@ -15,24 +17,29 @@ namespace tidewright::supply {
 
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
-  explicit Arena(std::size_t bytes);
+  Arena(std::size_t bytes, std::size_t brick_bytes);
 
-  // Null if no gap is large enough. The room is given back, on any thread, with the last pointer.
-  std::shared_ptr<float> allocate(std::size_t bytes);
+  // Null if it is full. The room is given back, on any thread, with the last pointer.
+  std::shared_ptr<float> allocate();
   // Whether any of this room is on pages that are yet to be taken from the system. Taking one costs a
   // millisecond or so, which is why `allocate` leaves it to `populate`. The room may be written meanwhile.
   bool is_fresh(const float* values, std::size_t bytes);
   void populate(const float* values, std::size_t bytes);
-  // Gives the memory of the gaps back to the system.
+  // Of the room that was given back, and still takes memory.
+  std::size_t spare_bytes() const { return spare_bytes_; }
+  // Gives that to the system.
   void trim();
 
  private:
-  void release(std::size_t offset, std::size_t bytes);
+  void release(std::size_t offset);
 
   const std::shared_ptr<SharedMemory> memory_;
+  const std::size_t stride_;
   std::mutex mutex_;
-  std::vector<bool> populated_;              // by huge page
-  std::map<std::size_t, std::size_t> gaps_;  // offset, size
+  std::vector<bool> populated_;            // by huge page
+  std::set<std::size_t> spare_, trimmed_;  // the offsets of free room before `end_`
+  std::size_t end_ = 0;
+  std::atomic<std::size_t> spare_bytes_ = 0;
 };
 
 }  // namespace tidewright::supply

@@ -1,5 +1,7 @@
 #include "supply/brick_cache.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -19,7 +21,8 @@ void BrickCache::set_capacity(std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   capacity_bytes_ = bytes;
   make_room(0);
-  if (arena_) arena_->trim();
+  for (const auto& [job, opened] : jobs_)
+    if (opened.arena) opened.arena->trim();
 }
 
 void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward) {
@@ -32,7 +35,6 @@ void BrickCache::close(JobId job) {
   auto entry = entries_.lower_bound({job, 0, earliest, 0});
   while (entry != entries_.end() && entry->first.job == job) entry = erase(entry);
   jobs_.erase(job);
-  if (jobs_.empty()) arena_.reset();
 }
 
 void BrickCache::set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
@@ -78,19 +80,39 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
     if (stale != entries_.end()) erase(stale);
   }
   make_room(opened.brick_bytes);
-  // Only what is used takes memory. The rest is for gaps between bricks of different sizes, and for excess.
-  if (!arena_) arena_ = std::make_shared<Arena>(memory_bytes_ + memory_bytes_ / 8);
+  // Only what is used takes memory. The rest is for excess.
+  if (!opened.arena && may_add_arena())
+    opened.arena = std::make_shared<Arena>(memory_bytes_ + memory_bytes_ / 8, opened.brick_bytes);
   auto slot = std::make_shared<Slot>();
-  slot->values = arena_->allocate(opened.brick_bytes);
+  if (opened.arena) slot->values = opened.arena->allocate();
   if (slot->values) {
-    slot->arena = arena_;
+    slot->arena = opened.arena;
   } else {
     const auto extra = std::make_shared<std::vector<float>>(opened.brick_bytes / sizeof(float));
     slot->values = {extra, extra->data()};
   }
   index_[key] = &(entries_[key] = {slot, uses_.insert(uses_.end(), key), ++claims_});
   used_bytes_ += opened.brick_bytes;
+  if (jobs_.size() > 1) trim_beyond_capacity(opened);
   return slot;
+}
+
+// No job can reuse another's spare room, so that goes back to the system once memory is short. The slack
+// spares a call to the system for every brick.
+void BrickCache::trim_beyond_capacity(const Opened& needy) {
+  std::size_t spare = 0;
+  for (const auto& [job, opened] : jobs_) spare += opened.arena ? opened.arena->spare_bytes() : 0;
+  if (used_bytes_ + spare <= capacity_bytes_ + capacity_bytes_ / 16) return;
+  for (const auto& [job, opened] : jobs_)
+    if (opened.arena && &opened != &needy) opened.arena->trim();
+}
+
+// Each takes its whole size of address space. Under `ulimit -v` later jobs use the heap, and workers get
+// copies.
+bool BrickCache::may_add_arena() const {
+  rlimit limit{};
+  return (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY) ||
+         std::ranges::none_of(jobs_, [](const auto& job) { return job.second.arena != nullptr; });
 }
 
 void BrickCache::make_room(std::size_t bytes) {

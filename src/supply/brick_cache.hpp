@@ -68,6 +68,7 @@ class BrickCache {
   struct Opened {
     std::size_t brick_bytes = 0;
     bool backward = false;
+    std::shared_ptr<Arena> arena;  // from its first brick on
     std::map<std::uint32_t, Progress> members;
     std::set<std::uint32_t> ended;  // those that need no more bricks, and may still have some
     std::int64_t kept_behind = 1;   // snapshots: as far as tracing has been seen to go back
@@ -81,6 +82,8 @@ class BrickCache {
 
   std::shared_ptr<Slot> use(const Key& key);
   void make_room(std::size_t bytes);
+  void trim_beyond_capacity(const Opened& needy);
+  bool may_add_arena() const;
   Entries::iterator first_unused(JobId job, std::uint32_t member, std::int64_t end_order);
   Entries::iterator first_stale(JobId job, std::uint32_t member, std::int64_t first_kept);
   Entries::iterator victim();
@@ -89,7 +92,6 @@ class BrickCache {
   const std::size_t memory_bytes_;
   std::mutex mutex_;
   std::size_t capacity_bytes_, used_bytes_ = 0;
-  std::shared_ptr<Arena> arena_;
   std::map<JobId, Opened> jobs_;
   Entries entries_;
   boost::unordered_flat_map<Key, Entry*> index_;

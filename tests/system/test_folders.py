@@ -175,11 +175,44 @@ def test_a_link_of_another_user_is_not_followed(tmp_path, given):
     assert "a link that another user made" in refusal(tmp_path, "up", "--dir", tmp_path / given, "--nodes", 2)
 
 
-def test_a_parent_that_others_can_write_draws_a_warning(tmp_path):
-    (tmp_path / "open").mkdir()
-    for mode, warned in ((0o777, True), (0o1777, False)):
-        (tmp_path / "open").chmod(mode)
-        assert ("could swap" in tidewright("up", "--dir", tmp_path / "open/c", expect=2).stderr) == warned
+@pytest.mark.parametrize("given", ["open/c", "open/own/new/c", "open/way-out/c", "way-in/c"])
+def test_a_folder_is_refused_if_others_can_change_one_on_the_way(tmp_path, given):
+    for name in ("open/own", "elsewhere"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "open/way-out").symlink_to(tmp_path / "elsewhere")
+    (tmp_path / "way-in").symlink_to(tmp_path / "open/own")
+    tidewright("init", "--cluster", tmp_path / "c.toml", "--etcd", "127.0.0.1:7400")
+    (tmp_path / "open").chmod(0o777)
+    up = ["up", "--dir", tmp_path / given]
+    for command in (
+        up,
+        ["node", "--cluster", tmp_path / "c.toml", "--data", tmp_path / given, "--listen", "127.0.0.1:1"],
+    ):
+        told = refusal(tmp_path, *command)
+        assert f"{tmp_path}/open can be written" in told and "--trust-parents" in told
+    (tmp_path / "open").chmod(0o1777)
+    assert "give --nodes" in tidewright(*up, expect=2).stderr
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("owner", "group", "mode"), [(STRANGER, 0, 0o755), (STRANGER, 0, 0o1777), (0, STRANGER, 0o2775)]
+)
+def test_a_project_folder_is_taken_only_on_trust(tmp_path, owner, group, mode):
+    (project := tmp_path / "project").mkdir()
+    project.chmod(0o775)
+    assert "give --nodes" in tidewright("up", "--dir", project / "c", expect=2).stderr, "the group is our own"
+    os.chown(project, owner, group)
+    project.chmod(mode)
+    cluster = Cluster(project / "c")
+    up = ["up", "--dir", cluster.folder, "--nodes", 2, "--threads", 1]
+    try:
+        assert "could swap" in refusal(tmp_path, *up)
+        tidewright(*up, "--trust-parents")
+        tidewright(*up, env={"TIDEWRIGHT_TRUST_PARENTS": "1"})
+    finally:
+        cluster.down()
+        shutil.rmtree(project)
 
 
 @pytest.mark.parametrize(("suffix", "told"), [(".disk", "0.3.0"), (".v2a.disk", "a later version")])

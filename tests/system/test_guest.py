@@ -249,3 +249,29 @@ def test_workers_die_with_their_node(start_cluster, tmp_path):
 def test_the_plain_reference_and_the_fast_one_agree(tmp_path, workload):
     for file in (write_job(tmp_path, workload), write_drifters(tmp_path, workload)):
         assert Reference(file).csv == Reference(file, "--fast").csv
+
+
+def test_a_worker_maps_no_other_jobs_wind(start_cluster, tmp_path):
+    def shared_files(pid):
+        maps = map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines())
+        return {line[4] for line in maps if line[1] == "r--s" and line[5:6] == ["/memfd:tidewright"]}
+
+    def caches():
+        found = [files for worker in workers_of(cluster) if (files := shared_files(worker))]
+        return len(found) > len(cluster.pids()) and found  # so some node has a worker for each job
+
+    cluster = start_cluster(2)
+    for name in ("first", "second"):
+        GatedJob(tmp_path, name).start(cluster)
+    found = until(caches, "both jobs have read wind")
+    assert len(set().union(*found)) == sum(map(len, found))
+
+
+def test_a_physics_cannot_find_its_nodes_library_path(start_cluster, tmp_path):
+    cluster = start_cluster(2, env={"LD_LIBRARY_PATH": f"{tmp_path}/private-place:/usr/lib"})
+    GatedJob(tmp_path).start(cluster)
+    for worker in workers_of(cluster):
+        assert "private-place" not in Path(f"/proc/{worker}/environ").read_text()
+    step = 'p.state.x = getenv("LD_LIBRARY_PATH") != nullptr'
+    job = write_mine(tmp_path, step, globals="#include <cstdlib>\nint unused")
+    assert cluster.read(cluster.trace(job)) == Reference(write_mine(tmp_path, "p.state.x = 0")).csv

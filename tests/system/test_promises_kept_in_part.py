@@ -4,15 +4,13 @@ import os
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import closed_forms
 import pytest
 import test_files_cluster
 import test_stores
-from harness import GatedJob, tidewright, until, write_job
+from harness import tidewright, until, write_job
 from other_formats import exact_winds
-from test_guest import workers_of
 from wind_files import write
 
 bench, held_job = closed_forms.bench, test_files_cluster.held_job
@@ -69,21 +67,3 @@ def test_a_restored_file_that_gets_its_time_late_only_pauses_the_job(held_job):
     must_not_come(lambda: "last.nc has changed" in cluster.status(job_id)["reason"], "the job has failed")
     shutil.copystat(away, last)
     assert cluster.wait(job_id)["digest"] == reference.digest
-
-
-def shared_files(pid):
-    maps = map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines())
-    return {line[4] for line in maps if line[1] == "r--s" and line[5:6] == ["/memfd:tidewright"]}
-
-
-@known_issue("pages-07")
-def test_a_worker_cannot_read_another_jobs_wind(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    for name in ("first", "second"):
-        GatedJob(tmp_path, name).start(cluster)
-
-    def a_cache_is_shared():
-        caches = [file for worker in workers_of(cluster) for file in shared_files(worker)]
-        return len(set(caches)) < len(caches)
-
-    must_not_come(a_cache_is_shared, "two jobs' workers can read one cache of wind")

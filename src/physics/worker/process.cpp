@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
@@ -43,12 +44,32 @@ tl::unexpected<Loss> cannot_start(int error) {
   return from_outside(fmt::format("cannot be started: {}", std::strerror(error)));
 }
 
+// Of LD_LIBRARY_PATH, only the folders from which this program has loaded a library. A worker needs those to
+// start, and could tell them from its own libraries' paths in any case.
+std::string library_path_in_use(std::string_view path) {
+  std::vector<std::string> loaded, kept;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, std::size_t, void* names) {
+        static_cast<std::vector<std::string>*>(names)->emplace_back(library->dlpi_name);
+        return 0;
+      },
+      &loaded);
+  for (std::size_t at = 0, end = 0; at <= path.size(); at = end + 1) {
+    end = std::min(path.find_first_of(":;", at), path.size());
+    const std::string folder(path.substr(at, end - at));
+    const std::string prefix = folder.substr(0, folder.find_last_not_of('/') + 1) + "/";
+    const auto is_in_it = [&](const std::string& name) { return name.starts_with(prefix); };
+    if (folder.find('$') != folder.npos || std::ranges::any_of(loaded, is_in_it)) kept.push_back(folder);
+  }
+  return fmt::format("{}", fmt::join(kept, ":"));
+}
+
 // A node's environment may hold secrets, such as a store's keys.
 std::vector<std::string> environment_for(bool confined) {
   std::vector<std::string> kept;
-  for (char** entry = environ; *entry; ++entry) {
-    if (!confined || std::string_view(*entry).starts_with("LD_LIBRARY_PATH=")) kept.emplace_back(*entry);
-  }
+  for (char** entry = environ; *entry && !confined; ++entry) kept.emplace_back(*entry);
+  if (const char* path = std::getenv("LD_LIBRARY_PATH"); path && confined)
+    kept.push_back("LD_LIBRARY_PATH=" + library_path_in_use(path));
   return kept;
 }
 

@@ -129,8 +129,12 @@ Result<Loaded> load_physics(const Start& start, Progress& progress) {
   const bool has_stacks =
       start.may_take_turns && start.manner.pace == Pace::fast && !is_memory_limited() && Turns::make_stacks();
   report_faults_to(progress);
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // so that a crash loses no line
-  setenv("TZ", "UTC0", 1);                   // or gmtime() and its like would open a file
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);               // so that a crash loses no line
+  if (start.manner.confinement == Confinement::strict) {  // only the loader needed its environment
+    for (char** entry = environ; *entry; ++entry) explicit_bzero(*entry, std::strlen(*entry));
+    clearenv();
+  }
+  setenv("TZ", "UTC0", 1);  // or gmtime() and its like would open a file
   tzset();
   const std::string path = fmt::format("/proc/self/fd/{}", +library_file);
   // The descriptor that it was given shares its offset with the other workers'.

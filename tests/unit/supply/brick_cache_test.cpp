@@ -1,6 +1,7 @@
 #include "supply/brick_cache.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include "base/bytes.hpp"
 
@@ -72,6 +73,37 @@ TEST_F(FourBricks, AMemberThatIsNoLongerNeededGoesFirst) {
   cache.set_oldest(1, 1, std::nullopt);
   claim(1);
   EXPECT_TRUE(holds(0));
+}
+
+TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
+  constexpr std::size_t capacity = 64 * MiB;
+  for (const std::size_t brick_bytes : {40 * KiB + 64, 700 * KiB, 3 * MiB}) {
+    BrickCache cache(capacity);
+    std::map<std::shared_ptr<const SharedMemory>, JobId> owners;
+    std::vector<std::pair<std::shared_ptr<Slot>, JobId>> held;
+    for (JobId job = 1; job <= 4; ++job) {
+      cache.open(job, brick_bytes, false);
+      for (std::uint32_t brick = 0; brick < capacity / brick_bytes; ++brick) {
+        const auto slot = cache.claim(job, {0, 0, brick});
+        slot->arena->populate(slot->values.get(), brick_bytes);
+        const std::span values(slot->values.get(), brick_bytes / sizeof(float));
+        std::ranges::fill(values, job);
+        ASSERT_EQ(owners.try_emplace(SharedMemory::holding(std::as_bytes(values)), job).first->second, job);
+        if (brick % 8 == 7) held.emplace_back(slot, job);  // so what is evicted is scattered
+      }
+      std::size_t resident = 0;
+      for (const auto& [memory, owner] : owners) {
+        struct stat status {};
+        ASSERT_EQ(fstat(memory->file(), &status), 0);
+        resident += status.st_blocks * 512;
+      }
+      EXPECT_LE(resident, capacity + capacity / 8 + job * SharedMemory::huge_page_bytes) << brick_bytes;
+    }
+    for (const auto& [slot, job] : held) {
+      const std::span values(slot->values.get(), brick_bytes / sizeof(float));
+      ASSERT_EQ(std::ranges::count(values, job), std::ssize(values));
+    }
+  }
 }
 
 }  // namespace
