@@ -6,11 +6,13 @@ import shutil
 import struct
 import subprocess
 
+import numpy as np
 import pytest
 import stores
 from harness import BINARY, Cluster, Reference, until, write_job
 from other_formats import write_zarr
 from plain_winds import flat, grib_message, job_for, refusal, write_grib
+from test_kept_wind import replace_keeping_time
 from test_odd_answers import answer
 
 LARGE = 257 << 20
@@ -131,6 +133,18 @@ def test_a_large_file_that_keeps_its_size_and_time_is_noticed(cluster, tmp_path,
         (tmp_path / "wind/README").touch()
     assert_noticed(cluster, job_id)
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+def test_so_is_a_chunk_that_is_pinned_with_its_neighbours(cluster, tmp_path):
+    """With so many members, the job has no room for each chunk, nor for reading them all."""
+    winds = flat(np.random.default_rng(1).uniform(9, 11, (3, 640, 640)), points=640)
+    winds.v[:] = winds.u.values
+    chunk = write_zarr(tmp_path / "w.zarr", winds, chunks=(1, 32, 32)) / "u/c/1/2/2"
+    job = job_for(tmp_path, "w.zarr", files=["w.zarr"] * 60)
+    cluster.trace(job)
+    with queued(cluster, job) as job_id:
+        replace_keeping_time(chunk, chunk.read_bytes()[::-1])
+    assert_noticed(cluster, job_id)
 
 
 def test_a_link_that_is_put_back_lets_the_job_go_on(cluster, tmp_path):
