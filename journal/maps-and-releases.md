@@ -1,7 +1,7 @@
 # A map's zero is clean air, and a release has its mean time
 
 Five studies by a new user found the transport right, and the input before it and the maps after it wrong in plain use.
-`tests/system/test_honest_maps.py` holds every case below. The change adds about 470 lines of source and removes about 90.
+`tests/system/test_honest_maps.py` holds every case below. The change adds 673 lines of source and removes 119, since most of it was missing and not wrong.
 
 ## Releases (study-01)
 
