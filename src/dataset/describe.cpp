@@ -98,7 +98,11 @@ class Describer {
       return Describer(objects_, request_, &wider, dated_names_).run(matches);
     }
     TW_TRY(measure_levels(objects_, field_, *first_snapshot));
+    // Without a run no snapshot is needed, so none is a gap.
+    const std::optional<bool> calm = field_.calm;
+    if (!request_.end && request_.runtime == 0) field_.calm = true;
     const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
+    field_.calm = calm;
     TW_TRY(speed);
     field_.speed_max = *speed;
     TW_TRY(check_ground(objects_, request_, field_, *first_snapshot));

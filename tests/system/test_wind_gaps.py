@@ -100,6 +100,11 @@ def test_a_dataset_remembers_what_its_store_gives(bench):
         tw.trace(tw.rk4, without(sea(), 1), lon=10.0, lat=20.0, runtime="1d", step="1h", progress=False)
 
 
+def test_files_can_be_described_before_a_run_is_chosen(bench):
+    (job := bench.folder / "job.toml").write_text(tomli_w.dumps({"field": {"files": [bench.save(without(sea(), 0))]}}))
+    assert "2020-01-03" in tidewright("describe", job).stdout
+
+
 def test_zeros_that_were_written_are_a_calm(bench):
     calm = box(hours=HOURS, u=0, v=0)
     assert bench.end(calm) == [10, 20]
