@@ -123,7 +123,7 @@ SOUND = {
             asm volatile("" : : "r"(made) : "memory");
             return is ? T(at) : *made;
         }""",
-        "state": "std::optional<tw::Vec> cloud; std::variant<char, tw::Vec> either[2]",
+        "state": "std::optional<tw::Vec> cloud; std::array<std::variant<char, tw::Vec>, 2> either",
         "step": """p.state.x += p.state.cloud.value_or(tw::Vec{})[0] + p.state.either[1].index();
             p.state.cloud = maybe<std::optional<tw::Vec>>(random.uniform() < 0.3, p.position);
             p.state.either[1] = maybe<std::variant<char, tw::Vec>>(random.uniform() < 0.3, p.position)""",
