@@ -166,6 +166,7 @@ class JobText {
     set("field.files",
         fmt::format("['{}', '{}']", wind_files().path(0).string(), wind_files().path(1).string()));
     set("field.wind", "['u', 'v', 'w']");
+    set("field.fastest", 1e6);  // each value is its own index
     set("time.start", "1970-01-01T00:00:00Z");
     set("time.end", fmt::format("1970-01-01T00:00:0{}Z", seconds));
     set("time.step", 0.25);
