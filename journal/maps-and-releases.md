@@ -11,7 +11,7 @@ Particle n left at the start of the nth slice of its period, rounded up to a ste
 |---|---|---|
 | Random times | Wrong by up to half the period | Noisy |
 | The slices' middles | Right | With one particle to a row, nothing before noon and all after |
-| Middles, but large inventories take turns (chosen) | Right, except for an inventory's rows of one particle | Within 0.3% of the day's mass, for 600 unequal rows |
+| Middles, but large inventories take turns (chosen; see the test below) | Right, except for an inventory's rows of one particle | Within 0.3% of the day's mass, for 600 unequal rows |
 
 One particle cannot both leave at noon and stand for the morning. So 100 or more releases with a mass, one period and one count are an inventory:
 each takes a share of a slice by its mass, which makes the total's mean time exact. The second half of a row mirrors the first, so any row of two or more keeps its own mean.
@@ -48,3 +48,22 @@ A particle that leaves by a side has landed nowhere, and is among the losses.
 - **A half-life.** Unweighted sums cannot give a decayed footprint, and `submit` does not know what will be exported. So the export refuses. A decay written into a physics' own code is not seen.
 - **user-04b.** A cell is a date if it is made only of a date's words and numbers, in any order, whatever its heading.
 - **field-27.** A table of releases may have remarks, and columns of plain words beside `name`. Any other might be a misspelt height or time.
+
+## An independent test
+
+It tried ordered and mixed inventories, losses with classes and on meshes, grids of records, seeds' other columns, jobs stored by 0.13.0, and the simulator.
+
+| Found | Now |
+|---|---|
+| On a curvilinear grid, `export --grid` aborted once a particle had left, and `--from-records` always. Both asked for the mesh's extent, and a stored job has no points. | Neither needs the points. |
+| A mesh's map showed zeros in the corners of its box, and any map in a cell astride the field's edge, where particles had gone. | A cell that overhangs is unknown. On a mesh any may, so all empty ones are, in `reference` too. |
+| Rows of one particle lost their mean time. A source with a third of the mass left at 04:00. In a table 144 cells wide, one meridian left at 00:30 and another at 23:30. | They leave at the middle. So hourly maps need two or more to a row; with an odd count, one slice leaves at once. |
+| Grids of records passed over a NaN height. | Refused, unless that record ends the particle as a loss, or is outside the grid, or weighs nothing. |
+| They missed what landed just beyond layers of z over uneven walls. | Records do not have the wall. A weighted grid is refused if a particle crossed its outer edge as it left. |
+| On a cluster, a half-life's refusal came after the tracing. | `submit` warns. It cannot refuse, since the sums may be all that is wanted. |
+| `.mean()` skips NaN, which tripled a map's mean after losses. | The warning names `.fillna(0)`. |
+
+The changed tests are as strict as before. `meaning_test.cpp` no longer has a backward period, which `test_honest_maps.py` covers.
+The hourly burden is now tested with two and four particles to a row, and each row's mean time with one, two and three.
+
+Still open: layers above the top level stay zero after a particle has left that way, and a `height` that a physics itself records as NaN drops out of its job's own grid.

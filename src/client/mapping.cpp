@@ -31,6 +31,9 @@ store::query::Map map_of(const job::Job& job) {
           .steps = job.timeline.steps,
           .is_on_a_sphere = job.field.radius > 0,
           .is_by_height = z == "height",
+          .doubts_landings = !grid.weight.empty() && job::is_layered_by_z(job, grid) &&
+                             job.field.vertical.has_uneven_walls() &&
+                             job.field.vertical.top_and_bottom == field::Boundary::leave,
           .x = place_of(x),
           .y = place_of(y),
           .vertical = place_of(z),
@@ -72,7 +75,7 @@ class Sheets {
     auto question = store::query::Question::about(job_, selection);
     question.kind = map_of(job_);
     Inquiry inquiry(job_, selection.trajectories, question);
-    inquiry.carried_bytes = sizeof(Step);
+    inquiry.carried_bytes = sizeof(store::query::Map::Carried);
     inquiry.answer_bytes = selection.records_max(job_.timeline) * entry_bytes;
     inquiry.answer_bytes_max =
         grid_.cells() * (bins_at_once_ + std::ranges::count(inquiry.wanted, 1)) * entry_bytes;

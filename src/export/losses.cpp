@@ -12,6 +12,8 @@ namespace tidewright::exports {
 
 using enum job::Ending;
 
+constexpr double overhang_max = 0.01;  // of a cell that counts as within the field, since axes are rounded
+
 Losses::Losses(const job::Job& job, const job::Grid& grid)
     : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)) {}
 
@@ -30,7 +32,10 @@ void Losses::finish() {
   for (auto& [key, counts] : counts_) std::partial_sum(counts.begin(), counts.end(), counts.begin());
   for (int a = 0; a < 2 && total(left_domain) > 0; ++a) {
     for (std::size_t i = 0; i < grid_.cells(a); ++i) {
-      is_beyond_[a].push_back(!job::reaches(job_.field, a, {grid_.edges[a][i], grid_.edges[a][i + 1]}));
+      // A stored job does not have a mesh's points, so any cell may lie beyond them.
+      const double from = grid_.edges[a][i], to = grid_.edges[a][i + 1], rim = overhang_max * (to - from);
+      is_beyond_[a].push_back(job_.field.mesh || !job::reaches(job_.field, a, {from, from + rim}) ||
+                              !job::reaches(job_.field, a, {to - rim, to}));
       has_cells_beyond_ |= is_beyond_[a].back();
     }
   }
@@ -73,13 +78,15 @@ void Losses::tell_the_user() const {
     fmt::print(
         stderr,
         "tidewright: warning: the grid \"{}\" lacks {:.0f} particles that ended as missing_data, on a fill "
-        "value, the first at {}. From then on it is too low, and its empty cells are unknown (NaN)\n",
+        "value, the first at {}. From then on it is too low, and its empty cells are unknown (NaN). "
+        "If they only stranded, use .fillna(0), above all before a mean\n",
         grid_.name, total(missing_data), job::moment_text(job_.timeline.time_at(first_missing_), job_.field));
   }
   if (total(left_domain) == 0) return;
-  fmt::print(stderr, "{}the grid \"{}\" lacks {:.0f} particles from when they left the field{}\n",
-             has_cells_beyond_ ? "tidewright: warning: " : "", grid_.name, total(left_domain),
-             has_cells_beyond_ ? ". Its empty cells beyond the field are then unknown (NaN)" : "");
+  fmt::print(
+      stderr, "{}the grid \"{}\" lacks {:.0f} particles from when they left the field{}\n",
+      has_cells_beyond_ ? "tidewright: warning: " : "", grid_.name, total(left_domain),
+      has_cells_beyond_ ? ". Its empty cells that may reach beyond the field are then unknown (NaN)" : "");
 }
 
 }  // namespace tidewright::exports

@@ -35,6 +35,7 @@ double height_max(const field::Description& field) {
 }  // namespace
 
 bool reaches(const field::Description& field, int axis, Span span) {
+  if (field.mesh && !*field.mesh->locator) return true;
   const auto grid = field::Grid::of(field);
   const auto [low, high] = grid->extent(axis);
   const double middle = (span[0] + span[1]) / 2;

@@ -5,7 +5,8 @@
 
 namespace tidewright::job {
 
-// Whether the field has some of that stretch of x or y. Of a mesh, only the box round it is asked.
+// Whether the field has some of that stretch of x or y. Of a mesh, only the box round it is asked, and a
+// stored job does not know even that: there the answer is yes.
 bool reaches(const field::Description& field, int axis, Span span);
 
 // Bad input, if no particle can ever be in the grid. Its vertical_units are known.

@@ -175,6 +175,19 @@ bool decays(const Physics& physics) {
   return days && *days > 0;
 }
 
+void warn_of_unseen_decay(const Job& job) {
+  for (const Grid& grid : job.grids) {
+    if (job.timeline.dt > 0 || !decays(job.physics) || !grid.weight.empty() || grid.edges[2].empty() ||
+        grid.weight_is == Grid::WeightKind::factor)
+      continue;
+    fmt::print(
+        stderr,
+        "tidewright: warning: the grid \"{}\" counts particles, so it does not see half_life_days. For "
+        "a footprint, add weight = \"mass\"; or if nothing is to decay, weight_is = \"factor\"\n",
+        grid.name);
+  }
+}
+
 Grid::WeightKind kind_of_weight(const Job& job, const Grid& grid) {
   return meaning_of_weight(grid, job.physics, !job.seeding.releases.empty()).first;
 }

@@ -15,7 +15,7 @@ Step release_step_in(const Timeline& timeline, Span period, std::uint64_t nth, s
   if (period[0] == period[1]) return timeline.release_step(period[0]).value_or(0);
   const double from = (period[0] - timeline.start) / timeline.dt,
                length = (period[1] - period[0]) / timeline.dt;
-  const double within = count == 1 || 2 * nth + 1 < count ? phase : 2 * nth + 1 > count ? 1 - phase : 0.5;
+  const double within = 2 * nth + 1 < count ? phase : 2 * nth + 1 > count ? 1 - phase : 0.5;
   const double exact = from + length * (static_cast<double>(nth) + within) / static_cast<double>(count);
   // Ties go towards the middle, so that they cancel.
   const double nudge = std::clamp(from + length / 2 - exact, -tie_steps, tie_steps);

@@ -164,6 +164,7 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
     }));
   }
   TW_TRY(job::complete_grids(submission.job));
+  job::warn_of_unseen_decay(submission.job);
   for (const auto& [name, value] : physics.parameters) {
     // Python's compiler has taken them, and refuses any that no function names.
     if (!physics.program.empty() || std::ranges::count(findings->parameters_asked, name) > 0) continue;

@@ -3,6 +3,7 @@
 import warnings
 
 import numpy as np
+import ocean_files
 import pandas as pd
 import pytest
 import tidewright as tw
@@ -79,7 +80,15 @@ def test_each_release_has_its_mean_time_in_the_middle(sign):
     assert steps_of(spread).tolist() == [36, 108]
 
 
-@pytest.mark.parametrize("each", [1, 2])
+@pytest.mark.parametrize("each", [1, 2, 3])
+def test_each_row_of_an_inventory_has_its_own_mean_time(each):
+    cells = pd.DataFrame({"lon": np.linspace(1, 19, 200), "lat": 0, "mass": [100] + [1] * 199, "count": each})
+    cells.assign(**{"from": START, "until": START + np.timedelta64(1, "D")}).to_csv("cells.csv", index=False)
+    result = trace(releases=[{"file": "cells.csv", "height": 10}])
+    assert steps_of(result).reshape(-1, each).mean(axis=1) == pytest.approx(72)
+
+
+@pytest.mark.parametrize("each", [2, 4])
 @pytest.mark.parametrize("sign", [1, -1])
 def test_an_inventory_has_the_right_burden_at_every_hour(each, sign):
     random = np.random.default_rng(1)
@@ -92,8 +101,7 @@ def test_an_inventory_has_the_right_burden_at_every_hour(each, sign):
         trace(**keys, grid=GRID | {"weight": "mass", "every": "1h"}).g.sum(["member", "z", "y", "x"]).values[::sign]
     )
     assert burden / 3600 / cells.mass.sum() == pytest.approx((np.arange(24) + 0.5) / 24, abs=0.003)
-    if each == 2:
-        assert steps_of(trace(**keys)).reshape(-1, 2).mean(axis=1) == pytest.approx(72)
+    assert steps_of(trace(**keys)).reshape(-1, each).mean(axis=1) == pytest.approx(72)
 
 
 def test_every_way_to_a_map_tells_of_lost_particles(tmp_path, cluster):
@@ -169,6 +177,37 @@ def test_cells_beyond_the_field_are_unknown_once_a_particle_has_left():
     with pytest.warns(UserWarning, match="left the field"):
         wider = trace(**keys, grid=GRID | {"every": "1d", "x": [0, 40, 4]})
     assert wider.g.isnull().squeeze().values.tolist() == [[False] * 4, [False, False, False, True]]
+    with pytest.warns(UserWarning, match="left the field"):
+        astride = trace(**keys | {"runtime": "3d"}, grid=GRID | {"every": "1d", "x": [0, 36, 2]})
+    np.testing.assert_equal(astride.g.squeeze().values[-1], [0, np.nan])
+
+
+def test_a_map_on_a_mesh_is_exported_after_particles_have_left(tmp_path, cluster):
+    sea = ocean_files.a_grid(ocean_files.patch, 30, 20, along_grid=False)
+    seeds = np.stack([sea[name].values[1:-1:3, 1:-1:3].ravel() for name in ("lon", "lat")], axis=1)
+    grid = {"name": "g", "x": [149, 177, 8], "y": [-12, 21, 8]}  # within the box round the mesh
+    job = ocean_files.write_job(tmp_path, ocean_files.saved(tmp_path, sea), seeds, grid=[grid])
+    tidewright("reference", job, "--grid", "g", "-o", tmp_path / "wanted.nc")
+    wanted, done = tw.open_dataset("wanted.nc"), cluster.trace(job)
+    assert wanted.tidewright_left_domain > 0 and wanted.g[..., -1, 0].isnull() and not (wanted.g == 0).any()
+    cluster("export", done, "--grid", "g", "-o", tmp_path / "own.nc")
+    xr.testing.assert_equal(tw.open_dataset("own.nc"), wanted)
+    cluster("export", done, "--grid", "g", "--from-records", job, "-o", tmp_path / "later.nc")
+    assert tw.open_dataset("later.nc").g.sum().item() == pytest.approx(wanted.g.sum().item(), rel=0.2)
+
+
+def test_a_grid_of_records_drops_no_particle_without_a_height(tmp_path, cluster):
+    data = air()
+    data["t"] = (280 + data.u).where((data.time < np.datetime64("2020-01-03")) | (data.lon > 8)).assign_attrs(units="K")
+    data.to_netcdf("air.nc")
+    (tmp_path / "seeds.csv").write_text("lon,lat,z\n5,0,9e4\n15,0,9e4\n")
+    time = {"start": str(START), "runtime": "1d", "step": "10min", "record_every": "6h"}
+    spec = job_file(tmp_path, field={"temperature": "t"}, time=time, particles={"file": "seeds.csv"})
+    job = tw.Cluster(cluster.file).submit(spec, {"physics.parameters": STILL}).wait(progress=False)
+    layer = {"x": [10, 20, 1], "y": GRID["y"], "vertical": "height", "z": [0, 3000]}
+    assert job.grid("g", from_records=layer).g.sum() == DAY
+    with pytest.raises(tw.BadInput, match="trajectory 0 gives the grid no height"):
+        job.grid("g", from_records=layer | {"x": GRID["x"]})
 
 
 @pytest.mark.parametrize(
@@ -221,6 +260,21 @@ def test_what_meets_a_wall_is_in_the_layer_beside_it(walls, file, z, speed, laye
     assert result.g.max().item() == pytest.approx(2)
 
 
+def test_a_grid_of_records_misses_no_landing(tmp_path, cluster):
+    spec = {
+        "field": {"files": [tmp_path / "air.nc"], "surface_pressure": "sp", "top_and_bottom": "leave"},
+        "time": {"start": str(START), "runtime": "1d", "step": "10min", "record_every": "10min"},
+        "particles": {"count": 2, "region": [[5, 6], [0, 1], [98000, 98000]]},
+        "tuning": {"leg_steps": 5},  # it lands in the first step of a leg
+    }
+    job = tw.Cluster(cluster.file).submit(spec | {"physics": settle}).wait(progress=False)
+    grid = {"x": GRID["x"], "y": GRID["y"], "weight": "deposit"}
+    with pytest.raises(tw.BadInput, match="move the outer edge"):
+        job.grid("g", from_records=grid | {"z": [99000, 100000]})
+    assert job.grid("g", from_records=grid | {"z": [99000, 110000]}).g.sum().item() == pytest.approx(2)
+    assert job.grid("g", from_records=grid | {"z": [50000, 99000]}).g.sum() == 0
+
+
 @pytest.mark.parametrize("masses", [[2, np.nan], [2, None], [2, pd.NA], ["2", ""], [None, None], [2, np.inf]], ids=str)
 def test_a_missing_mass_is_refused(masses):
     with pytest.raises(tw.BadInput, match="seed .: its mass is missing"):
@@ -240,11 +294,25 @@ def test_a_seed_file_gives_the_atmosphere_its_masses(tmp_path):
 def test_a_footprint_does_not_pass_over_a_half_life():
     grid = GRID | {"vertical": "height", "z": [0, 1000], "quantity": "footprint"}
     keys = {"releases": [SOURCE], "runtime": "-1d", "parameters": STILL | {"half_life_days": 1}}
-    with pytest.raises(tw.BadInput, match='weight = "mass"'):
+    with pytest.raises(tw.BadInput, match='weight = "mass"'), warnings.catch_warnings(action="ignore"):
         trace(**keys, grid=grid)
     decayed = trace(**keys, grid=grid | {"weight": "mass"}).footprint.sum()
     inert = trace(**keys, grid=grid | {"weight_is": "factor"}).footprint.sum()
     assert (decayed / inert).item() == pytest.approx(0.5 / np.log(2), rel=0.01)
+
+
+def test_submit_tells_of_a_grid_that_does_not_see_a_half_life(tmp_path, cluster):
+    grid = GRID | {"vertical": "height", "z": [0, 1000]}
+    job = job_file(
+        tmp_path,
+        time={"start": str(START), "runtime": "-1h", "step": "10min"},
+        physics={"name": "atmosphere", "parameters": {"half_life_days": 1}},
+        release=[SOURCE],
+        grid=[grid, grid | {"name": "b", "weight": "mass"}, grid | {"name": "c", "weight_is": "factor"}],
+    )
+    said = cluster("submit", job)
+    cluster.wait(said.stdout.strip())
+    assert said.stderr.count("half_life_days") == 1 and 'the grid "g"' in said.stderr
 
 
 @pytest.mark.parametrize(

@@ -36,7 +36,6 @@ std::optional<job::Job> job_with(const Map& map) {
   return job;
 }
 
-// For each trajectory it carries the step after its last record, or 0.
 class Mapper final : public Pass {
  public:
   Mapper(const Question& question, const Map& map, const Query& query, job::Job job, Bytes carried)
@@ -47,15 +46,17 @@ class Mapper final : public Pass {
   Result<> take(std::span<const SliceRow> rows) override {
     for (const SliceRow& row : rows) {
       sieve_.move_to(row);
-      std::byte* const carried = &carried_[row.index * sizeof(Step)];
-      auto next = load<Step>(carried);
+      std::byte* const carried = &carried_[row.index * sizeof(Map::Carried)];
+      auto last = load<Map::Carried>(carried);
       for (const std::uint32_t record : sieve_.records()) {
         const Step step = step_of(row, record);
-        if (step < next || step > map_.steps) return malformed();
-        if (next > 0) TW_TRY(add(row, record, step + 1 - next));
-        next = step + 1;
+        if (step < last.next || step > map_.steps) return malformed();
+        const double z = value_of(row, record, map_.vertical, 0);
+        const int side = map_.layers.empty() ? 0 : (z >= map_.layers.back()) - (z < map_.layers.front());
+        if (last.next > 0) TW_TRY(add(row, record, step + 1 - last.next, side != 0 && side != last.side));
+        last = {step + 1, side};
       }
-      std::memcpy(carried, &next, sizeof next);
+      std::memcpy(carried, &last, sizeof last);
     }
     return {};
   }
@@ -71,15 +72,43 @@ class Mapper final : public Pass {
   }
 
  private:
-  Result<> add(const SliceRow& row, std::size_t record, Step steps) {
-    const auto value = [at = row.values.data() + record * question_.record_bytes](
-                           const std::optional<Place>& place, double otherwise) {
-      return place ? job::Column{.type = place->type}.number_at(at + place->offset) : otherwise;
+  double value_of(const SliceRow& row, std::size_t record, const std::optional<Place>& place,
+                  double otherwise) const {
+    const std::byte* const at = row.values.data() + record * question_.record_bytes;
+    return place ? job::Column{.type = place->type}.number_at(at + place->offset) : otherwise;
+  }
+
+  bool has_column_for(double x, double y, Step step) const {
+    alignas(64) field::Lanes<double> xs{x}, ys{y}, zs{map_.layers.empty() ? 0 : map_.layers.front()};
+    alignas(64) field::Lanes<Step> steps{step};
+    return std::isfinite(x) && std::isfinite(y) && binner_.has_cell_for(0, {xs, ys, zs, steps});
+  }
+
+  // `has_crossed` an outer edge of the layers, outwards, since the record before.
+  Result<> add(const SliceRow& row, std::size_t record, Step steps, bool has_crossed) {
+    const auto value = [&](const std::optional<Place>& place, double otherwise) {
+      return value_of(row, record, place, otherwise);
     };
     const double x = value(map_.x, 0), y = value(map_.y, 0), z = value(map_.vertical, 0);
     const double weight = value(map_.weight, 1), number = value(map_.class_number, 0);
-    // Where the field has a gap, a particle has no height, and so no cell.
-    if (!std::isfinite(z) && map_.is_by_height) return {};
+    const auto ends_as = [&](job::Ending ending) {
+      return row.ending == ending && record + 1 == records_in(row);
+    };
+    const auto matters = [&] { return weight != 0 && has_column_for(x, y, step_of(row, record)); };
+    // Exports tell of a particle that ends so. Any other would drop out of the map unseen.
+    if (!std::isfinite(z) && map_.is_by_height) {
+      if (ends_as(job::Ending::missing_data) || ends_as(job::Ending::left_domain) || !matters()) return {};
+      return refuse(
+          row, record,
+          "no height; look for fill values in field.temperature, or give layers of the field's own z");
+    }
+    if (map_.doubts_landings && has_crossed && ends_as(job::Ending::left_domain) && matters()) {
+      return refuse(
+          row, record,
+          fmt::format("z = {} as it leaves the field, and records do not say whether it met the wall "
+                      "within the layers; move the outer edge further out, or add vertical = \"height\"",
+                      z));
+    }
     if (!std::isfinite(x) || !std::isfinite(y) || !std::isfinite(z))
       return refuse(row, record, "a place that is not finite");
     if (!(std::abs(weight) <= sums::term_max))
@@ -126,7 +155,7 @@ class Mapper final : public Pass {
 
 Result<std::unique_ptr<Pass>> make_mapper(const Question& question, const Map& map, const Query& query) {
   std::optional<job::Job> job = job_with(map);
-  std::optional<Bytes> carried = carried_by(query, sizeof(Step));
+  std::optional<Bytes> carried = carried_by(query, sizeof(Map::Carried));
   for (const std::optional<Place>& place : {map.x, map.y, map.vertical, map.weight, map.class_number})
     if (place && !place->fits(question.record_bytes)) return malformed();
   if (!job || !carried) return malformed();

@@ -58,11 +58,18 @@ struct Map {
   std::uint32_t classes = 1;
   Step every = 1, steps = 0;
   bool is_on_a_sphere = false, is_by_height = false;
+  bool doubts_landings = false;  // records do not say where the wall was that a particle left by
   std::optional<Place> x, y, vertical, weight, class_number;
 
+  // For each trajectory.
+  struct Carried {
+    Step next = 0;          // the step after its last record, or 0
+    std::int32_t side = 0;  // of the layers, on which that record lay: -1, 1, or 0 within them
+  };
+
   void serialize(auto& archive) {
-    archive(axes, layers, classes, every, steps, is_on_a_sphere, is_by_height, x, y, vertical, weight,
-            class_number);
+    archive(axes, layers, classes, every, steps, is_on_a_sphere, is_by_height, doubts_landings, x, y,
+            vertical, weight, class_number);
   }
 };
 
