@@ -8,11 +8,11 @@ namespace tidewright::sim {
 
 class Cluster::Shell {
  public:
-  Shell(Cluster& cluster, std::size_t index, Process& process)
+  Shell(Cluster& cluster, std::size_t index, Process& process, node::Settings settings)
       : cluster_(cluster),
         index_(index),
         loop_(process.loop),
-        node_(process.platform(), cluster.settings(index)) {
+        node_(process.platform(), std::move(settings)) {
     loop_.when_idle([this] { take_tasks(); });
   }
 
@@ -87,9 +87,20 @@ void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores) {
   places_.push_back({&machine, std::move(settings)});
 }
 
-void Cluster::start(std::size_t index) {
-  Process& process = machine(index).start(settings(index).threads);
-  process.host<Shell>(*this, index, process);
+void Cluster::start(std::size_t index, control::Reign lapsed) {
+  node::Settings own = settings(index);
+  Process& process = machine(index).start(own.threads);
+  own.renewal.lapsed = lapsed;
+  if (restarts_on_lapse) {
+    own.renewal.start_anew = [this, index, &loop = process.loop](control::Reign reign) {
+      world_.after(0s, [this, index, &loop, reign] {
+        if (loop.stopped()) return;
+        machine(index).kill();
+        start(index, reign);
+      });
+    };
+  }
+  process.host<Shell>(*this, index, process, std::move(own));
 }
 
 std::optional<std::size_t> Cluster::index_of(std::string_view address) const {

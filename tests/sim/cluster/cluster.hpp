@@ -34,7 +34,7 @@ class Cluster {
 
   // Nodes are known here by the order of adding, which need not be that of their ids.
   void add(node::Settings settings, std::shared_ptr<Cores> cores = nullptr);
-  void start(std::size_t index);
+  void start(std::size_t index, control::Reign lapsed = {});
 
   std::size_t size() const { return places_.size(); }
   Machine& machine(std::size_t index) const { return *places_[index].machine; }
@@ -46,6 +46,7 @@ class Cluster {
   void reset_effort() { effort_ = {}; }
   std::size_t last_to_step() const { return last_to_step_; }
 
+  bool restarts_on_lapse = false;  // as the real shell does, if the registry is new or has gone back
   std::set<std::size_t> idlers;  // nodes that serve messages, but whose threads take no task
   std::function<void(const traversal::Work&)> on_work = [](const auto&) {};  // before it runs
 
