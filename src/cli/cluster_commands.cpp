@@ -1,4 +1,4 @@
-// up, down, init, move, share, node, and the message that a crashed node sends.
+// up, down, init, begin, move, share, node, and the message that a crashed node sends.
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -238,10 +238,22 @@ void add_init(CLI::App& app, Action& action) {
   CLI::App& init = *app.add_subcommand("init", "Write the cluster file for a cluster on several machines");
   init.footer(
       "Example: tidewright init --cluster cluster.toml --etcd a:7400,b:7400,c:7400\n"
-      "Then run `tidewright node` on each machine.");
+      "Then run `tidewright node` on each machine, and `tidewright begin` once.");
   init.add_option("--cluster", options->path, "The file to write")->required()->type_name("FILE");
   add_etcd_option(init, options->etcd_nodes);
   when_chosen(init, action, [options] { return write_cluster_file(options->path, options->etcd_nodes); });
+}
+
+void add_begin(CLI::App& app, Action& action) {
+  const auto cluster_file = std::make_shared<std::string>();
+  CLI::App& begin = *app.add_subcommand("begin", "Found a new cluster, once its first nodes run");
+  begin.footer(
+      "Only you can tell a new cluster from one whose disks are late or were wiped. If this one has had jobs, "
+      "start the nodes that have its data folders instead.\n\nExample: tidewright begin --cluster cluster.toml");
+  add_cluster_option(begin, *cluster_file);
+  when_chosen(begin, action, [cluster_file] {
+    return open_client(*cluster_file).and_then([](const auto& client) { return client->begin(); });
+  });
 }
 
 void add_move(CLI::App& app, Action& action) {

@@ -18,6 +18,7 @@ inline void when_chosen(CLI::App& command, Action& action, Action act) {
 void add_up(CLI::App& app, Action& action);
 void add_down(CLI::App& app, Action& action);
 void add_init(CLI::App& app, Action& action);
+void add_begin(CLI::App& app, Action& action);
 void add_move(CLI::App& app, Action& action);
 void add_share(CLI::App& app, Action& action);
 void add_node(CLI::App& app, Action& action);

@@ -141,18 +141,41 @@ Result<> drain(client::Client& client, const Addresses& addresses, const Options
   return {};
 }
 
-Result<> set_service(const Options& options, Service service) {
+// Takes the names of disks that a new etcd awaits out of the options, unless an absent node has that name too.
+store::DiskAddresses take_awaited(Options& options, const control::ClusterStatus& cluster) {
+  store::DiskAddresses disks;
+  std::set<std::string> taken;
+  for (const auto& [disk, address] : cluster.awaited) {
+    const std::string id = fmt::format("{:016x}", disk);
+    const auto is_named = [&, &address = address](const std::string& name) { return name == id || name == address; };
+    if (options.absent || std::ranges::any_of(options.nodes, is_named)) disks[disk] = address;
+    taken.insert({id, address});
+  }
+  for (const Member& member : cluster.view.members)
+    if (member.standing == membership::Standing::absent) taken.erase(member.address);
+  std::erase_if(options.nodes, [&](const std::string& name) { return taken.contains(name); });
+  return disks;
+}
+
+Result<> set_service(Options options, Service service) {
   if (options.nodes.empty() && !options.zone && !options.absent)
     return bad_input("name the nodes, by the addresses or numbers that `tidewright status` shows");
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);
   const auto cluster = (*client)->cluster_status();
   TW_TRY(cluster);
+  const bool is_forgetting = service == Service::forgotten;
+  if (is_forgetting && !cluster->knows_jobs && cluster->view.coordinator == no_node)
+    return unavailable(cluster->trouble);
+  store::DiskAddresses disks = is_forgetting ? take_awaited(options, *cluster) : store::DiskAddresses();
   const Result<Addresses> addresses = chosen(options, cluster->view);
   TW_TRY(addresses);
+  for (const auto& [disk, address] : cluster->awaited)
+    if (is_forgetting && std::ranges::count(*addresses, address) > 0) disks[disk] = address;
   TW_TRY(service == Service::draining ? drain(**client, *addresses, options)
                                       : (*client)->set_service(*addresses, service));
-  if (options.absent && !addresses->empty()) TW_TRY((*client)->set_service({}, service));
+  if (is_forgetting && !cluster->knows_jobs) TW_TRY((*client)->forget_disks(disks, options.absent));
+  for (const auto& [disk, address] : disks) fmt::print("disk {:016x} is forgotten\n", disk);
   for (const std::string& address : *addresses)
     fmt::print("{} is {}\n", address, service == Service::draining ? "safe to stop" : name_of(service));
   return {};
@@ -189,9 +212,9 @@ void add_drain(CLI::App& app, Action& action) {
 void add_forget(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand("forget", "Remove nodes that are gone for good");
   const std::shared_ptr<Options> options = declare(command);
-  command.add_flag("--absent", options->absent, "All the nodes that are absent");
+  command.add_flag("--absent", options->absent, "All the nodes that are absent, and all the disks that a new etcd awaits");
   command.footer(
-      "It erases nothing, and a node that comes back joins as usual.\n\nExample:\n  tidewright forget "
+      "It erases nothing, and a node that comes back joins as usual. But a new etcd goes on without whatever a forgotten disk alone knew, such as a job or its deletion. Such a disk may also be named by its id.\n\nExample:\n  tidewright forget "
       "n7:7400");
   when_chosen(command, action, [options] { return set_service(*options, Service::forgotten); });
 }

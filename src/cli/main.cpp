@@ -27,7 +27,7 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
   using Command = std::pair<std::string_view, void (*)(CLI::App&, Action&)>;
   constexpr Command commands[] = {{"run", add_run},           {"up", add_up},
                                   {"down", add_down},         {"init", add_init},
-                                  {"move", add_move},         {"node", add_node},
+                                  {"begin", add_begin}, {"move", add_move},         {"node", add_node},
                                   {"read", add_read},         {"scan", add_scan},
                                   {"verify", add_verify},     {"reference", add_reference},
                                   {"submit", add_submit},     {"wait", add_wait},

@@ -149,7 +149,7 @@ std::string forecast_text(const JobStatus& job) {
 }
 
 std::string table_of_jobs(const ClusterStatus& cluster) {
-  if (cluster.jobs.empty()) return "No jobs.\n";
+  if (cluster.jobs.empty()) return cluster.knows_jobs ? "No jobs.\n" : "";
   std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", "STEPPED", ""}};
   const bool any_priority =
       std::ranges::any_of(cluster.jobs, [](const auto& job) { return job.priority != 0; });

@@ -6,7 +6,6 @@
 #include "base/stored.hpp"
 #include "base/wire.hpp"
 #include "client/audit.hpp"
-#include "client/deletions.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "client/room.hpp"
@@ -135,6 +134,16 @@ Result<JobStatus> status_in(Result<Enquirer::Outcome> outcome, const Enquirer& e
   Result<JobStatus> status = answer_in<JobStatus>(std::move(outcome));
   if (status && orphaned) mark_orphaned(*status, enquirer);
   return status;
+}
+
+// Empty if there is none, or no answer.
+Bytes value_in_registry(Connection& connection, const std::string& key) {
+  const auto got = std::make_shared<std::optional<Bytes>>();  // the answer may outlive this call
+  connection.registry().get(key, [got](const auto& entries) {
+    *got = entries && !entries->empty() ? entries->front().value : Bytes();
+  });
+  connection.run_until([&] { return got->has_value(); }, std::chrono::seconds(5));
+  return got->value_or(Bytes());
 }
 
 }  // namespace
@@ -331,19 +340,12 @@ Result<Client::Snapshot> Client::snapshot(JobId id) {
   return snapshot;
 }
 
+// Only a registry that is settled knows all that the disks do.
 std::optional<JobStatus> Client::recorded_status(JobId id) {
-  using Entries = Result<std::vector<platform::Registry::Entry>>;
-  const auto got = std::make_shared<std::optional<Entries>>();  // the answer may outlive this call
-  connection_->registry().get(control::keys::record(id),
-                              [got](Entries entries) { *got = std::move(entries); });
-  if (!connection_->run_until([&] { return got->has_value(); }, std::chrono::seconds(5))) return std::nullopt;
-  const Entries& entries = **got;
-  if (!entries || entries->empty()) return std::nullopt;
-  const auto record = stored::decode<control::JobRecord>(entries->front().value);
-  // After a move, only a coordinator knows whether nodes are awaited that may have seen the job end.
-  if (!record || (record->is_open() && record->restored && connection_->cluster().nodes > 0))
-    return std::nullopt;
-  return record->status;
+  const auto disks = wire::decode<control::DiskRecord>(value_in_registry(*connection_, control::keys::disks));
+  if (!disks || !disks->is_settled) return std::nullopt;
+  const auto record = stored::decode<control::JobRecord>(value_in_registry(*connection_, control::keys::record(id)));
+  return record ? std::optional(record->status) : std::nullopt;
 }
 
 // Without etcd. Any node may know that the job is done, but no number of them can rule that out: two that
@@ -435,10 +437,14 @@ Result<control::Departure> Client::departure(const std::vector<std::string>& add
 
 Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }
 
-Result<> Client::erase(JobId id) {
-  TW_TRY(acceptance_in(enquirer_->ask(ask::Delete{id})));
-  note_deletion(connection_->path(), connection_->cluster(), id);
-  return {};
+Result<> Client::erase(JobId id) { return acceptance_in(enquirer_->ask(ask::Delete{id})); }
+
+Result<> Client::begin() { return acceptance_in(only_confirmed(enquirer_->ask(ask::Begin{}))); }
+
+Result<> Client::forget_disks(const store::DiskAddresses& disks, bool unlisted) {
+  ask::ForgetDisks request{.unlisted = unlisted};
+  for (const auto& [disk, address] : disks) request.disks.push_back(disk);
+  return acceptance_in(only_confirmed(enquirer_->ask(std::move(request))));
 }
 
 }  // namespace tidewright::client

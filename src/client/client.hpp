@@ -56,6 +56,11 @@ class Client {
   using Watcher = std::function<bool(const Result<control::JobStatus>&)>;
   Result<control::JobStatus> wait(JobId id, const Watcher& watch);
 
+  // Founds the cluster, unless it has begun. It fails while disks of an earlier beginning are awaited.
+  Result<> begin();
+  // Of those that a new registry awaits. With `unlisted`, also all others if no folder here has a list.
+  Result<> forget_disks(const store::DiskAddresses& disks, bool unlisted);
+
   // Drains nodes, takes that back, or forgets them. Returns once that is durable.
   Result<> set_service(std::vector<std::string> addresses, membership::Service service);
   // Of nodes that are draining. There is no hindrance only once the copies that take the place of theirs have

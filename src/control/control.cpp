@@ -53,13 +53,19 @@ class Control::Parts final : public platform::Network::Receiver {
     } else if (auto* request = std::get_if<Request>(&*message)) {
       on_request(from, std::move(*request));
     } else if (auto* filing = std::get_if<Filing>(&*message)) {
-      on_filing(std::move(*filing));
+      if (pass_down(*filing)) store_.file(filing->job, std::move(filing->deed));
     } else if (const auto* fetch = std::get_if<FetchDeed>(&*message)) {
       store_.read_deed(fetch->job, [this, from, job = fetch->job](store::Deed deed) {
         links_.reply(from, FetchedDeed{job, std::move(deed)});
       });
     } else if (auto* fetched = std::get_if<FetchedDeed>(&*message)) {
       if (coordinator_) coordinator_->on_deed(std::move(*fetched));
+    } else if (auto* listing = std::get_if<Listing>(&*message)) {
+      if (pass_down(*listing)) store_.keep_list(std::move(listing->list));
+    } else if (std::holds_alternative<FetchList>(*message)) {
+      links_.reply(from, store_.list());
+    } else if (auto* list = std::get_if<store::DiskList>(&*message)) {
+      if (coordinator_) coordinator_->on_list(std::move(*list));
     }
   }
 
@@ -240,6 +246,7 @@ class Control::Parts final : public platform::Network::Receiver {
       acknowledged_serial_ = recognised_ ? own->serial : 0;
     }
     beat_ = pulse.beat;
+    saw_lapse_ &= !recognised_ || own->serial == 0;
     // A coordinator that has not heard this node says nothing of its side.
     if (view().alive(id_) && recognised_ && own->serial > 0)
       election_->set_reached(beat_.reached, beat_.pace.nodes);
@@ -318,6 +325,7 @@ class Control::Parts final : public platform::Network::Receiver {
                   .lateness = lateness_.read(),
                   .accused = accusations()};
     report.lateness.strain = strain_.value();
+    report.saw_lapse = saw_lapse_;
     report.crashes = crashes_;
     for (job::Crash& crash : report.crashes) crash.at -= platform::seconds(platform_.clock.now() - began_);
     if (!recognised_) report.self = self_;
@@ -351,12 +359,14 @@ class Control::Parts final : public platform::Network::Receiver {
     links_.send_in_parts(lead_address_, {id_, std::move(reports)});
   }
 
-  void on_filing(Filing filing) {
-    const std::vector<NodeId> nodes = std::exchange(filing.nodes, {});
+  // Returns whether it is for this node too.
+  template <class Relayed>
+  bool pass_down(Relayed& message) {
+    const std::vector<NodeId> nodes = std::exchange(message.nodes, {});
     for (const NodeId node : nodes) {
-      if (node != id_ && node < view().members.size()) links_.send(view().members[node].address, filing);
+      if (node != id_ && node < view().members.size()) links_.send(view().members[node].address, message);
     }
-    if (nodes.empty() || std::ranges::count(nodes, id_) > 0) store_.file(filing.job, std::move(filing.deed));
+    return nodes.empty() || std::ranges::count(nodes, id_) > 0;
   }
 
   void on_request(platform::Peer from, Request request) {
@@ -401,7 +411,7 @@ class Control::Parts final : public platform::Network::Receiver {
       if (!held) return coordinator_->on_request(from, std::move(request));
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
-                             worker_.answer(request.question, id_), is_led_in_a_crowd()});
+                             worker_.answer(request.question, id_, beat_.knows_jobs), is_led_in_a_crowd()});
   }
 
   platform::Platform platform_;
@@ -414,6 +424,7 @@ class Control::Parts final : public platform::Network::Receiver {
   std::vector<job::Crash> crashes_;
   const platform::Instant began_ = platform_.clock.now();
   Renewal renewal_;
+  bool saw_lapse_ = renewal_.lapsed.epoch != 0;  // and no coordinator has heard of that
 
   Watch watch_;
   LatenessMeter lateness_;

@@ -81,7 +81,7 @@ Health Health::of(const ClusterStatus& cluster) {
   warn([](const JobStatus& job) { return job.shortage && job.shortage->lacks_third_place; },
        "a third zone or host lacks its copies, since its disks are full or failing");
   warn(is_uncounted, "copies are not counted until the nodes have checked their disks");
-  if (std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
+  if (cluster.knows_jobs && std::ranges::none_of(cluster.jobs, is_uncounted)) health.shortage = all;
 
   if (const std::string nodes = name_unchecked(cluster); !nodes.empty())
     health.warnings.push_back(fmt::format("a disk is still being checked ({})", nodes));

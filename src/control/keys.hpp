@@ -2,6 +2,8 @@
 // namesake.
 #pragma once
 
+#include <cereal/types/set.hpp>
+
 #include "control/pace.hpp"
 #include "control/status.hpp"
 
@@ -88,6 +90,16 @@ struct KeptRecord {
   }
 };
 
+// See DiskTracker. As it is made, it is that of a registry which has heard of no disk.
+struct DiskRecord {
+  store::DiskList list;
+  bool is_settled = false;
+  std::set<DiskId> newcomers;  // in the list, but perhaps on no disk's that was listed before
+  std::set<DiskId> forgotten;  // in the list, until every other disk has reported
+
+  void serialize(auto& archive) { archive(list, is_settled, newcomers, forgotten); }
+};
+
 namespace keys {
 
 inline const std::string leadership = "lead/";
@@ -99,6 +111,7 @@ inline const std::string namesake = "lead/namesake";  // an incarnation that too
 inline const std::string comebacks = "lead/comebacks";
 inline const std::string roster = "roster";             // addresses, by NodeId
 inline const std::string services = "roster/services";  // by address, of nodes that are not serving
+inline const std::string disks = "roster/list";         // a DiskRecord
 inline const std::string joins = "join/";               // a Member for each process that waits to be let in
 inline const std::string jobs = "jobs/";                // a JobRecord each
 

@@ -43,11 +43,12 @@ struct Report {
   InventoryDelta inventory;
   std::uint64_t deletions_noted = 0;  // its disk has all those up to this version of the bulletin
   std::vector<job::Crash> crashes;    // of its earlier incarnations
+  bool saw_lapse = false;  // it began again, since the registry is new or has gone back
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
             control_messages, disk, etcd_fault, etcd_room, activities, store_troubles, inventory,
-            deletions_noted, crashes);
+            deletions_noted, crashes, saw_lapse);
   }
 };
 
@@ -98,10 +99,11 @@ struct Beat {
   std::uint32_t reached = 0;   // as in the vigil
   bool yielding = false;       // the coordinator would like to be replaced
   bool informed = true;        // or else it may not yet know of a repair that is under way
+  bool knows_jobs = true;  // or else disks are awaited, and what the bulletin says of jobs may be old
   std::vector<Traced> traced;  // the jobs that every node should have started
 
   void serialize(auto& archive) {
-    archive(epoch, coordinator, round, pace, reached, yielding, informed, traced);
+    archive(epoch, coordinator, round, pace, reached, yielding, informed, knows_jobs, traced);
   }
 };
 
@@ -139,7 +141,21 @@ struct FetchedDeed {
   void serialize(auto& archive) { archive(job, deed); }
 };
 
-using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Filing, FetchDeed, FetchedDeed>;
+// The list of disks. It travels as a Filing does, to the nodes that report an earlier one.
+struct Listing {
+  store::DiskList list;
+  std::vector<NodeId> nodes;
+
+  void serialize(auto& archive) { archive(list, nodes); }
+};
+
+// From the coordinator, to a node that reports a later one.
+struct FetchList {
+  void serialize(auto&) {}
+};
+
+using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Filing, FetchDeed, FetchedDeed, Listing,
+                             FetchList, store::DiskList>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);

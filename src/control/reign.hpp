@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <vector>
 
 namespace tidewright::control {
 
@@ -28,9 +27,8 @@ struct Renewal {
   std::function<void(Reign)> start_anew;
   // As that was last given. A coordinator that cannot reach the registry does not know, and goes on calling.
   Reign lapsed;
-  // After a move: an empty registry is filled only once so many have come, or have had time to.
+  // After a move of data folders that have no list of disks: how many are to come.
   std::uint32_t nodes_expected = 0;
-  std::vector<std::uint64_t> deleted;  // jobs, before the move
   // Another living process has this node's address, and the cluster works with that one.
   std::function<void()> give_way;
 };

@@ -132,8 +132,6 @@ struct SetService {
   // It is obeyed only while those nodes' serials are lower, so a copy that comes late undoes no later change.
   std::uint64_t before = ~std::uint64_t{0};
 
-  // With no addresses, it forgets the nodes that a move expected, and that have never come.
-  bool is_of_awaited() const { return addresses.empty() && service == membership::Service::forgotten; }
   void serialize(auto& archive) { archive(addresses, service, before); }
 };
 // Of nodes that are draining. Answer: Departure.
@@ -142,13 +140,24 @@ struct Drained {
 
   void serialize(auto& archive) { archive(addresses); }
 };
+// Founds a cluster of which no disk that is here has been part. Answer: Accepted, also if it had begun.
+struct Begin {
+  void serialize(auto&) {}
+};
+// A new registry is to go on without these. Answer: Accepted, once it has that.
+struct ForgetDisks {
+  std::vector<DiskId> disks;
+  bool unlisted = false;  // and without all others, if no disk that is here has a list
+
+  void serialize(auto& archive) { archive(disks, unlisted); }
+};
 
 }  // namespace ask
 
 using Question =
     std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
                  ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed, ask::Outcomes,
-                 ask::SetService, ask::Drained, ask::DropSeeds, ask::Room, ask::Find>;
+                 ask::SetService, ask::Drained, ask::DropSeeds, ask::Room, ask::Find, ask::Begin, ask::ForgetDisks>;
 
 struct Accepted {
   void serialize(auto&) {}

@@ -172,7 +172,10 @@ bool Worker::on_store_change() {
   const bool more_filed = std::exchange(endings_filed_, filed) < filed;
   const bool new_deed =
       std::exchange(deeds_filed_, store_.deeds().size()) < store_.deeds().size() && store_.is_checked();
-  return std::exchange(last_leg_came_, false) || more_filed || new_deed;
+  const store::ListState list = store_.list_state();
+  const store::DiskList::Version synced = list.is_synced ? list.version : list_synced_;
+  const bool new_list = std::exchange(list_synced_, synced) != synced;
+  return std::exchange(last_leg_came_, false) || more_filed || new_deed || new_list;
 }
 
 void Worker::describe_store(Report& report) {
@@ -191,8 +194,8 @@ void Worker::describe_store(Report& report) {
   for (auto& [job, trouble] : report.store_troubles) trouble.message = abridged(std::move(trouble.message));
 }
 
-Answer Worker::answer(const Question& question, NodeId self) const {
-  if (const auto* status = std::get_if<ask::Status>(&question)) {
+Answer Worker::answer(const Question& question, NodeId self, bool knows_jobs) const {
+  if (const auto* status = std::get_if<ask::Status>(&question); status != nullptr && knows_jobs) {
     const auto known = bulletin_.jobs().find(status->job);
     if (store_.buried().contains(status->job)) return no_such_job(status->job);
     if (known != bulletin_.jobs().end()) {
@@ -207,12 +210,12 @@ Answer Worker::answer(const Question& question, NodeId self) const {
     if (self < bulletin_.view()->members.size() && (store_.is_checked() || where->seeds))
       return locate(*where, self);
   } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
-    ClusterStatus cluster{.view = *bulletin_.view()};
+    ClusterStatus cluster{.view = *bulletin_.view(), .knows_jobs = knows_jobs};
     cluster.nodes.resize(cluster.view.members.size());
     cluster.deleted.assign(store_.buried().lower_bound(page->first_job), store_.buried().end());
     std::size_t bytes = 0;
     for (const auto& [id, job] : bulletin_.jobs()) {
-      if (id < page->first_job || store_.buried().contains(id)) continue;
+      if (!knows_jobs || id < page->first_job || store_.buried().contains(id)) continue;
       if (job.state == JobState::deleted) {
         cluster.deleted.push_back(id);
         continue;

@@ -27,7 +27,7 @@ class Worker {
 
   bool remembers(JobId job) const { return std::ranges::count(remembered_, job, &Remembered::id) > 0; }
   // What this node can tell a client by itself.
-  Answer answer(const Question& question, NodeId self) const;
+  Answer answer(const Question& question, NodeId self, bool knows_jobs) const;
 
  private:
   void remember(JobId id, ByteView definition);
@@ -69,6 +69,7 @@ class Worker {
   // Deleted jobs that the coordinator does not know of, as of a version and of a number of burials.
   std::vector<JobId> untold_;
   std::pair<std::uint64_t, std::size_t> untold_as_of_;
+  store::DiskList::Version list_synced_;
 };
 
 }  // namespace tidewright::control

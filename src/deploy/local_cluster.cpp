@@ -28,6 +28,7 @@ using platform::ClusterFile;
 constexpr std::size_t etcd_members = 3, contacts_max = 5;
 constexpr std::uint64_t etcd_address_bytes = 11'400 * MiB;  // mostly to map its whole quota
 constexpr auto patience = 180s, pause_borne_for = 3s;
+constexpr const char* new_mark_name = "new.mark";  // from the making of the cluster file until `begin`
 constexpr unsigned starts_max = 3;  // of one node in one `up`
 
 Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const LocalSettings& settings) {
@@ -49,6 +50,7 @@ Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const Lo
   for (std::size_t i = 0; i < contacts.size(); ++i) {
     contacts[i] = loopback(settings.ports[i * settings.ports.size() / contacts.size()]);
   }
+  TW_TRY(platform::write_private(folder / new_mark_name, ""));
   return ClusterFile::create(cluster_file_in(folder), std::move(etcd), std::move(contacts));
 }
 
@@ -81,7 +83,7 @@ class LocalNodes {
     }
   }
 
-  Result<> start_and_await() {
+  Result<> start_and_await(const fs::path& new_mark) {
     const auto client = client::Client::open(cluster_file_);
     TW_TRY(client);
     // The cluster may not have noticed yet that a node died, so note what it takes the dead ones for.
@@ -98,7 +100,7 @@ class LocalNodes {
       const bool is_over = late == nodes_.end() || std::chrono::steady_clock::now() > deadline;
       if (is_over)
         for (const Node& node : nodes_) TW_TRY(node.started);
-      if (late == nodes_.end()) return {};
+      if (late == nodes_.end()) return begin(**client, new_mark);
       if (is_over) {
         return unavailable(fmt::format("the node at {} is not ready after {} s; see {}. {}", late->address,
                                        patience.count(), late->process.log().string(), trouble_));
@@ -117,10 +119,22 @@ class LocalNodes {
     bool ready = false;
   };
 
+  // Only if this folder's first `up` has not got so far. Any other may have lost its disks, or not see them.
+  Result<> begin(client::Client& client, const fs::path& new_mark) const {
+    if (!fs::exists(new_mark)) {
+      if (!knows_jobs_) fmt::print(stderr, "tidewright: warning: {}\n", trouble_);
+      return {};
+    }
+    TW_TRY(client.begin());
+    if (::unlink(new_mark.c_str()) != 0) return platform::system_failure("remove", new_mark);
+    return platform::sync_folder(new_mark.parent_path());
+  }
+
   void ask(client::Client& client) {
     const auto status = client.cluster_status();
     trouble_ = status ? status->trouble : status.error().message;
     if (!status) return;
+    knows_jobs_ = status->knows_jobs;
     std::map<std::string_view, NodeId> places;
     for (NodeId id = 0; id < status->view.members.size(); ++id) places[status->view.members[id].address] = id;
     for (Node& node : nodes_) {
@@ -159,6 +173,7 @@ class LocalNodes {
   bool ends_with_caller_;
   std::vector<Node> nodes_;
   std::string trouble_;
+  bool knows_jobs_ = true;
 };
 
 std::vector<Process> processes_in(const fs::path& folder, const Process::Census& census = {}) {
@@ -372,7 +387,7 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   // With a quorum, jobs can be read and deleted, which may be just what the last member needs.
   Result<> started = etcd;
   if (etcd || (!is_new && etcd_has_quorum(*cluster)))
-    started = LocalNodes(folder, *settings, options.ends_with_caller, census).start_and_await();
+    started = LocalNodes(folder, *settings, options.ends_with_caller, census).start_and_await(folder / new_mark_name);
   if (!started && is_new) TW_TRY(end_all(folder));
   TW_TRY(started);
   TW_TRY(check_awake(processes_in(folder / "nodes", census)));

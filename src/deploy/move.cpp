@@ -7,7 +7,6 @@
 #include <map>
 #include <set>
 
-#include "client/deletions.hpp"
 #include "client/enquirer.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
@@ -325,17 +324,12 @@ Result<> move_cluster(const Move& move) {
         "--backup needs --data, or the nodes would erase a job that was deleted during the copying: put the "
         "copies of the data folders in one folder, and give that");
   if (!move.is_backup) TW_TRY(check_stopped(move.cluster_file, move.etcd_nodes));
-  if (move.data.empty()) next->deleted = client::known_deletions(move.cluster_file, *old);
 
   const fs::path file = fs::canonical(move.cluster_file);
   ClusterFile last_served = *old;
   if (const auto successor = successor_of(file, *old, move.data)) {
     const auto& [its_file, later] = *successor;
     if (!move.is_backup) TW_TRY(check_stopped(its_file, move.etcd_nodes));
-    if (move.data.empty()) {
-      for (const JobId job : client::known_deletions(its_file, later))
-        if (std::ranges::count(next->deleted, job) == 0) next->deleted.push_back(job);
-    }
     next->generation = later.generation + 1;
     next->opening = later.opening;
     if (later.opening != old->opening) last_served = later;  // this file is from before that opening

@@ -63,7 +63,6 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
 
   bool anew = false, has_namesake = false;
   settings.renewal.nodes_expected = cluster.nodes;
-  settings.renewal.deleted = cluster.deleted;
   settings.renewal.give_way = [&] {
     has_namesake = true;
     loop.stop();

@@ -17,11 +17,6 @@ constexpr auto retry_interval = 1s;
 constexpr std::uint64_t reserve_share = 16;
 constexpr std::uint64_t reserve_bytes_min = 64 * KiB, reserve_bytes_max = 128 * MiB;
 
-// The disk's identity and format are in a file's name, where no torn write or flipped bit can reach them.
-std::string identity_name(DiskId disk, std::uint32_t format = stored::format) {
-  return format == 0 ? fmt::format("{:016x}.disk", disk) : fmt::format("{:016x}.v{:x}.disk", disk, format);
-}
-
 std::uint64_t hex_at(std::string_view name, std::size_t at) {
   std::uint64_t value = 0;
   if (at < name.size()) std::from_chars(name.data() + at, name.data() + name.size(), value, 16);
@@ -31,6 +26,10 @@ std::uint64_t hex_at(std::string_view name, std::size_t at) {
 SharedView share(ByteView bytes) { return SharedView(Bytes(bytes.begin(), bytes.end())); }
 
 }  // namespace
+
+std::string identity_name(DiskId disk, std::uint32_t format) {
+  return format == 0 ? fmt::format("{:016x}.disk", disk) : fmt::format("{:016x}.v{:x}.disk", disk, format);
+}
 
 std::optional<std::uint32_t> format_named_by(const std::string& name) {
   for (const auto format : {0U, static_cast<std::uint32_t>(hex_at(name, 18))}) {
@@ -84,7 +83,7 @@ void Log::adopt(const std::vector<platform::Disk::File>& found) {
   platform_.log.info("store: a new data folder, now disk {:016x}", *disk_);
 }
 
-std::string Log::identity() const { return identity_name(disk_.value()); }
+std::string Log::identity() const { return identity_name(disk_.value(), stored::format); }
 
 // No chunk is written until this has worked, so none outlives the identity of its disk.
 void Log::probe() {

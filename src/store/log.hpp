@@ -12,6 +12,8 @@
 
 namespace tidewright::store {
 
+// The disk's identity and format are in a file's name, where no torn write or flipped bit can reach them.
+std::string identity_name(DiskId disk, std::uint32_t format);
 // The format of a data folder, if this is the name of the file that tells it.
 std::optional<std::uint32_t> format_named_by(const std::string& name);
 

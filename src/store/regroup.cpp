@@ -1,7 +1,10 @@
 #include "store/regroup.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
+#include "base/stored.hpp"
+#include "store/disk_list.hpp"
 #include "store/drain_notes.hpp"
 #include "store/log.hpp"
 #include "store/paper_files.hpp"
@@ -117,6 +120,37 @@ Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, Clus
     if (index >= folders_with_every_deed && !all[index].jobs.contains(job)) continue;
     const Bytes pages = pages_to_add(best, filed[index], job, cluster);
     if (!pages.empty()) TW_TRY(add_to(all[index], deed_name(job), pages));
+  }
+  return {};
+}
+
+// Lists those that stay, and any disk that was listed and is not here, since that may know better. A folder
+// that is new gets its identity now, as it may be given all that there is of a job.
+Result<> spread_list(std::span<Listed> all, std::size_t staying, std::uint64_t seal) {
+  DiskList list{.version = {.founding = seal}};
+  std::vector<DiskId> ids(all.size());
+  for (std::size_t index = 0; index < all.size(); ++index) {
+    for (const std::string& name : all[index].names) {
+      if (format_named_by(name) && ids[index] == 0) ids[index] = std::strtoull(name.c_str(), nullptr, 16);
+      if (list_named_by(name, seal) <= list.version.serial) continue;
+      list = list_in(all[index].folder->read(name).value_or(Bytes()), seal).value_or(list);
+    }
+  }
+  for (const DiskId disk : ids) list.disks.erase(disk);
+  const std::uint64_t salt = XXH3_64bits_withSeed(ids.data(), ids.size() * sizeof(DiskId), seal + ++list.version.serial);
+  for (std::size_t index = 0; index < staying; ++index) {
+    if (ids[index] == 0) {
+      ids[index] = XXH3_64bits_withSeed(&index, sizeof index, salt) | 1;
+      TW_TRY(all[index].folder->append(identity_name(ids[index], stored::format), bytes_of('\n')));
+    }
+    list.disks[ids[index]];
+  }
+  const std::string own = list_name(list.version.serial, seal);
+  const Bytes line = list_line(list, seal);
+  for (Listed& listed : all.first(staying)) TW_TRY(listed.folder->append(own, line));
+  for (Listed& listed : all) {
+    for (const std::string& name : listed.names)
+      if (is_list(name) && (name != own || &listed >= all.data() + staying)) TW_TRY(listed.folder->remove(name));
   }
   return {};
 }
@@ -239,6 +273,7 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Op
   const std::vector<Listed*> takers = choose_takers(all, staying.size());
   for (const JobId job : jobs) TW_TRY(spread_deed(job, all, staying.size(), cluster));
   TW_TRY(check_papers_are_kept(all, staying.size()));
+  TW_TRY(spread_list(all, staying.size(), cluster));
   for (std::size_t index = 0; index < takers.size(); ++index)
     TW_TRY(empty_into(all[staying.size() + index], *takers[index]));
   return {};

@@ -42,8 +42,10 @@ struct Store::Parts final : platform::Network::Receiver {
         papers(platform, shelf, cluster, opening, [this] { changed(); }),
         manifest(disk, shelf.log(), papers.buried()),
         drains(disk, cluster, [this] { changed(); }),
+        list(disk, cluster, [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
+      list.on_listing(listing);
       papers.on_listing(listing);
       manifest.on_listing(listing);
       drains.on_listing(listing);
@@ -189,6 +191,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Papers papers;
   Manifest manifest;
   DrainNotes drains;
+  DiskListFile list;
   Remakes remakes;
 };
 
@@ -283,6 +286,18 @@ const std::set<JobId>& Store::buried() const { return parts_->papers.buried(); }
 
 bool Store::has_noted_burials() const { return parts_->papers.has_noted_burials(); }
 
+void Store::keep_list(DiskList list) { parts_->list.keep(std::move(list)); }
+
+const DiskList& Store::list() const { return parts_->list.list(); }
+
+ListState Store::list_state() const {
+  return {.is_read = parts_->list.is_read() && parts_->papers.loaded(),
+          .version = list().version,
+          .is_synced = parts_->list.is_synced(),
+          .has_jobs = !deeds().empty() || !buried().empty(),
+          .predates_lists = parts_->list.predates_lists()};
+}
+
 std::vector<JobId> Store::jobs() const {
   std::set<JobId> jobs;
   for (const auto& [name, file] : parts_->shelf.log().files()) jobs.insert(file.job);
@@ -306,7 +321,8 @@ std::map<ShardKey, std::vector<Holding>> Store::take_changed() {
 }
 
 bool Store::is_checked() const {
-  return parts_->shelf.checked() && parts_->papers.loaded() && parts_->drains.loaded();
+  return parts_->shelf.checked() && parts_->papers.loaded() && parts_->drains.loaded() &&
+         parts_->list.is_read();
 }
 
 DiskHealth Store::health() const {
@@ -320,7 +336,8 @@ DiskHealth Store::health() const {
           .unheeded = parts_->drains.unheeded(),
           .noting = parts_->drains.is_writing() && parts_->disk.stalled_for() == platform::Duration(),
           .services_noted = parts_->drains.noted(),
-          .unseen = parts_->unseen()};
+          .unseen = parts_->unseen(),
+          .list = list_state()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

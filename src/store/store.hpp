@@ -10,6 +10,7 @@
 
 #include "membership/view.hpp"
 #include "platform/platform.hpp"
+#include "store/disk_list.hpp"
 #include "store/drain_notes.hpp"
 #include "store/holding.hpp"
 #include "store/keeper.hpp"
@@ -41,11 +42,12 @@ struct DiskHealth {
   bool noting = false;               // a drain that the view has is on its way to the disk
   std::uint64_t services_noted = 0;  // the sum_of_serials() of the last view whose drains are all synced
   Unseen unseen;
+  ListState list;
 
   bool operator==(const DiskHealth&) const = default;
   void serialize(auto& archive) {
     archive(free_bytes, held_bytes, checked, fault, reserve_bytes, volume.id, volume.cache_bytes, unheeded,
-            noting, services_noted, unseen);
+            noting, services_noted, unseen, list);
   }
 };
 
@@ -112,6 +114,11 @@ class Store final : public Keeper {
   const std::map<JobId, Filed>& deeds() const;
   const std::set<JobId>& buried() const;
   bool has_noted_burials() const;  // all of those are synced
+
+  // Best effort: it has worked when health() says so.
+  void keep_list(DiskList list);
+  const DiskList& list() const;
+  ListState list_state() const;
 
   // All that have files of chunks here, in order.
   std::vector<JobId> jobs() const;

@@ -19,6 +19,7 @@ struct NodeFacts {
   std::uint64_t deletions_noted = 0;  // as in its report
   Duration joined_at{};               // its process did; 0 if before this coordinator's time
   EtcdRoom etcd_room;
+  bool has_told_notes = false;  // its list of disks, its deeds and its deletions
   Steadiness steadiness;
   bool cannot_step = false;  // one job, in the census that Unfit makes for it
 };

@@ -11,10 +11,6 @@ constexpr Duration yield_after = 1s;  // without a write to the registry
 constexpr Duration registry_lost_after = 3s;
 constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
 constexpr Duration forming_max = 3s, informed_within = 10s;
-// After a move, from the last node's first join. A node that is still checking its disk has read its indexes
-// by then.
-constexpr Duration arrival_awaited_for = 1min;
-constexpr Duration new_registry_found_within = 5s;  // by a node that followed a coordinator of the old one
 constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
 
@@ -30,9 +26,7 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       epoch_(epoch),
       inherited_(std::move(inherited)),
       inherited_strain_(inherited_strain),
-      nodes_expected_(renewal.nodes_expected),
       nodes_moved_(renewal.nodes_expected),
-      deleted_before_move_(renewal.deleted.begin(), renewal.deleted.end()),
       tenure_(platform, watch, epoch, self_.incarnation),
       roster_(platform.clock, tenure_, watch, self_,
               [this](Roster::Joined joined) { on_join(std::move(joined)); }),
@@ -49,15 +43,16 @@ void Coordinator::on_join(Roster::Joined joined) {
     nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
-    deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_, sites_);
-    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *deeds_, seeds_, sites_, supervisors_,
+    disks_.emplace(platform_, tenure_, links_, roster_, *nodes_, nodes_moved_, [this] { pulse_soon(); });
+    deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_, sites_, *disks_);
+    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *disks_, *deeds_, seeds_, sites_, supervisors_,
                   outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
+    disks_->tick();
   }
   nodes_->extend(roster_.addresses());
   for (auto& [node, member] : joined) {
-    if (arrived_.insert(node).second) last_arrival_at_ = watch_.now();
     // A request left by an earlier process at this address must not unseat this one.
     nodes_->join(node, member.address == self_.address ? self_ : std::move(member));
   }
@@ -71,7 +66,6 @@ void Coordinator::on_record(const JobRecord& record) {
   if (const auto known = supervisors_.find(id); known != supervisors_.end()) {
     known->second.set_record(record);
   } else if (record.status.state != JobState::deleted) {
-    if (outlook_.forming) nodes_expected_ = 0;  // an earlier coordinator has filled the registry
     if (informed_ && record.is_open()) unfiled_[id] = watch_.now();
     const double age_s = platform_.clock.calendar_seconds() - record.status.submitted_at;
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
@@ -87,7 +81,7 @@ void Coordinator::on_record(const JobRecord& record) {
 }
 
 void Coordinator::on_bundle(Bundle bundle) {
-  if (!nodes_ || !book_.loaded()) return;
+  if (!is_loaded()) return;
   bool accusations = false;
   for (const Report& report : bundle.reports) {
     on_report(report, bundle.relay);
@@ -106,10 +100,12 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
   for (const job::Crash& crash : report.crashes) on_crash(crash);
   if (!nodes_->on_report(report, relay)) return;
   roster_.recall(report.disk.unheeded);
+  const bool had_told = nodes_->census().nodes[report.node].has_told_notes;
   if (nodes_->on_inventory(report)) {
     report.inventory.for_each_shard(
         [&](auto key, const auto& holdings) { on_holdings(report.node, key, holdings); });
   }
+  disks_->on_report(report, !had_told && nodes_->census().nodes[report.node].has_told_notes);
   // Most jobs ended long ago, and a report says nothing of those.
   for (const job::Activity& activity : report.activities) started_.insert(activity.job);
   std::erase_if(started_, [this](JobId id) { return !supervisors_.contains(id); });
@@ -141,6 +137,10 @@ void Coordinator::on_deed(FetchedDeed fetched) {
   if (deeds_) deeds_->on_fetched(std::move(fetched));
 }
 
+void Coordinator::on_list(store::DiskList list) {
+  if (is_loaded()) disks_->on_fetched(std::move(list));
+}
+
 void Coordinator::on_crash(const job::Crash& crash) {
   if (const auto supervisor = supervisors_.find(crash.job); supervisor != supervisors_.end())
     supervisor->second.note_crash(crash);
@@ -148,12 +148,12 @@ void Coordinator::on_crash(const job::Crash& crash) {
 
 void Coordinator::on_request(platform::Peer from, Request request) {
   if (const auto* last_words = std::get_if<ask::Crashed>(&request.question);
-      last_words && nodes_ && book_.loaded()) {
+      last_words && is_loaded()) {
     on_crash(last_words->crash);
     pulse_soon();
     return links_.reply(from, Reply{request.number, true, 0, self_.address, Accepted{}});
   }
-  if (nodes_ && book_.loaded()) return desk_->on_request(from, std::move(request));
+  if (is_loaded()) return desk_->on_request(from, std::move(request));
   const Error starting{Error::Kind::unavailable, "the cluster is still starting"};
   links_.reply(from, Reply{request.number, false, 0, self_.address, starting});
 }
@@ -166,11 +166,13 @@ void Coordinator::on_new_incarnation(NodeId node) {
   for (auto& [id, supervisor] : supervisors_) supervisor.forget(node);
   for (auto& [id, held] : unclaimed_)
     held.erase(held.lower_bound({node, 0}), held.lower_bound({node + 1, 0}));
+  disks_->doubt();
   deeds_->forget(node);
   seeds_.forget(node);
 }
 
 void Coordinator::on_standing_change(NodeId node) {
+  if (!nodes_->view().alive(node)) disks_->doubt();
   for (auto& [id, supervisor] : supervisors_) supervisor.catalog().on_standing_change(node);
 }
 
@@ -201,25 +203,26 @@ void Coordinator::pulse() {
   tenure_.call_roll();
   roster_.tick();
   if (nodes_) book_.tick();
+  if (nodes_) disks_->tick();
   hurrying_ = false;
-  if (!nodes_ || !book_.loaded()) return;
+  if (!is_loaded()) return;
 
   hurrying_ = true;  // this pulse carries whatever is decided on the way
   nodes_->judge();
   follow_roster();
   look_around();
   sites_.survey(nodes_->census());
-  deeds_->withhold(outlook_.awaited.empty() ? std::set<JobId>() : deleted_before_move_);
-  deeds_->restore(outlook_.gathering, nodes_expected_ > 0);
+  if (disks_->knows_jobs()) deeds_->restore();
   take_stock();
-  OrdersByNode orders = reconcile();
+  OrdersByNode orders = disks_->knows_jobs() ? reconcile() : OrdersByNode();
 
   Beat beat{.coordinator = self_.incarnation,
             .yielding = is_slow() || cannot_write || tenure_.unanswered_for() > yield_after + pace.slack,
-            .informed = informed_};
+            .informed = informed_,
+            .knows_jobs = disks_->knows_jobs()};
   std::vector<Nodes::Definition> definitions;
   for (auto& [id, supervisor] : supervisors_) {
-    if (!supervisor.is_traced()) continue;
+    if (!supervisor.is_traced() || !beat.knows_jobs) continue;
     beat.traced.push_back({supervisor.status(), supervisor.pulse(nodes_->census())});
     // To fetch definitions for absent nodes too would keep pushing seeds out of the book's cache.
     if (supervisor.have_all_started(nodes_->view())) continue;
@@ -260,18 +263,14 @@ void Coordinator::follow_roster() {
   }
 }
 
-// A job that is restored sooner is traced again where a latecomer has its results, or may have been deleted.
-bool Coordinator::have_all_arrived() const {
-  return (nodes_->all_ready() && nodes_->alive() >= nodes_expected_) ||
-         watch_.now() - last_arrival_at_ > arrival_awaited_for;
-}
-
-// They may hold jobs that nobody here knows of.
-std::string Coordinator::who_is_awaited() const {
-  const std::size_t come = roster_.addresses().size();
-  if (come >= nodes_moved_ || roster_.has_forgotten_awaited()) return "";
-  return fmt::format("{} of the {} nodes have not come since the move: start them, or `forget --absent`",
-                     nodes_moved_ - come, nodes_moved_);
+// Whether every job, end and deletion would outlive the registry without the disks that are away.
+bool Coordinator::is_all_noted() const {
+  const auto is_noted = [this](const auto& job) {
+    return job.second.state() == JobState::deleted ||
+           deeds_->safety(job.first).suffices(job.second.outline().copies);
+  };
+  return desk_->notes_of_deletions(last_deletion_) >= 2 && book_.damaged().empty() &&
+         std::ranges::all_of(supervisors_, is_noted) && deeds_->stranded().empty();
 }
 
 void Coordinator::look_around() {
@@ -285,18 +284,22 @@ void Coordinator::look_around() {
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.pace.nodes);
   }
   outlook_.forming = !informed_ && tenure < forming_max;
-  if (nodes_expected_ > 0 && have_all_arrived()) nodes_expected_ = 0;
-  outlook_.gathering = nodes_expected_ > 0 || !informed_ || nodes_->any_checking() ||
-                       census.now - nodes_->last_join_at() < stragglers_within;
-  outlook_.is_new = supervisors_.empty() && tenure < new_registry_found_within + census.pace.slack;
-  outlook_.awaited = who_is_awaited();
+  outlook_.gathering =
+      !informed_ || nodes_->any_checking() || census.now - nodes_->last_join_at() < stragglers_within;
+  deeds_->review();
+  disks_->review({.is_informed = informed_,
+                  .is_gathering = outlook_.gathering,
+                  .is_behind = deeds_->is_any_returning(),
+                  .is_all_noted = [this] { return is_all_noted(); }});
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
-  std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();
+  std::string trouble = outlook_.registry_lost ? no_quorum : disks_->trouble();
+  if (trouble.empty()) trouble = nodes_->trouble();
   if (trouble != outlook_.trouble) platform_.log.warn(trouble.empty() ? "jobs can run again" : trouble);
   outlook_.trouble = std::move(trouble);
 }
 
 void Coordinator::take_stock() {
+  if (!disks_->knows_jobs()) return;
   const Census census = nodes_->census();
   for (auto& [id, supervisor] : supervisors_) {
     if (supervisor.take_stock(census)) pulse_soon();
@@ -414,6 +417,7 @@ void Coordinator::announce(const JobStatus& status) {
                        status.reason.empty() ? "" : ": ", status.reason);
   }
   nodes_->editor().post(status);
+  if (status.state == JobState::deleted) last_deletion_ = nodes_->editor().version();
 }
 
 }  // namespace tidewright::control

@@ -15,6 +15,7 @@ class Coordinator final : private Nodes::Listener {
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
   void on_deed(FetchedDeed fetched);
+  void on_list(store::DiskList list);
   Result<> check_room(const ask::UploadSeeds& piece) const;
   bool registry_went_back() const { return tenure_.went_back(); }
   // Its owner should then destroy it. Until then it can do no harm.
@@ -37,8 +38,8 @@ class Coordinator final : private Nodes::Listener {
   void take_stock();
   void provide_for(Supervisor& job);
   OrdersByNode reconcile();
-  bool have_all_arrived() const;
-  std::string who_is_awaited() const;
+  bool is_loaded() const { return nodes_ && book_.loaded() && disks_->loaded(); }
+  bool is_all_noted() const;
   void announce(const JobStatus& status);
   bool is_slow() const;
 
@@ -49,18 +50,15 @@ class Coordinator final : private Nodes::Listener {
   const Epoch epoch_;
   membership::View inherited_;
   const Duration inherited_strain_;
-  std::uint32_t nodes_expected_;     // 0 once they are no longer waited for
-  const std::uint32_t nodes_moved_;  // as many, for good
-  const std::set<JobId> deleted_before_move_;
-  std::set<NodeId> arrived_;
-  Duration last_arrival_at_{};
+  const std::uint32_t nodes_moved_;
 
   Tenure tenure_;
   Roster roster_;
   JobBook book_;
   Sites sites_;
   SeedFiles seeds_{sites_};
-  std::optional<Nodes> nodes_;  // these three, once the roster is known
+  std::optional<Nodes> nodes_;  // these four, once the roster is known
+  std::optional<DiskTracker> disks_;
   std::optional<Deeds> deeds_;
   std::optional<Desk> desk_;
   Supervisors supervisors_;
@@ -74,6 +72,7 @@ class Coordinator final : private Nodes::Listener {
   bool informed_ = false, told_ready_ = false, busy_ = false;
   Duration began_at_{}, busy_at_{}, repaired_at_{};
   std::uint64_t unrepaired_ = 0;  // shards of done jobs that lacked a copy, at the last pulse
+  std::uint64_t last_deletion_ = 0;  // the version of the bulletin that has it
   platform::Instant pulsed_at_;
   bool hurrying_ = false, deeds_changed_ = false;
   std::unique_ptr<platform::Alarm> pulse_alarm_;

@@ -19,7 +19,6 @@ constexpr std::size_t turns_max = 3;       // of a fetch, before it makes way
 constexpr Duration another_keeper_after = 1s;
 constexpr Duration overdue_after = 5s, turn_awaited_for = 10min;
 constexpr Duration fetch_again_after = 2s;
-constexpr Duration gathering_max = 10s;
 constexpr std::size_t slow_link_bytes_each_second = MiB;
 
 Stamp stamp_of(const JobStatus& status) {
@@ -59,19 +58,6 @@ void Deeds::forget(NodeId node) {
 
 const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
 
-void Deeds::withhold(std::set<JobId> jobs) {
-  if (jobs == withheld_) return;
-  withheld_ = std::move(jobs);
-  for (const auto& [id, kept] : jobs_) unjudged_.insert(id);
-}
-
-bool Deeds::is_withheld(JobId id) const { return withheld_.contains(id) && recorded(id) == nullptr; }
-
-bool Deeds::is_any_withheld() const {
-  return std::ranges::any_of(withheld_,
-                             [this](JobId id) { return is_withheld(id) && is_on_a_living_node(id); });
-}
-
 // A deletion counts even if the node that told of it has gone since.
 Stamp Deeds::best(JobId id) const {
   Stamp best;
@@ -83,7 +69,7 @@ Stamp Deeds::best(JobId id) const {
     defined |= filed.defined;
     if (filed.stamp.rank > best.rank) best = filed.stamp;
   }
-  return defined && !is_withheld(id) ? best : Stamp();
+  return defined ? best : Stamp();
 }
 
 // While the registry has a job, it alone decides whether a finished one is done.
@@ -95,7 +81,7 @@ bool Deeds::is_returning(JobId id) const {
 }
 
 bool Deeds::is_stranded(JobId id) const {
-  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id) && !is_withheld(id);
+  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id);
 }
 
 std::set<JobId> Deeds::stranded() const {
@@ -117,7 +103,7 @@ Safety Deeds::safety(JobId id, Stamp stamp, Counted counted) const {
   std::vector<NodeId> nodes;
   Safety safety;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
-    if (!(census.view.*counted)(node) || !counts_as(filed, stamp)) continue;
+    if (!(census.view.*counted)(node) || !counts_as(filed, stamp) || !disks_.is_listed(node)) continue;
     // Thousands may have it, and this is asked of every job at every pulse.
     if (!store::adds_to(census.view, nodes, node, census.spread(), store::copies_max) &&
         (safety.is_distant || !sites_.is_distant(node, census)))
@@ -328,19 +314,22 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
   return may_confirm(job.id(), stamp, &membership::View::stays);
 }
 
-void Deeds::restore(bool gathering, bool arriving) {
-  const Duration now = nodes_.census().now;
+void Deeds::review() {
   jobs_sent_ = bytes_sent_ = long_shots_ = 0;
   if (std::exchange(judged_view_, nodes_.view().version) != nodes_.view().version) {
     for (const auto& [id, kept] : jobs_) unjudged_.insert(id);
   }
   for (const JobId id : std::exchange(unjudged_, {})) {
-    if (is_returning(id)) returning_.try_emplace(id, now);
+    if (is_returning(id)) returning_.insert(id);
     const JobRecord* record = recorded(id);
     if (jobs_.at(id).filed.empty() && (record == nullptr || record->status.state == JobState::deleted))
       jobs_.erase(id);
   }
-  std::erase_if(returning_, [this](const auto& each) { return !is_returning(each.first); });
+  std::erase_if(returning_, [this](JobId id) { return !is_returning(id); });
+}
+
+void Deeds::restore() {
+  const Duration now = nodes_.census().now;
   const std::set<JobId> lacking = book_.lacking();
   std::erase_if(fetches_, [&](const auto& each) {
     const bool is_stuck =
@@ -350,9 +339,9 @@ void Deeds::restore(bool gathering, bool arriving) {
 
   for (const JobId id : lacking) fetch(id);
   std::size_t burials = 0;
-  for (const auto& [id, since] : returning_) {
+  for (const JobId id : returning_) {
     if (best(id).rank != Rank::deleted) {
-      if (!gathering || recorded(id) != nullptr || (!arriving && now - since > gathering_max)) fetch(id);
+      fetch(id);
     } else if (burials++ < burials_per_pulse_max) {
       book_.end({.id = id, .state = JobState::deleted}, [](Result<>) {});
     }
@@ -380,7 +369,7 @@ void Deeds::fetch(JobId id) {
 
 void Deeds::on_fetched(FetchedDeed fetched) {
   const auto found = fetches_.find(fetched.job);
-  if (found == fetches_.end()) return;
+  if (found == fetches_.end() || !disks_.knows_jobs()) return;
   Fetch& got = found->second;
   if (stored::unwrap(fetched.deed.definition))
     got.definition = std::make_shared<const Bytes>(std::move(fetched.deed.definition));

@@ -2,7 +2,7 @@
 // whatever the nodes have and it lacks: a job, its end, or its deletion.
 #pragma once
 
-#include "control/coordinator/nodes.hpp"
+#include "control/coordinator/disk_tracker.hpp"
 #include "control/coordinator/seed_files.hpp"
 #include "control/coordinator/supervisor.hpp"
 
@@ -11,20 +11,17 @@ namespace tidewright::control {
 class Deeds {
  public:
   Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes, const SeedFiles& seeds,
-        const Sites& sites)
-      : log_(log), links_(links), book_(book), nodes_(nodes), seeds_(seeds), sites_(sites) {}
+        const Sites& sites, const DiskTracker& disks)
+      : log_(log), links_(links), book_(book), nodes_(nodes), seeds_(seeds), sites_(sites), disks_(disks) {}
 
   void report(NodeId node, JobId id, const store::Filed& filed);
   void forget(NodeId node);
   void on_fetched(FetchedDeed fetched);
 
-  // These jobs are not given back, since nodes that are still awaited may have noted their deletion. Nor are
-  // they erased: the folders may have been put back from a copy, to regain them.
-  void withhold(std::set<JobId> jobs);
-  bool is_any_withheld() const;
-  // Once a pulse. While nodes are still `gathering`, one may yet bring word that a lost job was deleted.
-  // While they are `arriving` after a move, that is waited for however long it takes.
-  void restore(bool gathering, bool arriving);
+  // Once a pulse: finds the jobs that are returning.
+  void review();
+  // After that, unless disks are awaited.
+  void restore();
   // Once a pulse for each job, after restore().
   void spread(const Supervisor& job);
   // For a job that is about to be recorded as done. Returns whether that is safe in its deed.
@@ -32,7 +29,7 @@ class Deeds {
 
   // What a deed must say to count.
   store::Stamp needed(JobId id) const;
-  // Of those that do, on living nodes.
+  // Of those that do, on living nodes whose disks are listed.
   Safety safety(JobId id) const { return safety(id, needed(id), &membership::View::alive); }
   // The same without the nodes that are draining.
   Safety lasting_safety(JobId id) const { return safety(id, needed(id), &membership::View::stays); }
@@ -77,7 +74,6 @@ class Deeds {
   };
 
   const JobRecord* recorded(JobId id) const;
-  bool is_withheld(JobId id) const;
   store::Stamp best(JobId id) const;
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
   Duration short_for(JobId id, store::Stamp stamp) const;
@@ -95,13 +91,13 @@ class Deeds {
   Nodes& nodes_;
   const SeedFiles& seeds_;
   const Sites& sites_;
+  const DiskTracker& disks_;
 
   std::map<JobId, Kept> jobs_;
   std::map<NodeId, Duration> filed_at_;  // when each last filed what it was sent
   std::set<JobId> unjudged_;             // reported since the last pulse
   std::uint64_t judged_view_ = 0;
-  std::map<JobId, Duration> returning_;  // since when
-  std::set<JobId> withheld_;
+  std::set<JobId> returning_;
   std::map<JobId, Fetch> fetches_;
   std::size_t jobs_sent_ = 0, bytes_sent_ = 0, long_shots_ = 0;  // in this pulse
 };

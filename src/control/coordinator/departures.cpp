@@ -76,7 +76,6 @@ Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change)
     return unavailable(fmt::format("node {} ({}) is alive: drain it and stop it first", node,
                                    nodes_.view().members[node].address));
   }
-  if (change.is_of_awaited()) roster_.forget_awaited();
   if (is_late) return Outdated{serial + 1};
   for (const NodeId node : *ids) roster_.set_service(node, change.service, serial);
   changed_at_ = nodes_.census().now;
@@ -84,7 +83,6 @@ Result<std::optional<Outdated>> Departures::begin(const ask::SetService& change)
 }
 
 bool Departures::is_made(const ask::SetService& change) const {
-  if (change.is_of_awaited()) return roster_.has_forgotten_awaited();
   const auto ids = ids_of(change.addresses);
   return ids && std::ranges::all_of(*ids, [&](NodeId node) {
            const membership::Member& member = nodes_.view().members[node];

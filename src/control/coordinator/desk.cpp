@@ -27,6 +27,11 @@ std::optional<JobId> job_in(const Question& question) {
       question);
 }
 
+template <class... Kinds>
+bool is_one_of(const Question& question) {
+  return (std::holds_alternative<Kinds>(question) || ...);
+}
+
 Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why)}; }
 
 Error too_few_notes(std::string_view what, Safety notes, std::string_view risk) {
@@ -40,13 +45,14 @@ Error too_few_notes(std::string_view what, Safety notes, std::string_view risk) 
 }  // namespace
 
 Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book,
-           Nodes& nodes, const Deeds& deeds, SeedFiles& seeds, const Sites& sites,
+           Nodes& nodes, DiskTracker& disks, const Deeds& deeds, SeedFiles& seeds, const Sites& sites,
            const Supervisors& supervisors, const Outlook& outlook)
     : platform_(platform),
       links_(links),
       tenure_(tenure),
       book_(book),
       nodes_(nodes),
+      disks_(disks),
       deeds_(deeds),
       seeds_(seeds),
       supervisors_(supervisors),
@@ -59,7 +65,10 @@ void Desk::on_request(platform::Peer from, Request request) {
   Question& question = request.question;
   const auto* cancellation = std::get_if<ask::Cancel>(&question);
   const auto* deletion = std::get_if<ask::Delete>(&question);
-  if (const auto* submission = std::get_if<ask::Submit>(&question)) {
+  if (const auto* lost = std::get_if<ask::ForgetDisks>(&question)) disks_.forget(*lost);
+  if (is_barred(question)) {
+    if (!refuse(ticket, question)) reply(ticket, not_now("the cluster is still starting"), false);
+  } else if (const auto* submission = std::get_if<ask::Submit>(&question)) {
     submission->is_withdrawn ? withdraw(ticket, submission->job) : submit(ticket, *submission);
   } else if (const auto* sought = std::get_if<ask::Find>(&question)) {
     reply(ticket, find(sought->key));
@@ -156,16 +165,35 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   });
 }
 
+bool Desk::is_barred(const Question& question) const {
+  return !disks_.knows_jobs() && !is_one_of<ask::Cluster, ask::Load, ask::SetService, ask::DropSeeds, ask::Begin,
+                                            ask::ForgetDisks>(question);
+}
+
+// Waiting will not help the `submit` of a cluster that has not begun, once its nodes are all here.
+bool Desk::refuse(const Ticket& ticket, const Question& question) {
+  if (outlook_.forming) return false;
+  const bool is_final = disks_.knowledge() == Knowledge::unbegun && !outlook_.gathering &&
+                        !outlook_.registry_lost && is_one_of<ask::Shape>(question);
+  reply(ticket,
+        Error{is_final ? Error::Kind::failure : Error::Kind::unavailable,
+              outlook_.registry_lost ? outlook_.trouble : disks_.trouble()},
+        is_final);
+  return true;
+}
+
 bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   const platform::Instant now = platform_.clock.now();
   const Duration waited = now - ticket.came_at;
   if (waited > wait_max) return true;
   if (outlook_.forming) return false;
+  if (is_barred(question)) return refuse(ticket, question);
+  if (is_one_of<ask::Cluster>(question) && !disks_.is_current() && waited < fresh_for) return false;
 
   const std::optional<JobId> id = job_in(question);
   const JobRecord* record = id ? book_.find(*id) : nullptr;
   const bool is_unknown = id && (record == nullptr || record->dropped);
-  if (id && (deeds_.is_returning(*id) || (is_unknown && (outlook_.gathering || outlook_.is_new)))) {
+  if (id && (deeds_.is_returning(*id) || (is_unknown && outlook_.gathering))) {
     if (waited < fresh_for) return false;
     reply(ticket,
           not_now(outlook_.registry_lost ? outlook_.trouble
@@ -173,20 +201,13 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
           false);
     return true;
   }
-  if (std::holds_alternative<ask::Cluster>(question) && deeds_.is_any_returning() && waited < linger_max * 10)
+  if (std::holds_alternative<ask::Cluster>(question) && disks_.knows_jobs() && deeds_.is_any_returning() && waited < linger_max * 10)
     return false;
   if (id && book_.is_damaged(*id)) {
     reply(ticket, Error{Error::Kind::failure,
                         fmt::format("the record of job {} is damaged in etcd, and no living node has it: "
                                     "start the nodes that hold its results, or delete it",
                                     job_id_text(*id))});
-    return true;
-  }
-  if (id && record == nullptr && !outlook_.awaited.empty()) {
-    reply(
-        ticket,
-        not_now(fmt::format("cannot tell whether there is a job {}: {}", job_id_text(*id), outlook_.awaited)),
-        false);
     return true;
   }
   if (id && deeds_.is_stranded(*id)) {
@@ -220,11 +241,6 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
 
   // While a write is in doubt, etcd may be telling others that the job is done.
   const bool open = status != nullptr && record->is_open();
-  if (open && status->exact && record->restored && !outlook_.awaited.empty()) {
-    reply(ticket, Error{Error::Kind::failure, fmt::format("cannot tell whether job {} has ended: {}",
-                                                          job_id_text(*id), outlook_.awaited)});
-    return true;
-  }
   // "Seldom" will not do for a reader, who would take prefixes for all that there is.
   // Nor for a change of service that this coordinator takes to be made already, and so does not write.
   const bool is_exact = (open && status->exact) || std::holds_alternative<ask::SetService>(question);
@@ -256,6 +272,15 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (const auto* page = std::get_if<ask::Cluster>(&question)) return cluster(page->first_job);
   if (std::holds_alternative<ask::Load>(question)) return nodes_.load_history();
   if (const auto* change = std::get_if<ask::SetService>(&question)) return judge_service(*change, waited);
+  if (std::holds_alternative<ask::ForgetDisks>(question))
+    return disks_.is_current() && disks_.is_written() ? std::optional<Answer>(Accepted{}) : std::nullopt;
+  if (std::holds_alternative<ask::Begin>(question)) {
+    if (disks_.knows_jobs()) return Accepted{};
+    disks_.begin();
+    if (waited < fresh_for) return std::nullopt;
+    return not_now(disks_.knowledge() == Knowledge::unbegun ? "the nodes are still reading their data folders"
+                                                            : "the cluster has begun before: " + disks_.trouble());
+  }
 
   const JobId id = *job_in(question);
   const bool deleted = book_.find(id)->status.state == JobState::deleted;
@@ -383,8 +408,8 @@ std::optional<Answer> Desk::judge_cancellation(JobId id, Duration waited) const 
 std::optional<Answer> Desk::judge_service(const ask::SetService& change, Duration waited) const {
   if (!departures_.is_made(change)) return std::nullopt;
   const Safety notes = departures_.notes(&membership::View::alive);
-  if (change.service == membership::Service::draining || change.is_of_awaited() ||
-      (notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do()))
+  if (change.service == membership::Service::draining ||
+      ((disks_.is_noted() || !disks_.knows_jobs()) && notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do()))
     return Accepted{};
   if (waited <= erasure_max) return std::nullopt;
   if (change.service == membership::Service::forgotten || (notes.will_do() && notes.is_distant))
@@ -404,13 +429,17 @@ bool Desk::awaits_distant_note(const Question& question) const {
          awaits(departures_.notes(&membership::View::alive), departures_.unchanged_for());
 }
 
-// Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
-std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
-  const std::uint64_t version = nodes_.editor().posted_in(id);
+std::size_t Desk::notes_of_deletions(std::uint64_t version) const {
   const Census census = nodes_.census();
   std::size_t notes = 0;
   for (NodeId node = 0; node < census.nodes.size(); ++node)
-    notes += census.view.alive(node) && census.nodes[node].deletions_noted >= version ? 1 : 0;
+    notes += census.view.alive(node) && census.nodes[node].deletions_noted >= version && disks_.is_listed(node);
+  return notes;
+}
+
+// Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
+std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
+  const std::size_t notes = notes_of_deletions(nodes_.editor().posted_in(id));
   const bool is_settled = is_erased(id) && notes >= std::min<std::size_t>(2, nodes_.alive());
   if (!is_settled && waited <= erasure_max) return std::nullopt;
   if (notes > 0) return Accepted{};
@@ -425,7 +454,6 @@ std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
 std::optional<Answer> Desk::judge_departure(const Ticket& ticket, const ask::Drained& question) const {
   if (outlook_.gathering || deeds_.is_any_returning())
     return Departure{"the nodes are still telling what they hold", {}, departures_.basis(question)};
-  if (deeds_.is_any_withheld()) return Departure{outlook_.awaited, {}, departures_.basis(question)};
   const Result<std::string> hindrance = departures_.hindrance(question);
   if (!hindrance) return hindrance.error();
   if (!outlook_.trouble.empty()) return Departure{outlook_.trouble};
@@ -490,11 +518,16 @@ ClusterStatus Desk::cluster(JobId first_job) const {
     status.trouble = "etcd has lost jobs, or their ends, and is getting them back: some are not listed yet";
   const Census census = nodes_.census();
   if (!tenure_.has_called_roll()) status.warnings.emplace_back("etcd's members have not all answered yet");
-  if (!outlook_.awaited.empty()) status.warnings.push_back(outlook_.awaited);
-  if (std::string lost = name_lost_jobs(); !lost.empty()) status.warnings.push_back(std::move(lost));
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
+  if (!disks_.knows_jobs()) {
+    if (!outlook_.registry_lost) status.trouble = disks_.trouble();
+    status.knows_jobs = false;
+    status.awaited = disks_.awaited();
+    return status;
+  }
+  if (std::string lost = name_lost_jobs(); !lost.empty()) status.warnings.push_back(std::move(lost));
   if (tenure_.held_at() <= platform_.clock.now() - fresh_for) status.deleted = book_.deleted(first_job);
   std::multimap<std::uint64_t, JobStatus> by_place;
   std::size_t bytes = 0;

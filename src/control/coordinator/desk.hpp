@@ -13,14 +13,12 @@ class Desk {
   struct Outlook {
     bool forming = true;    // it has just begun, and its first reports are still coming in
     bool gathering = true;  // some node may yet tell of a job that the registry has lost
-    bool is_new = true;     // the registry has no job, and nodes that are running may yet find it
     bool registry_lost = false;
     std::string trouble;
-    std::string awaited;  // which nodes have not come since a move, and may hold jobs that no other knows of
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
-       const Deeds& deeds, SeedFiles& seeds, const Sites& sites, const Supervisors& supervisors,
+       DiskTracker& disks, const Deeds& deeds, SeedFiles& seeds, const Sites& sites, const Supervisors& supervisors,
        const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
@@ -29,6 +27,8 @@ class Desk {
   // Whether `submit` waits only for the holders of the job to speak again.
   bool is_confirming(JobId id) const { return roll_calls_.contains(id); }
   bool may_strand_seeds(const Supervisor& job) const;
+  // How many living, listed disks have every deletion up to this version of the bulletin.
+  std::size_t notes_of_deletions(std::uint64_t version) const;
 
  private:
   struct Ticket {
@@ -43,7 +43,10 @@ class Desk {
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);
 
-  // Returns false if the request must wait.
+  // Of a question that needs the jobs, while disks are awaited or the cluster has not begun.
+  bool is_barred(const Question& question) const;
+  bool refuse(const Ticket& ticket, const Question& question);
+  // These two return false if the request must wait.
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
@@ -69,6 +72,7 @@ class Desk {
   Tenure& tenure_;
   JobBook& book_;
   Nodes& nodes_;
+  DiskTracker& disks_;
   const Deeds& deeds_;
   SeedFiles& seeds_;
   const Supervisors& supervisors_;

@@ -204,6 +204,7 @@ bool Nodes::on_inventory(const Report& report) {
   if (report.inventory.complete) {
     facts_[report.node].as_of = report.round;
     facts_[report.node].status.ready = report.disk.checked;
+    facts_[report.node].has_told_notes = report.disk.list.is_read;
   }
   return true;
 }
@@ -312,15 +313,18 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
   }
 }
 
-void Nodes::send(Filing filing) {
+template <class Relayed>
+void Nodes::send(Relayed message) {
   const Duration now = watch_.now();
   std::map<NodeId, std::vector<NodeId>> by_relay;
-  for (const NodeId node : filing.nodes) by_relay[relay_for(node, no_node, now)].push_back(node);
+  for (const NodeId node : message.nodes) by_relay[relay_for(node, no_node, now)].push_back(node);
   for (auto& [relay, nodes] : by_relay) {
-    filing.nodes = std::move(nodes);
-    links_.send(view().members[relay].address, filing);
+    message.nodes = std::move(nodes);
+    links_.send(view().members[relay].address, message);
   }
 }
+template void Nodes::send(Filing);
+template void Nodes::send(Listing);
 
 std::uint32_t Nodes::with_sound_disks() const {
   std::uint32_t count = 0;

@@ -54,8 +54,9 @@ class Nodes {
   // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not.
   void send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy);
 
-  // By way of their relays.
-  void send(Filing filing);
+  // A Filing or a Listing, by way of its nodes' relays.
+  template <class Relayed>
+  void send(Relayed message);
 
   // Whether every living node has told all that it holds.
   bool all_ready() const;

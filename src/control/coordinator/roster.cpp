@@ -15,7 +15,6 @@ const std::string serials_key = keys::roster + "/serials";  // written with keys
 const std::string disks_key = keys::roster + "/disks";
 const std::string left_disks_key = keys::roster + "/left";
 const std::string starts_key = keys::roster + "/starts";
-const std::string awaited = "awaited";  // in the place of their addresses, which nobody knows
 
 }  // namespace
 
@@ -132,9 +131,12 @@ void Roster::write_disks() {
                  });
 }
 
-void Roster::forget_awaited() { changes_[awaited] = {membership::Service::forgotten}; }
-
-bool Roster::has_forgotten_awaited() const { return services_.contains(awaited); }
+store::DiskAddresses Roster::disks() const {
+  store::DiskAddresses all;
+  for (NodeId node = 0; node < std::min(disks_.size(), addresses_.size()); ++node)
+    if (disks_[node].last != 0) all[disks_[node].last] = addresses_[node];
+  return all;
+}
 
 void Roster::write_services() {
   Services services = services_;
@@ -175,6 +177,8 @@ void Roster::load() {
       } else if (entry.key == keys::services) {
         services_revision_ = entry.revision;
         services_ = wire::decode<Services>(entry.value).value_or(services_);
+      } else if (entry.key == keys::disks) {
+        has_list_ = true;
       } else if (entry.key == serials_key) {
         serials_ = wire::decode<Serials>(entry.value).value_or(serials_);
       } else if (entry.key == disks_key && disks_.empty()) {
@@ -249,7 +253,10 @@ void Roster::extend(std::vector<std::string> newcomers) {
   addresses.insert(addresses.end(), newcomers.begin(), newcomers.end());
   newcomers_ = 0;
   waiting_ = true;
-  tenure_.commit({.expect = {{keys::roster, *revision_}}, .put = {{keys::roster, wire::encode(addresses)}}},
+  platform::Registry::Transaction transaction{.expect = {{keys::roster, *revision_}},
+                                              .put = {{keys::roster, wire::encode(addresses)}}};
+  if (*revision_ == 0 && !has_list_) transaction.put.push_back({keys::disks, wire::encode(DiskRecord())});
+  tenure_.commit(std::move(transaction),
                  [this](Result<Tenure::Revision>) {
                    revision_.reset();
                    load();

@@ -32,13 +32,10 @@ class Roster {
   // Takes up those of a disk's notes that are later than what the registry has.
   void recall(const store::Drains& drains);
 
-  // Of the nodes that a move expected, and that have never joined.
-  void forget_awaited();
-  bool has_forgotten_awaited() const;
-
   // The disk that a node has now, or 0 if it is forgotten. If that is another one, the jobs so far may have
   // files on the last, which may only be unmounted. `end_of_places` gives a place after all of theirs.
   void note_disk(NodeId node, DiskId disk, const std::function<std::uint64_t()>& end_of_places);
+  store::DiskAddresses disks() const;
   bool had_another_disk(NodeId node, std::uint64_t place) const;  // since the job in that place was taken
   // Those, and the last that it was seen with.
   std::vector<DiskId> disks_since(NodeId node, std::uint64_t place) const;
@@ -89,7 +86,7 @@ class Roster {
   Serials serials_;
   std::map<std::string, Change> changes_;
   Tenure::Revision services_revision_ = 0;
-  bool waiting_ = false;
+  bool waiting_ = false, has_list_ = false;
   Duration poll_at_{};
   std::size_t newcomers_ = 0;
   Duration first_came_at_{}, last_came_at_{};

@@ -59,9 +59,6 @@ Result<ClusterFile> from_table(const toml::table& table) {
     cluster.credentials.url_key = move["url_key"].value_or("");
     cluster.nodes = move["nodes"].value_or(0U);
     cluster.opening = std::strtoull(move["opening"].value_or(""), nullptr, 16);
-    if (const toml::array* deleted = move["deleted"].as_array())
-      for (const toml::node& job : *deleted)
-        cluster.deleted.push_back(std::strtoull(job.value_or(""), nullptr, 16));
     if (cluster.generation < 1 || id != fmt::format("{:016x}", cluster.first_id))
       return bad_input("its [move] is not as it was written");
   }
@@ -95,8 +92,6 @@ std::string to_text(const ClusterFile& cluster) {
                         cluster.generation, cluster.nodes);
     if (cluster.opening != 0) text += fmt::format("opening = \"{:016x}\"\n", cluster.opening);
     if (!secrets.url_key.empty()) text += fmt::format("url_key = \"{}\"\n", secrets.url_key);
-    if (!cluster.deleted.empty())
-      text += fmt::format("deleted = [\"{:016x}\"]\n", fmt::join(cluster.deleted, "\", \""));
   }
   if (secrets.read_only) return text + fmt::format("\n[credentials]\nreader_key = \"{}\"\n", secrets.key);
   return text + fmt::format(

@@ -28,7 +28,6 @@ struct ClusterFile {
   std::int64_t generation = 0;
   std::uint64_t first_id = 0;
   std::uint32_t nodes = 0;
-  std::vector<std::uint64_t> deleted;  // jobs, as far as the move knew. The nodes that noted it may be late
   // Of the latest `move --backup`, or 0. It tells the folders of an opened back-up from the original's.
   std::uint64_t opening = 0;
 

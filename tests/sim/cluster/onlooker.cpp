@@ -25,6 +25,8 @@ void Onlooker::read_commit(const RegistryService::Transaction& transaction) {
     if (key == control::keys::lead) {
       lead_ = wire::decode<control::Lead>(value).value().address;
       on_lead();
+    } else if (key == control::keys::disks) {
+      if (!wire::decode<control::DiskRecord>(value).value().is_settled) on_unsettled();
     } else if (key.starts_with(control::keys::jobs)) {
       const control::JobRecord record = stored::decode<control::JobRecord>(value).value();
       const bool unchanged = std::exchange(records_[key], value) == value;

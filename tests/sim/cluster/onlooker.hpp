@@ -20,6 +20,7 @@ class Onlooker {
 
   // Called as a change takes effect. They may deal faults only through World::after.
   std::function<void()> on_lead = [] {};
+  std::function<void()> on_unsettled = [] {};
   std::function<void()> on_view = [] {};
   std::function<void(JobId, const job::Pulse&)> on_pulse = [](JobId, const auto&) {};
   std::function<void(const control::JobStatus&)> on_progress = [](const auto&) {};  // with each pulse

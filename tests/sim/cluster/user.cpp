@@ -59,6 +59,16 @@ class User::Session {
   Fiber fiber_;
 };
 
+void forget_lost_disks(client::Client& client, std::size_t nodes) {
+  for (;; sleep(client, 200ms)) {
+    const Result<control::ClusterStatus> status = client.cluster_status();
+    if (!status || status->view.coordinator == no_node) continue;
+    if (status->knows_jobs) return;
+    if (std::cmp_equal(std::ranges::count(status->nodes, true, &control::NodeStatus::ready), nodes))
+      std::ignore = client.forget_disks(status->awaited, true);
+  }
+}
+
 User::User(World& world, const Cluster& cluster, std::string name, Script script)
     : cluster_(cluster), machine_(world.add_machine(std::move(name))), script_(std::move(script)) {}
 

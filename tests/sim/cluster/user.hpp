@@ -27,6 +27,9 @@ class User {
   bool finished_ = false;
 };
 
+// As `forget --absent` does for a new registry, once so many nodes are ready.
+void forget_lost_disks(client::Client& client, std::size_t nodes);
+
 // From a script.
 inline void sleep(client::Client& client, Duration duration) {
   client.connection().run_until([] { return false; }, duration);

@@ -1,3 +1,4 @@
+#include "sim/cluster/begun.hpp"
 #include "sim/scale/scale.hpp"
 
 #include <fmt/format.h>
@@ -77,6 +78,7 @@ class LargeRun {
         world_(options.seed, conditions_of(options, job_)),
         cluster_(world_, costs_of(options, job_)),
         onlooker_(world_) {
+    begin_in(world_.registry);
     if (options.show_logs) world_.show_logs();
     job_.weigh_loads();
     world_.fabric.weigh = [this](platform::Channel channel, ByteView frame) {

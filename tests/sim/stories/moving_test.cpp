@@ -1,6 +1,7 @@
 // A cluster that never gets the same machines twice. Each allocation is a world of its own, with an empty
 // registry, and only the data folders go from one to the next.
 #include "client/results.hpp"
+#include "sim/cluster/begun.hpp"
 #include "sim/stories/story.hpp"
 #include "store/log.hpp"
 #include "store/regroup.hpp"
@@ -62,12 +63,12 @@ std::uint64_t allocate(Dice& dice, Folders& folders, Duration lateness_max, cons
                        Duration limit = 5min) {
   World world(dice.bits());
   if (std::getenv("TIDEWRIGHT_SHOW_LOGS") != nullptr) world.show_logs();
+  if (std::ranges::all_of(folders, &Drive::Files::empty)) begin_in(world.registry);
   Cluster cluster(world, {.step_ns = 4e5 * folders.size(), .task_max = 100ms});
   for (std::size_t node = 0; node < folders.size(); ++node) {
     const std::string host = fmt::format("m{}", dice.bits());
     node::Settings settings{
         .address = host + ":1", .host = host, .cluster_id = cluster_id, .field_memory_bytes = MiB};
-    settings.renewal.nodes_expected = folders.size();
     cluster.add(settings);
     cluster.machine(node).drive.replace_with(folders[node]);
     world.after(dice.between(0s, lateness_max), [&cluster, node] { cluster.start(node); });
@@ -134,6 +135,7 @@ TEST(MovedSeeds, AreKeptThoughTheFirstThreeFoldersAreLate) {
   allocate(
       dice, early, 10ms,
       [](client::Client& client) {
+        forget_lost_disks(client, 2);
         sleep(client, 11min);
         submit(client, sample());  // which syncs any removal
       },
@@ -152,8 +154,10 @@ TEST_P(Moves, LoseNoJobAndBringNoneBack) {
   Dice dice(GetParam());
   Folders folders(dice.between(2, 9)), old;
   std::vector<JobId> kept, deleted;
+  bool is_one_lost = false;
   for (int allocation = 0; allocation < 6; ++allocation) {
     allocate(dice, folders, dice.one_of<Duration>({10ms, 20s}), [&](client::Client& client) {
+      if (is_one_lost) forget_lost_disks(client, folders.size());
       for (const JobId id : deleted) EXPECT_FALSE(status_of(client, id));
       for (const JobId id : kept) EXPECT_TRUE(status_of(client, id));
       sleep(client, dice.between(0s, 4s));
@@ -167,7 +171,8 @@ TEST_P(Moves, LoseNoJobAndBringNoneBack) {
       }
     });
     const Folders now = folders;
-    if (!old.empty() && dice.chance(0.5)) folders[dice.below(folders.size())] = old[dice.below(old.size())];
+    is_one_lost = !old.empty() && dice.chance(0.5);
+    if (is_one_lost) folders[dice.below(folders.size())] = old[dice.below(old.size())];
     if (!old.empty() && dice.chance(0.5)) folders.push_back(old[dice.below(old.size())]);
     old.insert(old.end(), now.begin(), now.end());
     dice.shuffle(folders);

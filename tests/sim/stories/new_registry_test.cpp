@@ -80,6 +80,7 @@ class History {
     cluster_.idlers = {all_.begin(), all_.end()};
     for (int round = 0; round < 3; ++round) {
       change_nodes();
+      EXPECT_TRUE(insist([&] { return client_->begin(); }));
       told_[submit()] = JobState::queued;
       if (round == 0) backup_ = world_.registry.backup();
       for (auto& [id, state] : told_) {
@@ -163,7 +164,10 @@ class History {
       if (!runs(node)) cluster_.machine(node).drive.replace_with({});
     start_the_stopped();
     sleep(*client_, 30s);
-    EXPECT_TRUE(insist([&] { return client_->set_service({}, membership::Service::forgotten); }));
+    if (client_->cluster_status().value().trouble.find("`tidewright begin`") != std::string::npos) {
+      EXPECT_TRUE(client_->begin());  // every disk was lost
+    }
+    forget_lost_disks(*client_, all_.size());
     EXPECT_EQ(await_end(submit()), JobState::done);
   }
 

@@ -93,10 +93,7 @@ void Disaster::play_out(const Scenario& scenario, Dice dice, bool show_logs, Fin
   Cluster cluster(world, scenario.costs);
   std::vector<std::string> addresses;
   for (std::size_t node = 0; node < drives_.size(); ++node) {
-    // As `move` tells them. Otherwise the first to come cannot know that others hold jobs.
-    node::Settings settings = scenario.nodes[node].settings;
-    settings.renewal.nodes_expected =
-        std::ranges::count_if(drives_, [](const auto& drive) { return drive.has_value(); });
+    const node::Settings& settings = scenario.nodes[node].settings;
     cluster.add(settings);
     cluster.idlers.insert(node);
     if (!drives_[node]) continue;
@@ -112,6 +109,7 @@ void Disaster::play_out(const Scenario& scenario, Dice dice, bool show_logs, Fin
   const JobStatus* at = &jobs_.front();
   Result<> outcome = failure("it was never whole again");
   const auto claim_all = [&](client::Client& client) -> Result<> {
+    forget_lost_disks(client, addresses.size());
     // No node takes a task yet, so what is read was stored, and not traced again.
     for (const JobStatus& job : jobs_) {
       at = &job;

@@ -4,6 +4,7 @@
 
 #include "client/results.hpp"
 #include "control/inventory_feed.hpp"
+#include "sim/cluster/begun.hpp"
 #include "sim/trial/cut_watcher.hpp"
 #include "sim/trial/drainer.hpp"
 #include "sim/trial/saboteur.hpp"
@@ -103,6 +104,7 @@ class Trial {
 
  private:
   Cluster make_cluster() {
+    begin_in(world_.registry);
     Cluster cluster(world_, scenario_.costs);
     for (const Scenario::Node& node : scenario_.nodes) cluster.add(node.settings);
     return cluster;
@@ -129,6 +131,9 @@ class Trial {
       if (onlooker_.any_job_open()) findings_.mark("the coordinator changed during a job");
       durability_.on_new_coordinator();
       saboteur_.cue(Cue::new_coordinator);
+    };
+    onlooker_.on_unsettled = [this] {
+      findings_.breach(Promise::ends_once_healed, "the registry has lost nothing, but waits for every disk");
     };
     onlooker_.on_view = [this] {
       judge_.on_view();

@@ -1,5 +1,7 @@
-// A moved cluster, some of whose nodes are late.
+// A new registry, and the list of disks that it awaits. tests/sim/stories/new_registry_test.cpp judges what
+// clients are told meanwhile.
 #include "control/health.hpp"
+#include "control/messages.hpp"
 #include "unit/control/losses.hpp"
 
 namespace tidewright::control {
@@ -7,106 +9,169 @@ namespace {
 
 using namespace losses;
 
-void start_moved(Cluster& cluster, std::size_t index, std::uint32_t nodes_expected,
-                 const std::vector<JobId>& deleted = {}) {
-  Cluster::Node& node = cluster.nodes[index];
-  sim::Process& process = node.machine->start();
-  node.store = &process.host<store::Store>(process.platform(), node.cluster_id);
-  node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
-  process.host<Control>(process.platform(), membership::Member{node.machine->address, "host0"}, *node.store,
-                        *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
-                        Renewal{.nodes_expected = nodes_expected, .deleted = deleted},
-                        [] { return EtcdRoom(); });
-}
-
-void move(Cluster& cluster, std::uint32_t nodes_expected, const std::vector<JobId>& deleted = {}) {
+void lose_registry(Cluster& cluster, const std::vector<std::size_t>& starting,
+                   const std::vector<std::size_t>& wiped = {}) {
   cut_power(cluster);
   cluster.world.registry.go_back_to({});
-  for (std::size_t node = 0; node < cluster.nodes.size(); ++node)
-    start_moved(cluster, node, nodes_expected, deleted);
-  ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+  for (const std::size_t node : wiped) cluster.nodes[node].machine->drive.replace_with({});
+  for (const std::size_t node : starting) cluster.start(node);
+  cluster.world.run_for(5s);
 }
 
-TEST(Arrivals, ARestartingNodeDoesNotProlongTheWaitForALostOne) {
+ClusterStatus status_of(Cluster& cluster) { return std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{})); }
+
+// What the coordinator says at once.
+Error refusal_of(Cluster& cluster, const Question& question) {
+  const membership::View view = status_of(cluster).view;
+  const auto leads = [&](const Cluster::Node& node) {
+    return node.machine->address == view.members[view.coordinator].address;
+  };
+  const auto node = static_cast<NodeId>(std::ranges::find_if(cluster.nodes, leads) - cluster.nodes.begin());
+  return std::get<Error>(cluster.ask(node, question).value().answer);
+}
+
+bool says(const Error& error, std::string_view words) {
+  return error.kind != Error::Kind::bad_input && error.message.find(words) != std::string::npos;
+}
+
+TEST(Arrivals, WipedMachinesDenyNothingAndTakeNoJobUntilTheyAreToldToBegin) {
+  Cluster cluster(3);
+  finish(cluster, 1);
+  lose_registry(cluster, {0, 1, 2}, {0, 1, 2});
+  cluster.world.run_for(15min);
+  ask_all(cluster, ask::ForgetDisks{.unlisted = true});
+  for (const Question& question : {Question(ask::Status{1}), Question(ask::Delete{1}), Question(ask::Shape{}),
+                                   Question(ask::Submit{2, Cluster::make_job(shards, legs)})})
+    EXPECT_TRUE(says(refusal_of(cluster, question), "`tidewright begin`"));
+  EXPECT_FALSE(Health::of(status_of(cluster)).is_healthy);
+
+  EXPECT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Begin{})));
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  const job::Digest digest = finish(cluster, 2);
+  EXPECT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Begin{})));
+  expect_done(cluster, 2, digest);
+}
+
+TEST(Arrivals, OnlyForgettingEndsTheWaitForADiskAndItNamesTheDisk) {
   Cluster cluster(4);
   const job::Digest digest = finish(cluster, 1);
-  move(cluster, 5);
-  const NodeId restless = cluster.other(0);
-  for (int turn = 0; turn < 4; ++turn) {
-    cluster.nodes[restless].machine->kill();
-    start_moved(cluster, restless, 5);
-    cluster.world.run_for(16s);
-  }
-  const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
-  ASSERT_TRUE(std::holds_alternative<JobStatus>(answer));
-  EXPECT_EQ(std::get<JobStatus>(answer).digest, digest);
+  const DiskId lost = cluster.nodes[3].store->disk().value();
+  lose_registry(cluster, {0, 1, 2, 3}, {3});
+  cluster.add_node();
+  cluster.world.run_for(15min);
+  for (const Question& question : {Question(ask::Status{1}), Question(ask::Status{2}), Question(ask::Begin{})})
+    EXPECT_TRUE(says(refusal_of(cluster, question), fmt::format("{:016x} of host:4", lost)));
+  EXPECT_TRUE(cluster.world.registry.peek(keys::jobs).empty());
+  EXPECT_FALSE(Health::of(status_of(cluster)).shortage);
+
+  forget_lost_disks(cluster);
+  expect_done(cluster, 1, digest);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{2})));
+  EXPECT_EQ(std::get<Error>(cluster.ask(cluster.view().coordinator, ask::Status{.job = 2, .seen = true})->answer).kind,
+            Error::Kind::unavailable);
+  ask_all(cluster, ask::Delete{1});
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{.job = 1, .seen = true})));
 }
 
-TEST(Arrivals, AJobThatWasDeletedIsNeitherServedNorErasedWhileNodesAreAwaited) {
-  Cluster cluster(4);
-  const job::Digest listed = finish(cluster, 1), other = finish(cluster, 2);
-  move(cluster, 5, {1});
-  cluster.world.run_for(90s);
-  expect_done(cluster, 2, other);
-  const Answer answer = cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer;
-  ASSERT_TRUE(std::holds_alternative<Error>(answer));
-  EXPECT_NE(std::get<Error>(answer).message.find("cannot tell"), std::string::npos);
-
-  EXPECT_TRUE(
-      std::holds_alternative<Accepted>(cluster.ask(ask::SetService{{}, membership::Service::forgotten})));
-  expect_done(cluster, 1, listed);
-}
-
-TEST(Arrivals, NoReaderIsToldThatAJobIsUnfinishedWhileAnAwaitedNodeMayHaveItsEnd) {
-  Cluster cluster(3);
-  cluster.submit(1, shards, 100'000);
-  cluster.world.run_for(3s);
-  move(cluster, 5);
-  cluster.world.run_for(70s);
-  const auto read = [&](JobId id) { return cluster.ask(ask::Status{.job = id, .exact = true}); };
-  EXPECT_NE(std::get<Error>(read(1)).message.find("cannot tell whether"), std::string::npos);
-  EXPECT_FALSE(has_ended(cluster.status(1).state));
-
-  cluster.submit(2, shards, 100'000);
-  EXPECT_TRUE(std::holds_alternative<JobStatus>(read(2)));
-  cluster.ask(ask::SetService{{}, membership::Service::forgotten});
-  cluster.world.run_for(2s);
-  EXPECT_TRUE(std::holds_alternative<JobStatus>(read(1)));
-}
-
-TEST(Arrivals, ANewRegistryDeniesNoJobAtFirstAndNeverOneThatWasSeen) {
-  Cluster cluster(3);
-  const auto kind_of_answer = [&](const ask::Status& question) {
-    return std::get<Error>(cluster.ask(cluster.view().coordinator, question).value().answer).kind;
-  };
-  cluster.world.run_for(2s);
-  EXPECT_EQ(kind_of_answer({.job = 1}), Error::Kind::unavailable);
+TEST(Arrivals, ADiskThatWasForgottenReplacedOrLongGoneIsNotAwaited) {
+  Cluster cluster(6);
+  const job::Digest digest = finish(cluster, 1);
+  cluster.nodes[5].machine->kill();
+  cluster.world.run_for(11min);
+  cluster.nodes[4].machine->kill();
+  cluster.ask(ask::SetService{{"host:5"}, membership::Service::forgotten});
+  cluster.nodes[3].machine->kill();
+  cluster.nodes[3].machine->drive.replace_with({});
+  cluster.start(3);
   cluster.world.run_for(10s);
-  EXPECT_EQ(kind_of_answer({.job = 1}), Error::Kind::bad_input);
-  EXPECT_EQ(kind_of_answer({.job = 1, .seen = true}), Error::Kind::unavailable);
-
-  finish(cluster, 1);
-  cluster.ask(ask::Delete{1});
-  EXPECT_EQ(kind_of_answer({.job = 1, .seen = true}), Error::Kind::bad_input);
+  lose_registry(cluster, {0, 1, 2, 3});
+  expect_done(cluster, 1, digest);
 }
 
-TEST(Arrivals, NoJobIsDeniedAndNothingIsHealthyUntilAllHaveComeOrAreForgotten) {
+TEST(Arrivals, AnOldListLeadsToTheLatest) {
   Cluster cluster(3);
-  move(cluster, 5);
-  cluster.world.run_for(90s);
-  const auto ask_for_job = [&] {
-    return std::get<Error>(cluster.ask(cluster.view().coordinator, ask::Status{1}).value().answer);
-  };
-  const auto health = [&] { return Health::of(std::get<ClusterStatus>(cluster.ask(ask::Cluster{}))); };
-  EXPECT_EQ(ask_for_job().kind, Error::Kind::unavailable);
-  EXPECT_NE(ask_for_job().message.find("2 of the 5 nodes have not come since the move"), std::string::npos);
-  EXPECT_FALSE(health().is_healthy);
-
-  EXPECT_TRUE(
-      std::holds_alternative<Accepted>(cluster.ask(ask::SetService{{}, membership::Service::forgotten})));
   cluster.world.run_for(2s);
-  EXPECT_EQ(ask_for_job().kind, Error::Kind::bad_input);
-  EXPECT_TRUE(health().is_healthy);
+  cluster.nodes[0].machine->kill();
+  cluster.add_node();
+  cluster.world.run_for(10s);
+  const DiskId newcomer = cluster.nodes[3].store->disk().value();
+  lose_registry(cluster, {0});
+  EXPECT_EQ(status_of(cluster).awaited.size(), 2U);
+  for (const std::size_t node : {1, 2}) cluster.start(node);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(status_of(cluster).awaited, (store::DiskAddresses{{newcomer, "host:4"}}));
+}
+
+TEST(Arrivals, AMistakenBeginningIsPutRightByTheFirstOldDisk) {
+  Cluster cluster(5);
+  const job::Digest digest = finish(cluster, 1);
+  const std::vector held{cluster.nodes[0].machine->drive.files(), cluster.nodes[1].machine->drive.files()};
+  lose_registry(cluster, {0, 1}, {0, 1});
+  ask_all(cluster, ask::Begin{});
+  cluster.world.run_for(5s);
+  cluster.start(2);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(status_of(cluster).awaited.size(), 4U);
+  start_the_stopped(cluster);
+  for (const sim::Drive::Files& files : held) {
+    cluster.nodes.push_back({&cluster.world.add_machine(fmt::format("late:{}", cluster.nodes.size()))});
+    cluster.nodes.back().machine->drive.replace_with(files);
+    cluster.start(cluster.nodes.size() - 1);
+  }
+  expect_done(cluster, 1, digest);
+}
+
+TEST(Arrivals, FoldersAndARegistryFromBeforeTheListNeedNoBeginning) {
+  for (const bool keeps_registry : {true, false}) {
+    Cluster cluster(3);
+    const job::Digest digest = finish(cluster, 1);
+    cluster.world.run_for(2s);
+    cut_power(cluster);
+    for (Cluster::Node& node : cluster.nodes) remove_files(node, ".list");
+    Backup old = cluster.world.registry.backup();
+    old.entries.erase(keys::disks);
+    cluster.world.registry.go_back_to(keeps_registry ? old : Backup());
+    start_the_stopped(cluster);
+    expect_done(cluster, 1, digest);
+    cluster.world.run_for(2s);
+    lose_registry(cluster, {0, 1});
+    EXPECT_EQ(status_of(cluster).awaited.size(), 1U);
+  }
+}
+
+TEST(Arrivals, FoldersWithJobsAndDamagedListsAreNotFoundedOver) {
+  Cluster cluster(3);
+  const job::Digest digest = finish(cluster, 1);
+  cut_power(cluster);
+  for (Cluster::Node& node : cluster.nodes) {
+    sim::Drive::Files files = node.machine->drive.files();
+    for (auto& [name, file] : files)
+      if (name.ends_with(".list")) file.bytes[3] ^= std::byte{1};
+    node.machine->drive.replace_with(files);
+  }
+  lose_registry(cluster, {0, 1, 2});
+  EXPECT_TRUE(says(refusal_of(cluster, ask::Begin{}), "forget --absent"));
+  forget_lost_disks(cluster);
+  expect_done(cluster, 1, digest);
+}
+
+TEST(Arrivals, ManyJoinsMakeFewListsAndHeartbeatsCarryNone) {
+  Cluster cluster(3);
+  std::size_t lists = 0;
+  cluster.world.registry.on_commit = [&](const auto& transaction) {
+    for (const auto& [key, value] : transaction.put) lists += key == keys::disks ? 1 : 0;
+  };
+  for (int node = 0; node < 100; ++node) cluster.add_node();
+  cluster.world.run_for(10s);
+  EXPECT_LE(lists, 5U);
+  for (const Cluster::Node& node : cluster.nodes) EXPECT_EQ(node.store->list().disks.size(), 103U);
+  cluster.world.fabric.tap = [](std::size_t, std::size_t, platform::Channel channel, Bytes& frame) {
+    const auto message = channel == platform::Channel::control ? decode(platform::Overlay::contents_of(frame)) : std::nullopt;
+    EXPECT_FALSE(message && std::holds_alternative<Listing>(*message));
+    return true;
+  };
+  cluster.nodes[cluster.view().coordinator].machine->kill();
+  cluster.world.run_for(20s);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "control/control.hpp"
 #include "control/requests.hpp"
+#include "sim/cluster/begun.hpp"
 #include "sim/world/world.hpp"
 #include "unit/store/sample.hpp"
 
@@ -106,6 +107,7 @@ class Cluster final : private platform::Network::Receiver {
   explicit Cluster(std::size_t size, std::uint64_t seed = 1, std::size_t nodes_per_host = ~std::size_t{0})
       : world(seed), nodes(size), nodes_per_host_(nodes_per_host) {
     if (std::getenv("TIDEWRIGHT_SHOW_LOGS") != nullptr) world.show_logs();
+    sim::begin_in(world.registry);
     client_ = &world.add_machine("client:1").start_client();
     client_->network.listen(platform::Channel::control, *this);
     for (std::size_t node = 0; node < size; ++node) {

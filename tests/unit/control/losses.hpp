@@ -39,6 +39,24 @@ inline Answer ask_all(Cluster& cluster, const Question& question) {
   return Error{Error::Kind::unavailable, "no answer"};
 }
 
+// As `forget --absent` does, once the running nodes are ready.
+inline void forget_lost_disks(Cluster& cluster) {
+  const auto runs = [](const Cluster::Node& node) { return node.machine->running() != nullptr; };
+  EXPECT_TRUE(cluster.await(
+      [&] {
+        const Answer answer = ask_all(cluster, ask::Cluster{});
+        const auto* status = std::get_if<ClusterStatus>(&answer);
+        if (status == nullptr || std::ranges::count(status->nodes, true, &NodeStatus::ready) <
+                                     std::ranges::count_if(cluster.nodes, runs))
+          return false;
+        ask::ForgetDisks request{.unlisted = true};
+        for (const auto& [disk, address] : status->awaited) request.disks.push_back(disk);
+        if (!status->knows_jobs) ask_all(cluster, request);
+        return status->knows_jobs;
+      },
+      60s));
+}
+
 inline bool is_denied(const Answer& answer) {
   return std::holds_alternative<Error>(answer) && std::get<Error>(answer).kind == Error::Kind::bad_input;
 }
