@@ -23,7 +23,7 @@ export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright}
 (umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data" "$STATE/submitted")
 
 # The nodes get only a copy of the cluster file, so they cannot tell whose keys it holds.
-for path in "$STATE"/{,logs,allocations,data,submitted,earlier,job,machines,cluster.toml}; do
+for path in "$STATE"/{,logs,allocations,data,submitted,earlier,job,machines,new,cluster.toml}; do
   if [[ -e $path || -L $path ]] && [[ -n $(find "$path" -maxdepth 0 ! -uid "$(id -u)" ! -uid 0) ]]; then
     echo "$path belongs to another user, who could then read and change your jobs. Give a STATE of your own." >&2
     exit 2
@@ -84,9 +84,10 @@ fi
 count=$(wc -l <"$TURN.nodes")
 etcd=$(awk -v most=$((SLURM_JOB_NUM_NODES < 3 ? 1 : 3)) '!seen[$1]++ && found++ < most { print $2 }' "$TURN.nodes" | paste -sd,)
 if [[ ! -e $STATE/cluster.toml ]]; then
+  touch "$STATE/new" # until `begin`
   "$TIDEWRIGHT" init --cluster "$STATE/cluster.toml" --etcd "$etcd"
 elif [[ -z ${TIDEWRIGHT_DATA:-} ]]; then
-  rm -f "$STATE/machines"
+  rm -f "$STATE/machines" "$STATE/new" # the move lists the folders, which needs no `begin`
   (umask 077 && mkdir -p "$STATE/data/0") # in case no node has ever started
   # The last allocation's nodes may still be ending, and a file system takes a while to drop a dead one's locks.
   until "$TIDEWRIGHT" move --cluster "$STATE/cluster.toml" --etcd "$etcd" --nodes "$count" --data "$STATE/data"; do
@@ -180,6 +181,21 @@ await_nodes() {
   done
 }
 await_nodes 2
+if [[ -e $STATE/new ]]; then
+  until "$TIDEWRIGHT" begin; do
+    ((SECONDS < 240)) || exit 1
+    sleep 1
+  done
+  rm "$STATE/new"
+fi
+
+# The new etcd of a move awaits every folder. The move has told each of every end and deletion, so late ones can be
+# done without. That does not hold for the machines' own disks.
+until told=$("$TIDEWRIGHT" status --json 2>&1) && ! grep -Eq '"trouble": *"(etcd (is new|has lost jobs)|no )' <<<"$told"; do
+  ((SECONDS < 600)) || { "$TIDEWRIGHT" status >&2; exit 1; }
+  if ((SECONDS > 60)) && [[ -z ${TIDEWRIGHT_DATA:-} ]]; then "$TIDEWRIGHT" forget --absent || true; fi
+  sleep 1
+done
 
 # STATE/submitted has the id of each job under its fingerprint, and STATE/job the id of this one.
 # STATE/earlier has the ends of the jobs that `from` has named, since a fingerprint covers those.
@@ -192,11 +208,10 @@ done
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
-# Whether the cluster denies the job, or it has ended without results. While nodes are late, it cannot tell.
+# Whether the cluster denies the job, or it has ended without results.
 is_gone() {
   local told status
   while status=0 && told=$("$TIDEWRIGHT" status --json "$id" 2>&1) || status=$?; ((status == 1 && SECONDS < 600)); do
-    if ((SECONDS > 120)) && [[ $told == *"since the move"* ]]; then "$TIDEWRIGHT" forget --absent || true; fi
     sleep 1
   done
   ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"' <<<"$told"

@@ -297,6 +297,7 @@ Result<ClusterFile> open_folders(const std::vector<fs::path>& data_folders, cons
     TW_TRY(enter_generation(folder.name(), *next));
     TW_TRY(take_over(folder.name(), *next, *deleted));
   }
+  TW_TRY(store::list_disks(all, next->id(), next->opening));
   return next;
 }
 

@@ -258,6 +258,12 @@ Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders fo
   return stored;
 }
 
+Result<> list_disks(IdleFolders folders, ClusterId cluster, Opening opening) {
+  std::vector<Listed> all;
+  TW_TRY(list_into(all, folders));
+  return spread_list(all, all.size(), burial_seal(cluster, opening));
+}
+
 Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Opening opening) {
   TW_CHECK(!staying.empty());
   std::vector<Listed> all;
@@ -273,7 +279,7 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Op
   const std::vector<Listed*> takers = choose_takers(all, staying.size());
   for (const JobId job : jobs) TW_TRY(spread_deed(job, all, staying.size(), cluster));
   TW_TRY(check_papers_are_kept(all, staying.size()));
-  TW_TRY(spread_list(all, staying.size(), cluster));
+  TW_TRY(spread_list(all, staying.size(), burial_seal(cluster, opening)));
   for (std::size_t index = 0; index < takers.size(); ++index)
     TW_TRY(empty_into(all[staying.size() + index], *takers[index]));
   return {};

@@ -32,6 +32,9 @@ Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening);
 // Those of the jobs that have a deed in some folder, and chunks in some. Fails if it cannot tell.
 Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders folders, ClusterId cluster);
 
+// Has a new registry await these. regroup() does so for those that stay.
+Result<> list_disks(IdleFolders folders, ClusterId cluster, Opening opening);
+
 // Tells those that stay of every deletion, every drain and every job's end that any folder knows of, so that
 // an old copy among them has caught up before its node starts. Then gives them the chunks of those that
 // leave. It may be stopped anywhere, and begun again with the folders in any roles.

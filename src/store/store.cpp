@@ -42,7 +42,7 @@ struct Store::Parts final : platform::Network::Receiver {
         papers(platform, shelf, cluster, opening, [this] { changed(); }),
         manifest(disk, shelf.log(), papers.buried()),
         drains(disk, cluster, [this] { changed(); }),
-        list(disk, cluster, [this] { changed(); }),
+        list(disk, burial_seal(cluster, opening), [this] { changed(); }),
         remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
       list.on_listing(listing);

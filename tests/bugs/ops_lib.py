@@ -20,6 +20,7 @@ class Cluster(stress_lib.Cluster):
             shutil.copy2(copy_of, self.file)
         else:
             need(self.call("init", "--etcd", ",".join(map(self.address, etcd))).returncode == 0, "init")
+            self.is_new = True
 
     def data(self, node):
         return self.folders.get(node, self.root / f"n{node}")

@@ -111,11 +111,14 @@ def gyre_job(folder, name="gyre", count=1000, end=2.0, every=0.1):
 class Cluster:
     """Each node has a loopback address, and so a host, of its own."""
 
+    is_new = False
+
     def __init__(self, folder, etcd=(0, 1, 2), options=(), pin=None, names=None):
         self.folder, self.options, self.pin, self.names = Path(folder), list(options), pin, names or {}
         self.folder.mkdir(parents=True, exist_ok=True)
         self.file, self.running, self.silent, self.binary = self.folder / "cluster.toml", {}, [], BINARY
         need(tw("init", "--cluster", self.file, "--etcd", ",".join(map(self.address, etcd))).returncode == 0, "init")
+        self.is_new = True
 
     def ip(self, node):
         return f"127.0.9.{node + 1}"
@@ -209,6 +212,9 @@ class Cluster:
 
     def settle(self, seconds=60):
         need(until(lambda: self.ready() == len(self.running), seconds), "the cluster did not form")
+        if self.is_new:
+            self.is_new = False
+            self.call("begin")  # an earlier version has none
         return self
 
     def submit(self, job_file, *sets):

@@ -15,7 +15,7 @@ ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDEWRIGHT_BIN", ROOT / "build/bin/tidewright")).absolute()
 SECONDS_MAX = 300
 # These start first. Each waits for minutes.
-LONGEST = ("books-04", "core-51", "leads-11", "left-14")
+LONGEST = ("core-51", "leads-11")
 # A script on these libraries has no faults and no deadlines, so its verdict is the same in every run.
 STEADY = re.compile(r"^from (paths|spec|user|wind)_lib import", re.M)
 

@@ -41,6 +41,7 @@ class Allocations(Rig):
     def up(self):
         tidewright("init", "--cluster", self.file, *self._allocate(len(self.nodes)))
         self.start()
+        tidewright("begin", "--cluster", self.file)
 
     def move(self, nodes, *options, expect=0, shared=True, **harm):
         before = self.nodes, self.addresses

@@ -141,6 +141,7 @@ class Machines(Rig):
         tidewright("init", "--cluster", self.file, "--etcd", ",".join(self.addresses[node] for node in self.etcd_nodes))
         self.start(self.nodes)
         self.await_ready()
+        shell(*self.entrance(), BINARY, "begin", "--cluster", self.file)
         self.await_etcd()
 
     def entrance(self, place=HUB):

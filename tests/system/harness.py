@@ -116,6 +116,11 @@ class Cluster:
         tidewright("up", "--dir", self.folder, *options, env=env)
         return self
 
+    def begin(self):
+        """After `init`, once nodes have been started."""
+        until(lambda: self("begin", expect=None).returncode == 0, "the cluster has begun")
+        return self
+
     def down(self):
         tidewright("down", "--dir", self.folder)
 

@@ -239,6 +239,7 @@ class Members(Cluster):
 
     def traced(self, job_file):
         """A done job's id and its records."""
+        self.begin()
         job_id = until(lambda: self("submit", job_file, expect=None).stdout.strip(), "a job is accepted")
         self.wait(job_id)
         return job_id, self.read(job_id)

@@ -206,6 +206,7 @@ def test_a_zone_that_is_not_back_after_a_stop_of_all_is_unhealthy(add_nodes, tmp
     cluster("init", "--etcd", f"127.0.0.1:{ports[0]}")
     nodes = add_nodes(cluster, 2, "--zone", "attic", ports=ports[:2])
     nodes |= add_nodes(cluster, 1, "--zone", "cellar", ports=ports[2:])
+    cluster.begin()
     for process, _ in nodes.values():
         process.terminate()
         process.wait()
@@ -223,6 +224,7 @@ def test_a_member_of_etcd_is_not_safe_to_stop_just_after_another_hangs(add_nodes
     addresses = [f"127.0.0.1:{port}" for port in ports]
     cluster("init", "--etcd", ",".join(addresses))
     nodes = add_nodes(cluster, 3, ports=ports)
+    cluster.begin()
     until(lambda: cluster("drain", addresses[0], expect=None).returncode == 0, "the other two members answer")
 
     node = nodes[addresses[2]][0].pid
@@ -237,6 +239,7 @@ def test_drain_counts_the_sound_members_just_after_etcds_leader_hangs(add_nodes,
     leaver, *others = addresses = [f"127.0.0.1:{port}" for port in ports]
     cluster("init", "--etcd", ",".join(addresses))
     nodes = add_nodes(cluster, 3, ports=ports)
+    cluster.begin()
     for address in others:  # a drain leaves the lead with one of them
         until(lambda: cluster("drain", leaver, expect=None).returncode == 0, "the other two members answer")
         until(lambda: "etcd lacks" not in str(cluster.status()["warnings"]), "the coordinator knows it")

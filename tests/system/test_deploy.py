@@ -154,6 +154,7 @@ def test_nodes_run_etcd_themselves_and_wait_for_each_other_unless_told_not_to(ma
     job = write_job(tmp_path)
     for node in range(3):
         machines.start(node)
+    machines.begin()
     job_id = until(lambda: machines.accepts(job), "a job is accepted")
     assert machines.wait(job_id)["digest"] == Reference(job).digest
     until(lambda: all(machines.has_said(node, "votes in a quorum") for node in range(3)), "all members vote")

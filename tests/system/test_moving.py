@@ -14,6 +14,8 @@ from ports import free_ports
 class Pair(Cluster):
     """Two nodes, whose data folders lie together."""
 
+    is_new = False
+
     def __init__(self, folder, *options):
         super().__init__(folder)
         self.options = ["--threads", "1", *options]
@@ -23,6 +25,7 @@ class Pair(Cluster):
     def init(self):
         self.folder.mkdir()
         self("init", "--etcd", self.addresses[0])
+        self.is_new = True
         return self
 
     def move(self, *options, expect=0, data="data"):
@@ -38,6 +41,8 @@ class Pair(Cluster):
         until(
             lambda: self("status", "--json", expect=None).stdout.replace(" ", "").count('"ready":true') == 2, "it is up"
         )
+        if self.is_new:
+            self.begin().is_new = False
         return self
 
     def __exit__(self, *_):

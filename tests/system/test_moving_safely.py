@@ -19,6 +19,8 @@ from ports import free_ports
 class Nodes(Cluster):
     """The first runs etcd. Their data folders lie together."""
 
+    is_new = False
+
     def __init__(self, folder, count):
         super().__init__(folder)
         self.root = folder / "data"
@@ -28,6 +30,7 @@ class Nodes(Cluster):
     def init(self):
         self.root.mkdir(parents=True)
         self("init", "--etcd", self.addresses[0])
+        self.is_new = True
         return self
 
     def move(self, *options, etcd=0, expect=0):
@@ -47,6 +50,8 @@ class Nodes(Cluster):
             return self("status", "--json", expect=None).stdout.replace(" ", "").count('"ready":true')
 
         until(lambda: ready() == len(self.running), "the nodes are ready")
+        if self.is_new:
+            self.begin().is_new = False
         return self
 
     def kill(self, *nodes):

@@ -60,6 +60,7 @@ def test_a_name_may_stand_for_the_loopback_address_of_ipv6_alone(tmp_path: Path)
         $TW init --cluster cluster.toml --etcd six:5400
         for node in 0 1; do $TW node --cluster cluster.toml --data $node --listen six:540$node --threads 1 & done
         until [[ $($TW status --json | grep -c '"ready": *true') == 2 ]]; do ((SECONDS < 120)); sleep 0.2; done
+        $TW begin
         $TW wait $($TW submit {write_job(tmp_path)})
     """
     ended = run_seeing(tmp_path, {"/etc/hosts": "127.0.0.1 localhost\n::1 six\n"}, script, "--net")
@@ -107,7 +108,7 @@ class Shrinking(Cluster):
         ]
         try:
             until(lambda: len(re.findall(r'"ready": *true', self("status", "--json", expect=None).stdout)) == 3, "up")
-            job = self.trace(write_job(folder))
+            job = self.begin().trace(write_job(folder))
         finally:
             for node in nodes:
                 node.kill()

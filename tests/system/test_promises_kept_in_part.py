@@ -33,22 +33,6 @@ def must_not_come(condition, what):
         time.sleep(0.1)
 
 
-@known_issue("pages-03")
-def test_a_deleted_job_stays_deleted_without_etcd_and_the_nodes_that_noted_it(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    job_id = cluster.trace(write_job(tmp_path))
-    cluster.up(nodes=4)
-    for node in (0, 1):
-        os.kill(cluster.pid(node), signal.SIGKILL)
-    until(lambda: cluster("delete", job_id, expect=None).returncode != 1, "the others have noted the deletion")
-    cluster("read", job_id, expect=2)
-    cluster.down()
-    for disk in [*cluster.folder.glob("etcd/*"), *(cluster.node_folder(node) / "data" for node in (2, 3))]:
-        shutil.rmtree(disk)
-    cluster.up()
-    must_not_come(lambda: cluster("read", job_id, expect=None).stdout, "the deleted job is served")
-
-
 @known_issue("pages-04")
 def test_a_large_file_is_read_from_a_server_that_ignores_ranges(winds, server):
     os.truncate(write(server.root / "large.nc", exact_winds(), format="NETCDF3_64BIT_OFFSET"), 65 << 20)

@@ -16,8 +16,10 @@ void rot(Operator& it, const Indices& nodes, std::string_view suffix) {
   for (const std::size_t node : nodes) {
     it.stage.durability.damage(node, [&](Drive& drive) {
       Drive::Files files = drive.files();
-      for (auto& [name, file] : files)
+      for (auto& [name, file] : files) {
         if (name.ends_with(suffix)) std::ranges::fill(file.bytes, std::byte{0});
+        file.synced_bytes = file.bytes.size();  // a file that lost its last mark would be noticed at once
+      }
       drive.replace_with(files);
     });
   }

@@ -133,6 +133,7 @@ class Trial {
       saboteur_.cue(Cue::new_coordinator);
     };
     onlooker_.on_unsettled = [this] {
+      if (world_.registry.peek(control::keys::jobs).size() < onlooker_.jobs().size()) return;
       findings_.breach(Promise::ends_once_healed, "the registry has lost nothing, but waits for every disk");
     };
     onlooker_.on_view = [this] {

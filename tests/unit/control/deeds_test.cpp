@@ -1,6 +1,7 @@
 // What was stored stands on the nodes' own disks, whatever becomes of the registry.
 #include "base/stored.hpp"
 #include "control/keys.hpp"
+#include "control/messages.hpp"
 #include "unit/control/losses.hpp"
 
 namespace tidewright::control {
@@ -69,6 +70,7 @@ TEST(Deeds, AnOldDiskDoesNotBringBackADeletedJob) {
   cluster.nodes[0].machine->drive.replace_with(old);
   cluster.nodes[1].machine->drive.replace_with({});
   start_the_stopped(cluster);
+  forget_lost_disks(cluster);
   EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
   cluster.world.run_for(10s);
   for (const Cluster::Node& node : cluster.nodes) {
@@ -138,16 +140,15 @@ TEST(Deeds, AListThatLacksJobsWhichAreComingBackSaysSo) {
   finish(cluster, 1);
   cut_power(cluster);
   cluster.world.registry.go_back_to({});
+  bool are_deeds_slow = true;
+  cluster.world.fabric.tap = [&](std::size_t, std::size_t, platform::Channel channel, Bytes& frame) {
+    if (!are_deeds_slow || channel != platform::Channel::control) return true;
+    const std::optional<Message> message = decode(platform::Overlay::contents_of(frame));
+    return !message || !std::holds_alternative<FetchDeed>(*message);
+  };
   start_the_stopped(cluster);
   ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
   const std::string coordinator = cluster.view().members[cluster.view().coordinator].address;
-  const std::size_t restless = cluster.nodes[0].machine->address == coordinator ? 1 : 0;
-  for (int second = 0; second < 8; ++second) {
-    cluster.world.after(second * 1s, [&] {
-      cluster.nodes[restless].machine->kill();
-      cluster.start(restless);
-    });
-  }
   const auto address = [](const Cluster::Node& node) { return node.machine->address; };
   cluster.send(std::ranges::find(cluster.nodes, coordinator, address) - cluster.nodes.begin(),
                ask::Cluster{});
@@ -156,6 +157,7 @@ TEST(Deeds, AListThatLacksJobsWhichAreComingBackSaysSo) {
   ASSERT_TRUE(early.jobs.empty());
   EXPECT_NE(early.trouble.find("not listed"), std::string::npos);
 
+  are_deeds_slow = false;
   cluster.world.run_for(20s);
   const auto late = std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{}));
   EXPECT_EQ(late.jobs.size(), 1U);
@@ -175,6 +177,7 @@ TEST(Deeds, AnotherClustersJobIsNeitherTakenNorRemoved) {
   for (Cluster::Node& node : cluster.nodes) node.cluster_id = 2;
   start_the_stopped(cluster);
   cluster.world.run_for(30s);
+  EXPECT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Begin{})));
   EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
   EXPECT_EQ(cluster.least_copies(1, shards, legs), 2);
   EXPECT_TRUE(cluster.nodes[0].machine->drive.files().contains("0000000000000001.job"));
@@ -279,6 +282,7 @@ TEST(Deeds, EveryJobThatWasDoneOutlastsRandomLosses) {
       if (random() % 3 != 0) cluster.world.registry.go_back_to(backups[random() % backups.size()]);
       start_the_stopped(cluster);
       cluster.world.run_for(15s);
+      forget_lost_disks(cluster);
       for (const auto& [each, digest] : done) expect_done(cluster, each, digest);
       for (const JobId each : deleted) EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{each})));
     }

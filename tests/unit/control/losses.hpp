@@ -39,15 +39,15 @@ inline Answer ask_all(Cluster& cluster, const Question& question) {
   return Error{Error::Kind::unavailable, "no answer"};
 }
 
-// As `forget --absent` does, once the running nodes are ready.
-inline void forget_lost_disks(Cluster& cluster) {
+// As `forget --absent` does, once the running nodes are ready, but for those that are `cut_off`.
+inline void forget_lost_disks(Cluster& cluster, int cut_off = 0) {
   const auto runs = [](const Cluster::Node& node) { return node.machine->running() != nullptr; };
   EXPECT_TRUE(cluster.await(
       [&] {
         const Answer answer = ask_all(cluster, ask::Cluster{});
         const auto* status = std::get_if<ClusterStatus>(&answer);
         if (status == nullptr || std::ranges::count(status->nodes, true, &NodeStatus::ready) <
-                                     std::ranges::count_if(cluster.nodes, runs))
+                                     std::ranges::count_if(cluster.nodes, runs) - cut_off)
           return false;
         ask::ForgetDisks request{.unlisted = true};
         for (const auto& [disk, address] : status->awaited) request.disks.push_back(disk);

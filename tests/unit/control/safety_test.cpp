@@ -51,6 +51,7 @@ TEST(Safety, JobsOutliveAllOfEtcdsDisksTheMomentTheyAreTaken) {
   for (const std::size_t node : {0, 1, 2}) cluster.nodes[node].machine->drive.replace_with({});
   cluster.world.registry.go_back_to({});
   start_the_stopped(cluster);
+  forget_lost_disks(cluster);
   for (JobId id = 1; id <= many; ++id)
     EXPECT_TRUE(std::holds_alternative<JobStatus>(ask_all(cluster, ask::Status{id}))) << id;
 }
@@ -336,6 +337,8 @@ TEST(Safety, DoneIsNotTakenBackWhileAnyNodeThatSawItLives) {
   job::Digest digest;
   cluster.world.registry.go_back_to(finish_and_lose_the_holders(cluster, digest));
   cluster.world.run_for(100ms);
+  EXPECT_EQ(std::get<Error>(ask_all(cluster, ask::Status{1})).kind, Error::Kind::unavailable);
+  forget_lost_disks(cluster);
   for (int look = 0; look < 100; ++look, cluster.world.run_for(200ms))
     ASSERT_EQ(std::get<JobStatus>(ask_all(cluster, ask::Status{1})).digest, digest) << look;
 }
@@ -346,6 +349,7 @@ TEST(Safety, AJobOfWhichOnlyTheEndIsKnownIsNotDeniedUntilItIsDeleted) {
   finish_and_lose_the_holders(cluster, digest);
   cluster.world.registry.go_back_to({});
   cluster.world.run_for(20s);
+  forget_lost_disks(cluster);
   EXPECT_EQ(std::get<Error>(ask_all(cluster, ask::Status{1})).kind, Error::Kind::failure);
   EXPECT_TRUE(accepted(ask_all(cluster, ask::Delete{1})));
   EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));

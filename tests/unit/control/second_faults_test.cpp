@@ -58,6 +58,7 @@ TEST(Deeds, ACoordinatorThatCannotReachANewRegistryDoesNotHoldUpTheOthers) {
     cluster.world.registry.cut_off.insert(cluster.nodes[cluster.view().coordinator].machine->number);
     cluster.world.registry.go_back_to({});
     cluster.world.run_for(30s);
+    forget_lost_disks(cluster, 1);
     expect_done(cluster, 1, digest);
     ASSERT_TRUE(
         std::holds_alternative<Accepted>(ask_all(cluster, ask::Submit{2, Cluster::make_job(shards, legs)})));
@@ -177,6 +178,7 @@ TEST(Deeds, JobsKeepTheirEndsThroughRandomFaultsThatOverlap) {
       for (auto& node : cluster.nodes) node.machine->drive.unreadable = false;
       start_the_stopped(cluster);
       cluster.world.run_for(40s);
+      forget_lost_disks(cluster);
       for (const auto& [each, digest] : done) expect_done(cluster, each, digest);
       for (const JobId each : cancelled) {
         const Answer answer = ask_all(cluster, ask::Status{each});

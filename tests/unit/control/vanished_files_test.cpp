@@ -188,6 +188,7 @@ TEST(VanishedFiles, OfAJobThatCannotBeRestoredHoldUpADrain) {
   for (std::size_t node = 0; node < 3; ++node) remove_files(cluster.nodes[node], "");
   start_the_stopped(cluster);
   cluster.world.run_for(20s);
+  forget_lost_disks(cluster);
   EXPECT_NE(drain(cluster, 1).find("etcd has lost a job"), std::string::npos);
   cluster.ask(ask::Delete{1});
   EXPECT_EQ(drain(cluster, 1), "");
