@@ -523,7 +523,7 @@ Worst class first. Each entry names its test in full.
 | [porter-04](bug-porter-04-merged-heights-of-another-run-are-traced.md) | ICON's heights of another run are traced once the files are merged | wrong answer | `system/test_heights_in_doubt.py` | fixed |
 | [porter-06](bug-porter-06-kelvins-are-taken-for-degrees-celsius.md) | kelvins are taken for degrees Celsius | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [usher-01](bug-usher-01-dead-nodes-stay-present-without-a-coordinator.md) | dead nodes stay `present` while there is no coordinator | wrong answer | `system/test_etcd_members.py` | fixed |
-| [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py` | fixed in part |
+| [usher-02](bug-usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.md) | a new etcd denies jobs until the other nodes have rejoined | wrong answer | `system/test_disk_list.py` | fixed |
 | [usher-04](bug-usher-04-one-stale-node-speaks-for-all-without-etcd.md) | without etcd, one node that missed the news speaks for all | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [fifteenth-01](bug-fifteenth-01-cams-means-ignore-their-bounds-once-relabelled.md) | CAM's means ignore their bounds once they are relabelled | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [fifteenth-02](bug-fifteenth-02-a-mask-hides-icons-joined-half-levels.md) | a mask hides ICON's joined half levels | wrong answer | `system/test_heights_in_doubt.py` | fixed |
@@ -540,12 +540,12 @@ Worst class first. Each entry names its test in full.
 | [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `system/test_starting_units.py` | fixed |
-| [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `bugs/nineteenth-04-a-done-job-fails-while-nodes-are-awaited.py` | open |
+| [nineteenth-04](bug-nineteenth-04-a-done-job-fails-while-nodes-are-awaited.md) | a done job fails while nodes are awaited, and is read in part | wrong answer | `system/test_disk_list.py` | fixed |
 | [twentieth-01](bug-twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.md) | CAM's means that were centred by CDO are refused or moved | wrong answer | `system/test_faint_signs.py` | fixed |
 | [twentieth-02](bug-twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.md) | a pivot table's means in other words are a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [filer-02](bug-filer-02-kilograms-become-grams-if-record-computes-the-decay.md) | kilograms become grams if `record` computes the decay | wrong answer | `system/test_starting_units.py` | fixed |
 | [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `system/test_declared_meanings.py` | fixed |
-| [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `bugs/filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.py` | open |
+| [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `system/test_disk_list.py` | fixed |
 | [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `system/test_starting_units.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
@@ -883,7 +883,7 @@ Worst class first. Each entry names its test in full.
 | [left-09](bug-left-09-a-cancellation-dies-with-all-of-etcds-nodes.md) | a cancellation dies with all of etcd's nodes | other promise | `unit/control/safety_test.cpp` | fixed |
 | [left-10](bug-left-10-read-of-an-unfinished-job-fails-without-etcd.md) | `read` of an unfinished job fails without etcd | other promise | `bugs/left-10-read-of-an-unfinished-job-fails-without-etcd.py` | open |
 | [left-11](bug-left-11-a-killed-submit-leaves-its-job.md) | a killed `submit` leaves its job | other promise | `system/test_submit_keys.py` | fixed |
-| [left-14](bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md) | a job that was deleted with another cluster file is served again | other promise | `bugs/left-14-a-job-deleted-with-another-cluster-file-is-served-again.py` | open |
+| [left-14](bug-left-14-a-job-deleted-with-another-cluster-file-is-served-again.md) | a job that was deleted with another cluster file is served again | other promise | `system/test_disk_list.py` | fixed |
 | [queue-02](bug-queue-02-submissions-together-pass-the-limit-of-unfinished-jobs.md) | submissions together pass the limit of unfinished jobs | other promise | `unit/control/places_test.cpp` | fixed |
 | [queue-03](bug-queue-03-sixteen-jobs-of-one-priority-are-traced.md) | sixteen jobs of one priority are traced | other promise | `unit/control/places_test.cpp` | fixed |
 | [queue-04](bug-queue-04-a-job-that-was-set-aside-keeps-a-stale-reason.md) | a job that was set aside keeps a stale reason | other promise | `unit/control/places_test.cpp` | fixed |
@@ -916,7 +916,7 @@ Worst class first. Each entry names its test in full.
 | [leads-13](bug-leads-13-small-chunks-are-reread-slowly.md) | small chunks are reread at far under 9 GB a day | other promise | `bugs/leads-13-small-chunks-are-reread-slowly.py` | open |
 | [pages-01](bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md) | a member of etcd takes no job and cannot rejoin, if it has under 125 MiB free | other promise | `bugs/pages-01-etcd-cannot-begin-on-a-disk-with-little-room.py` | open |
 | [pages-02](bug-pages-02-tracks-that-pack-well-only-late-are-refused.md) | a job that fits is refused, if its long tracks pack far better late than early | other promise | `system/test_admission.py` | open |
-| [pages-03](bug-pages-03-a-deleted-job-returns-without-etcd-and-its-notes.md) | a deleted job is served again, if etcd is lost and every node that noted the deletion is away | other promise | `system/test_promises_kept_in_part.py` | open |
+| [pages-03](bug-pages-03-a-deleted-job-returns-without-etcd-and-its-notes.md) | a deleted job is served again, if etcd is lost and every node that noted the deletion is away | other promise | `system/test_disk_list.py` | fixed |
 | [pages-04](bug-pages-04-a-server-that-ignores-ranges.md) | a file of over 64 MiB is refused if its server ignores ranges | other promise | `system/test_promises_kept_in_part.py` | open |
 | [pages-05](bug-pages-05-a-restore-that-stalls-fails-the-job.md) | a wind file whose restore stalls fails the job | other promise | `system/test_promises_kept_in_part.py` | open |
 | [pages-06](bug-pages-06-a-reader-of-many-legs-fetches-slices-again.md) | a reader of over 4,000 legs fetches slices several times | other promise | `bugs/pages-06-a-reader-of-many-legs-fetches-slices-again.py` | open |
@@ -928,10 +928,10 @@ Worst class first. Each entry names its test in full.
 | [usher-05](bug-usher-05-a-refused-drain-goes-on.md) | `drain` is refused, and the node drains all the same | other promise | `unit/control/who_stays_test.cpp` | fixed |
 | [fifteenth-03](bug-fifteenth-03-a-password-in-a-comment-is-exported.md) | a password in a comment is exported | other promise | `system/test_credentials_stay.py` | fixed |
 | [books-02](bug-books-02-submit-returns-before-etcds-nodes-have-the-seeds.md) | `submit` returns before a node of etcd on a slow link has the seeds | other promise | `bugs/books-02-submit-returns-before-etcds-nodes-have-the-seeds.py` | open |
-| [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `bugs/books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.py` | open |
+| [books-04](bug-books-04-a-cluster-that-shrank-awaits-nodes-of-its-move.md) | a moved cluster that has shrunk awaits its old nodes once etcd is lost | other promise | `system/test_disk_list.py` | fixed |
 | [fifteenth-06](bug-fifteenth-06-slurm-starts-anew-when-a-server-sends-it-to-a-mirror.md) | Slurm starts anew when a server sends it to a mirror | other promise | `system/test_pins.py` | fixed in part |
 | [seventeenth-02](bug-seventeenth-02-an-older-job-cannot-repeat-a-selection.md) | an older job cannot repeat the export of a selection | other promise | `unit/export/older_jobs_test.cpp` | fixed |
-| [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `bugs/sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.py` | open |
+| [sixteenth-02](bug-sixteenth-02-a-cancelled-job-is-done-after-a-move-with-late-nodes.md) | a cancelled job is done after a move with late nodes | other promise | `system/test_disk_list.py` | fixed |
 | [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md) | a move overwrites the file of the running cluster | other promise | `system/test_moving_safely.py` | fixed |
 | [eighteenth-03](bug-eighteenth-03-an-opened-back-up-refuses-its-own-emptied-folder.md) | an opened back-up refuses its own emptied folder | other promise | `system/test_moving_safely.py` | fixed |
 | [sixteenth-05](bug-sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.md) | five members wait for ever behind one that reaches both holders | other promise | `bugs/sixteenth-05-five-members-wait-for-ever-behind-one-that-reaches-both-holders.py` | open |

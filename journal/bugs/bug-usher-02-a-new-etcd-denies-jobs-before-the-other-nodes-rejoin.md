@@ -1,8 +1,8 @@
 # usher-02: a new etcd denies jobs until the other nodes have rejoined
 
 - Class: wrong answer
-- State: fixed in part: `wait` lasts, but `status` denies a job whose holders are all over five seconds late
-- Test: `tests/bugs/usher-02-a-new-etcd-denies-jobs-before-the-other-nodes-rejoin.py`
+- State: fixed
+- Test: `tests/system/test_disk_list.py::test_wiped_machines_deny_no_job_and_found_nothing`
 - Found by: an independent test (usher)
 
 **How it showed.** etcd's three machines came back on empty disks, ten seconds before the other nodes. Until one of those had joined, `status ID` said "there is no job" of a done job and exited 2, a running `wait` exited 2, and the cluster was healthy with no jobs. That is against P144, P27, P43 and P175. The jobs then returned.
@@ -18,3 +18,5 @@ It also showed once in about forty trials in which the other nodes never stopped
 **Cost.** A new cluster takes up to 5 s to say that there is no such job. A `wait` for a job that has lost every disk lasts until its timeout, and says why.
 
 The simulator's judge used to learn of a forgotten job from the denial that `wait` got. It now also looks in the registry when a trial stalls, and `Planted.AForgottenJob` passes unchanged.
+
+**Fix in 0.14.0.** [The disk list](../the-disk-list.md). Empty disks wait for `begin`, and deny nothing until then. The wait of 5 s is gone.
