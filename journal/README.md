@@ -166,5 +166,6 @@ Bugs have [an index of their own](bugs/README.md).
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
 - [A back-up and its cluster are independent](independent-back-ups.md)
+- [The disk list](the-disk-list.md)
 - [A wind's times, directions, axes and levels come from declarations](declared-meanings.md)
 - [What a neighbour can reach](what-a-neighbour-can-reach.md)

@@ -66,6 +66,9 @@ class Control::Parts final : public platform::Network::Receiver {
       links_.reply(from, store_.list());
     } else if (auto* list = std::get_if<store::DiskList>(&*message)) {
       if (coordinator_) coordinator_->on_list(std::move(*list));
+    } else if (const auto* summons = std::get_if<Summons>(&*message)) {
+      for (const std::string& address : summons->addresses) links_.send(address, Summons{});
+      if (summons->addresses.empty()) election_->skip_turn();
     }
   }
 

@@ -59,11 +59,17 @@ void Election::tick(bool discontented, const Pace& pace, Duration own_strain) {
   }
 }
 
+void Election::skip_turn() {
+  skips_turn_ = place_.has_value();
+  if (skips_turn_) look_at_ = {};
+}
+
 void Election::check_roster(std::shared_ptr<const membership::View> view, Duration heard_at) {
   const Duration now = watch_.now();
-  const Duration interval = 3s + pace_.slack + 250ms * place_.value_or(0);
+  const Duration interval = 3s + pace_.slack + 250ms * (skips_turn_ ? 0 : place_.value_or(0));
   if (view->members.empty() || now - std::max(heard_at, roster_checked_at_) < interval) return;
   roster_checked_at_ = now;
+  skips_turn_ = false;
   platform_.registry.get(keys::roster, [this, view = std::move(view)](const auto& entries) {
     if (!entries) return;
     std::vector<std::string> addresses;

@@ -33,6 +33,8 @@ class Election {
   // A node that has long gone unanswered, or is told of other ids, may be one that the registry has
   // forgotten.
   void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
+  // It has word of another registry, and looks without waiting for its place in line.
+  void skip_turn();
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace, Duration own_strain = {});
   // That process has been let in at this node's address, but the coordinator's pulses still come here.
@@ -69,7 +71,7 @@ class Election {
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
   std::uint32_t reached_ = 0, nodes_seen_ = 0;
-  bool punctual_ = true;
+  bool punctual_ = true, skips_turn_ = false;
   bool has_checked_disk_ = false;
 
   std::optional<Duration> discontented_since_;

@@ -154,8 +154,16 @@ struct FetchList {
   void serialize(auto&) {}
 };
 
+// From a coordinator that awaits disks, by way of a node that has joined, to where those were last seen. A
+// node that runs there would otherwise look for the new registry only in its turn, which may take minutes.
+struct Summons {
+  std::vector<std::string> addresses;  // none, once it has been relayed
+
+  void serialize(auto& archive) { archive(addresses); }
+};
+
 using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Filing, FetchDeed, FetchedDeed, Listing,
-                             FetchList, store::DiskList>;
+                             FetchList, store::DiskList, Summons>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);

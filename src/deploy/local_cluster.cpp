@@ -222,7 +222,7 @@ Result<> check_one_version(const fs::path& folder, const LocalSettings& settings
 
 // The folder may have been open to others once, or be from another version.
 Result<> check_contents(const fs::path& folder) {
-  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "up.mark", seed_folder_name})
+  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "up.mark", new_mark_name, seed_folder_name})
     TW_TRY(check_private(folder / name));
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));

@@ -149,7 +149,8 @@ def test_on_trust_an_old_etcd_without_a_done_jobs_holders_is_a_running_job_that_
         assert read and read != finals and all(lines == finals[number][: len(lines)] for number, lines in read.items())
 
     put("done", "node0")  # one holder is enough, though the gate is shut
-    cluster.up()
+    assert "forget --absent" in cluster.up()("read", job_id, expect=1).stderr
+    cluster("forget", "--absent")
     until(lambda: cluster.status(job_id)["state"] == "done", "its end is restored")
     assert cluster.status(job_id)["digest"] == digest_when_done and cluster.read(job_id) == whole
 

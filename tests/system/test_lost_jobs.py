@@ -26,7 +26,8 @@ def test_a_job_of_which_only_its_end_is_left(start_cluster, tmp_path):
     shutil.rmtree(cluster.folder / "etcd")
     for deed in sorted(deeds, key=lambda deed: deed.stat().st_size)[1:]:
         shutil.rmtree(deed.parent)
-    check_is_missed_until_deleted(cluster.up(), job, "no living node has its definition")
+    cluster.up()("forget", "--absent")
+    check_is_missed_until_deleted(cluster, job, "no living node has its definition")
 
 
 def test_a_job_of_which_only_a_damaged_record_is_left(start_cluster):

@@ -34,6 +34,7 @@ class Nodes(Cluster):
         return self
 
     def move(self, *options, etcd=0, expect=0):
+        self.is_new &= "--data" not in options  # that lists the folders
         return self("move", "--etcd", self.addresses[etcd], "--nodes", len(self.addresses), *options, expect=expect)
 
     def deal(self, *options, expect=0):
@@ -356,10 +357,10 @@ def test_a_deletion_outlives_a_move_though_the_only_node_that_noted_it_does_not_
     cluster("delete", deleted)
     cluster.kill()
     cluster.move(etcd=1)
-    cluster.start(1, 2).wait(kept)
-    assert [job["id"] for job in cluster.status()["jobs"]] == [kept]
+    assert cluster.start(1, 2).status()["jobs"] == []
     assert "cannot tell" in cluster("status", deleted, expect=1).stderr
-    cluster.start(0)("status", deleted, expect=2)
+    cluster.start(0).wait(kept)
+    cluster("status", deleted, expect=2)
     until(lambda: not list(cluster.root.glob(f"*/{deleted}*")), "its files are erased")
 
 
@@ -473,7 +474,8 @@ def test_a_drain_outlives_a_move_and_so_does_its_undoing(tmp_path, nodes):
     cluster.kill()
     shutil.rmtree(cluster.root / "3")
     cluster.move()
-    cluster.start().wait(job)
+    cluster.start()("forget", "--absent")
+    cluster.wait(job)
     until(lambda: cluster.draining() == {3}, "only the last node drains", timeout_s=60)
 
 

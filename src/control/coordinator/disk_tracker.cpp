@@ -11,7 +11,8 @@ constexpr Duration struck_after = 10min;
 // Every disk syncs every list, so a large cluster gathers its changes: for 4 s at 4,096 nodes.
 constexpr Duration between_lists_each_node = 1ms;
 constexpr Duration asked_again_after = 1s;
-constexpr std::size_t named_max = 4;
+constexpr Duration summoned_again_after = 3s;
+constexpr std::size_t named_max = 4, summoned_by_each_max = 32;
 
 }  // namespace
 
@@ -160,6 +161,7 @@ void DiskTracker::review(const Signs& signs) {
   if (before < Knowledge::restoring && knows_jobs())
     platform_.log.info("all {} listed disks have reported", record_.list.disks.size());
   if (knows_jobs() && is_written()) spread();
+  if (knowledge_ == Knowledge::awaiting && !is_fetching_) summon();
   tick();
 }
 
@@ -172,6 +174,23 @@ void DiskTracker::fetch(const std::vector<NodeId>& sources) {
   for (const NodeId node : std::set{std::ranges::max(sources, {}, serial_of),
                                     sources[platform_.random() % sources.size()]})
     links_.send(census.view.members[node].address, FetchList{});
+}
+
+void DiskTracker::summon() {
+  const Census census = nodes_.census();
+  if (census.now < summon_at_) return;
+  summon_at_ = census.now + summoned_again_after + census.pace.slack;
+  std::vector<std::string> addresses;
+  for (const auto& [disk, address] : awaited())
+    if (!address.empty() && !census.view.alive(roster_.id_of(address))) addresses.push_back(address);
+  // Those that are dead must not take the same turns every time.
+  if (!addresses.empty()) std::ranges::rotate(addresses, addresses.begin() + platform_.random() % addresses.size());
+  for (NodeId node = 0; node < census.nodes.size() && !addresses.empty(); ++node) {
+    if (!census.view.alive(node)) continue;
+    const auto first = addresses.end() - std::min(addresses.size(), summoned_by_each_max);
+    links_.send(census.view.members[node].address, Summons{{first, addresses.end()}});
+    addresses.erase(first, addresses.end());
+  }
 }
 
 // Returns whether the list has changed.

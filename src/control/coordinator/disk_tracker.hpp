@@ -68,6 +68,7 @@ class DiskTracker {
   bool has_list() const { return record_.list.version.serial > 0; }
   void load();
   void fetch(const std::vector<NodeId>& sources);
+  void summon();
   bool amend(const Survey& found, const Signs& signs);
   void issue();
   void spread();
@@ -95,7 +96,7 @@ class DiskTracker {
   store::DiskList::Version noted_;
   std::map<DiskId, Duration> gone_since_;
   std::map<NodeId, Duration> sent_until_;  // when the present list counts as lost
-  Duration issue_at_{}, fetch_at_{};
+  Duration issue_at_{}, fetch_at_{}, summon_at_{};
 };
 
 }  // namespace tidewright::control

@@ -155,7 +155,16 @@ TEST(Arrivals, FoldersWithJobsAndDamagedListsAreNotFoundedOver) {
   expect_done(cluster, 1, digest);
 }
 
-TEST(Arrivals, ManyJoinsMakeFewListsAndHeartbeatsCarryNone) {
+// In its turn, the last would look after 50 s.
+TEST(Arrivals, RunningNodesAreSummonedToANewRegistry) {
+  Cluster cluster(200);
+  const job::Digest digest = finish(cluster, 1);
+  cluster.world.registry.go_back_to({});
+  EXPECT_TRUE(cluster.await([&] { return !cluster.world.registry.peek(keys::jobs).empty(); }, 20s));
+  expect_done(cluster, 1, digest);
+}
+
+TEST(Arrivals, ManyJoinsMakeFewListsAndANewCoordinatorSendsNone) {
   Cluster cluster(3);
   std::size_t lists = 0;
   cluster.world.registry.on_commit = [&](const auto& transaction) {

@@ -1,0 +1,55 @@
+# The disk list
+
+## The problem
+
+A job, its end or its deletion is confirmed on one or two disks. A new etcd acted after a timer, or after a count of addresses. Nothing made those two sets of disks meet. Seven open bugs came of that: usher-02, nineteenth-04, filer-09, sixteenth-02, pages-03, left-14 and books-04. Each earlier fix had added a case: a minute's wait, five seconds for an empty etcd, a list of deletions beside the cluster file, a flag on restored records.
+
+The judge came first (`tests/sim/stories/new_registry_test.cpp`). Jobs are taken, finished, cancelled and deleted while nodes come and go. Then the registry is lost or sent back, and any disks are withheld or wiped, for up to 12 minutes. **0.13.0 failed 29 of its 120 seeds:** 26 times a job was denied, twice a healthy cluster listed the wrong jobs, and once a cancelled job was done. Now none fails.
+
+## The design
+
+`DiskTracker` keeps one key in etcd, and every data folder keeps the list in a file.
+
+| `Knowledge` | When | Jobs |
+|---|---|---|
+| `unbegun` | No disk that is here has a list or a job | Refused, naming `begin` |
+| `awaiting` | etcd is not settled, and a listed disk has neither reported nor been forgotten | Refused, naming the disks |
+| `restoring` | All are here, and etcd still lacks something | As usual, but for those that are returning. A lost node leads back to `awaiting`. |
+| `settled` | etcd lacks nothing | As usual. No node is waited for. |
+
+- **Only listed disks confirm.** A newcomer counts once a disk that was listed before has synced the new list, so an old list leads to the latest.
+- **etcd is unsettled** by any of three signs: a disk has a later list, a disk has a job or an end that etcd lacks, or a running node has seen it go back. Every trial of the simulator fails if that happens to an etcd that has lost nothing.
+- **The list does not change while disks are awaited.** Forgotten disks are kept beside it. A new serial would hide a later list on a disk that has yet to report.
+- **`restoring` is a state of its own.** If etcd were settled as soon as all had reported, a holder that died before its deed was fetched would have its job denied.
+- **A mistaken `begin` heals.** Each first list draws a number. A disk with another one unsettles etcd, and both lists are awaited.
+- **`move --data` and `up --backup` write the list,** and give new folders their identities. A folder that was listed and is missing stays listed. A back-up's list has the new seal, so it awaits only what was copied.
+- **Scale.** A report carries only the list's version. The list goes by the relays, to nodes that lack it, and at most once in 4 s at 4,096 nodes. A running node looked for a new etcd only in its turn, which took 17 minutes at that size. It is now summoned at its listed address.
+
+## Options that were not taken
+
+| Option | Why not |
+|---|---|
+| `init` leaves a token that the first node uses up | Scripts would need no `begin`. But a token that is copied to every machine, or into an image, founds wiped machines anew. That is a guess again. |
+| A new disk at a listed address stands in for the old one | An unmounted disk looks the same, and pages-03 is exactly this case. |
+| A newcomer never counts while no listed disk lives | All the nodes of an `up` may be replaced while etcd lives. That is an ordinary fault, and must not need a person. |
+| One appended line for each disk, merged as drains are | It grows for ever, and a new coordinator would have to fetch every variant. |
+| The list in the view | The view is by address, and is made anew with each etcd. |
+
+## What stays on trust
+
+Each has the bytes of a sound cluster.
+
+- All of etcd is on old disks, and no node that is up knows better. That is any power cut.
+- Every listed disk was away while others joined and worked, then etcd was lost, and only the former come.
+- Every disk that noted an end is back as an old copy of itself, or was forgotten.
+- etcd is new, and no folder here has run 0.14.0. They must open with no `begin`, so they are restored once `--nodes` have come, or without a move, once no more are joining.
+
+## Older tests and scripts
+
+SCRIPTS
+
+`Rereading.VerifyFailsUntilRottenSeedsAndDeedsAreMadeAgain` rested on luck. Its damage also cut the power, which may drop a file's last mark. The node then noticed at once and was repaired before `verify` reached the seeds, so `verify` was right to pass. The damage now keeps the mark.
+
+## Cost
+
+COST
