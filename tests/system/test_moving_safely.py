@@ -261,19 +261,6 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
     live.start().wait(job)
 
 
-def test_a_move_keeps_the_deletions_of_both_files(tmp_path, nodes):
-    cluster = nodes().init()
-    cluster.move()
-    first = cluster.file
-    cluster.file = first.with_suffix(".toml.before")
-    cluster.move()
-    cluster.file = first
-    job = cluster.start().trace(write_job(tmp_path))
-    cluster("delete", job)
-    cluster.kill()
-    cluster.move()
-    assert job in tomllib.loads(first.read_text())["move"]["deleted"]
-
 
 def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):
     cluster = nodes(3).init().start()

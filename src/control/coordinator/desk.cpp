@@ -520,7 +520,12 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   if (!tenure_.has_called_roll()) status.warnings.emplace_back("etcd's members have not all answered yet");
   if (const Result<> room = JobBook::check_disks(census, small_job_bytes); !room)
     status.warnings.push_back(room.error().message);
-  for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    NodeStatus& shown = status.nodes.emplace_back(census.nodes[node].status);
+    // Whoever adds a node may stop the others as soon as it is ready, and those must know of it by then.
+    if (disks_.knows_jobs() && census.view.alive(node) && shown.disk.fault.empty())
+      shown.ready &= disks_.is_listed(node);
+  }
   if (!disks_.knows_jobs()) {
     if (!outlook_.registry_lost) status.trouble = disks_.trouble();
     status.knows_jobs = false;
