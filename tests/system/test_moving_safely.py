@@ -7,7 +7,6 @@ import shutil
 import signal
 import subprocess
 import time
-import tomllib
 
 import pytest
 import wind_files
@@ -261,15 +260,13 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
     live.start().wait(job)
 
 
-
 def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):
     cluster = nodes(3).init().start()
     job = GatedJob(tmp_path).start(cluster)
     cluster.kill()
     cluster.move()
     cluster.start(0, 1)
-    until(lambda: cluster("status", job, expect=None).returncode == 0, "the job is restored", 180)
-    assert "cannot tell whether" in cluster("read", job, expect=1).stderr
+    assert "cannot tell what became of any job" in cluster("read", job, expect=1).stderr
 
     def coordinator():
         status = json.loads(cluster("status", "--json", expect=None).stdout or "{}")

@@ -174,7 +174,7 @@ bool Desk::is_barred(const Question& question) const {
 bool Desk::refuse(const Ticket& ticket, const Question& question) {
   if (outlook_.forming) return false;
   const bool is_final = disks_.knowledge() == Knowledge::unbegun && !outlook_.gathering &&
-                        !outlook_.registry_lost && is_one_of<ask::Shape>(question);
+                        !outlook_.registry_lost && is_one_of<ask::Shape, ask::Find>(question);
   reply(ticket,
         Error{is_final ? Error::Kind::failure : Error::Kind::unavailable,
               outlook_.registry_lost ? outlook_.trouble : disks_.trouble()},
