@@ -75,9 +75,8 @@ void DiskTracker::on_report(const Report& report, bool is_first_word) {
   if (!state.is_synced || state.version != record_.list.version || !has_list()) return;
   if (needs_sponsor_ && !is_listed(report.node)) return;
   noted_ = state.version;
-  if (std::exchange(record_.newcomers, {}).empty()) return;
-  is_changed_ = true;
-  on_change_();
+  // That needs no write: a successor learns it from the same reports.
+  if (!std::exchange(record_.newcomers, {}).empty()) on_change_();
 }
 
 // A list of another founding means that `begin` was run while the disks were away. Both lists then hold.

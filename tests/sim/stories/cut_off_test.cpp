@@ -1,5 +1,6 @@
 // A client that reaches a coordinator which is cut off from etcd and from the other nodes.
 #include "client/results.hpp"
+#include "sim/cluster/begun.hpp"
 #include "sim/stories/operator.hpp"
 
 namespace tidewright::sim {
@@ -35,6 +36,7 @@ TEST(CutOff, ItsWordThatANodeIsServingIsNotTaken) {
 // It has the highest epoch, and knows of neither the deletion nor the cancellation.
 TEST(CutOff, ANodeThatMissedTheRegistrysGoingBackOverrulesNoEnd) {
   World world(1);
+  begin_in(world.registry);
   Cluster cluster(world, {});
   for (std::size_t node = 0; node < 4; ++node) {
     const std::string host = fmt::format("h{}", node);
