@@ -248,8 +248,10 @@ void add_begin(CLI::App& app, Action& action) {
   const auto cluster_file = std::make_shared<std::string>();
   CLI::App& begin = *app.add_subcommand("begin", "Found a new cluster, once its first nodes run");
   begin.footer(
-      "Only you can tell a new cluster from one whose disks are late or were wiped. If this one has had jobs, "
-      "start the nodes that have its data folders instead.\n\nExample: tidewright begin --cluster cluster.toml");
+      "Only you can tell a new cluster from one whose disks are late or were wiped. If this one has had "
+      "jobs, "
+      "start the nodes that have its data folders instead.\n\nExample: tidewright begin --cluster "
+      "cluster.toml");
   add_cluster_option(begin, *cluster_file);
   when_chosen(begin, action, [cluster_file] {
     return open_client(*cluster_file).and_then([](const auto& client) { return client->begin(); });

@@ -141,13 +141,16 @@ Result<> drain(client::Client& client, const Addresses& addresses, const Options
   return {};
 }
 
-// Takes the names of disks that a new etcd awaits out of the options, unless an absent node has that name too.
+// Takes the names of disks that a new etcd awaits out of the options, unless an absent node has that name
+// too.
 store::DiskAddresses take_awaited(Options& options, const control::ClusterStatus& cluster) {
   store::DiskAddresses disks;
   std::set<std::string> taken;
   for (const auto& [disk, address] : cluster.awaited) {
     const std::string id = fmt::format("{:016x}", disk);
-    const auto is_named = [&, &address = address](const std::string& name) { return name == id || name == address; };
+    const auto is_named = [&, &address = address](const std::string& name) {
+      return name == id || name == address;
+    };
     if (options.absent || std::ranges::any_of(options.nodes, is_named)) disks[disk] = address;
     taken.insert({id, address});
   }
@@ -212,9 +215,12 @@ void add_drain(CLI::App& app, Action& action) {
 void add_forget(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand("forget", "Remove nodes that are gone for good");
   const std::shared_ptr<Options> options = declare(command);
-  command.add_flag("--absent", options->absent, "All the nodes that are absent, and all the disks that a new etcd awaits");
+  command.add_flag("--absent", options->absent,
+                   "All the nodes that are absent, and all the disks that a new etcd awaits");
   command.footer(
-      "It erases nothing, and a node that comes back joins as usual. But a new etcd goes on without whatever a forgotten disk alone knew, such as a job or its deletion. Such a disk may also be named by its id.\n\nExample:\n  tidewright forget "
+      "It erases nothing, and a node that comes back joins as usual. But a new etcd goes on without whatever "
+      "a forgotten disk alone knew, such as a job or its deletion. Such a disk may also be named by its "
+      "id.\n\nExample:\n  tidewright forget "
       "n7:7400");
   when_chosen(command, action, [options] { return set_service(*options, Service::forgotten); });
 }

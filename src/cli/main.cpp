@@ -25,18 +25,31 @@ void choose_heap(int argc, char** argv, char**) {
 void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_view named) {
   using namespace tidewright::cli;
   using Command = std::pair<std::string_view, void (*)(CLI::App&, Action&)>;
-  constexpr Command commands[] = {{"run", add_run},           {"up", add_up},
-                                  {"down", add_down},         {"init", add_init},
-                                  {"begin", add_begin}, {"move", add_move},         {"node", add_node},
-                                  {"read", add_read},         {"scan", add_scan},
-                                  {"verify", add_verify},     {"reference", add_reference},
-                                  {"submit", add_submit},     {"wait", add_wait},
-                                  {"status", add_status},     {"cancel", add_cancel},
-                                  {"delete", add_delete},     {"export", add_export},
-                                  {"plot", add_plot},         {"share", add_share},
-                                  {"drain", add_drain},       {"forget", add_forget},
-                                  {"describe", add_describe}, {"headers", add_headers},
-                                  {"crashed", add_crashed},   {"fingerprint", add_fingerprint}};
+  constexpr Command commands[] = {{"run", add_run},
+                                  {"up", add_up},
+                                  {"down", add_down},
+                                  {"init", add_init},
+                                  {"begin", add_begin},
+                                  {"move", add_move},
+                                  {"node", add_node},
+                                  {"read", add_read},
+                                  {"scan", add_scan},
+                                  {"verify", add_verify},
+                                  {"reference", add_reference},
+                                  {"submit", add_submit},
+                                  {"wait", add_wait},
+                                  {"status", add_status},
+                                  {"cancel", add_cancel},
+                                  {"delete", add_delete},
+                                  {"export", add_export},
+                                  {"plot", add_plot},
+                                  {"share", add_share},
+                                  {"drain", add_drain},
+                                  {"forget", add_forget},
+                                  {"describe", add_describe},
+                                  {"headers", add_headers},
+                                  {"crashed", add_crashed},
+                                  {"fingerprint", add_fingerprint}};
   const bool known = std::ranges::count(commands, named, &Command::first) > 0;
   for (const auto& [name, add] : commands) {
     if (!known || name == named) add(app, action);

@@ -344,7 +344,8 @@ Result<Client::Snapshot> Client::snapshot(JobId id) {
 std::optional<JobStatus> Client::recorded_status(JobId id) {
   const auto disks = wire::decode<control::DiskRecord>(value_in_registry(*connection_, control::keys::disks));
   if (!disks || !disks->is_settled) return std::nullopt;
-  const auto record = stored::decode<control::JobRecord>(value_in_registry(*connection_, control::keys::record(id)));
+  const auto record =
+      stored::decode<control::JobRecord>(value_in_registry(*connection_, control::keys::record(id)));
   return record ? std::optional(record->status) : std::nullopt;
 }
 

@@ -43,7 +43,7 @@ struct Report {
   InventoryDelta inventory;
   std::uint64_t deletions_noted = 0;  // its disk has all those up to this version of the bulletin
   std::vector<job::Crash> crashes;    // of its earlier incarnations
-  bool saw_lapse = false;  // it began again, since the registry is new or has gone back
+  bool saw_lapse = false;             // it began again, since the registry is new or has gone back
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
@@ -99,7 +99,7 @@ struct Beat {
   std::uint32_t reached = 0;   // as in the vigil
   bool yielding = false;       // the coordinator would like to be replaced
   bool informed = true;        // or else it may not yet know of a repair that is under way
-  bool knows_jobs = true;  // or else disks are awaited, and what the bulletin says of jobs may be old
+  bool knows_jobs = true;      // or else disks are awaited, and what the bulletin says of jobs may be old
   std::vector<Traced> traced;  // the jobs that every node should have started
 
   void serialize(auto& archive) {

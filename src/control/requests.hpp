@@ -154,10 +154,10 @@ struct ForgetDisks {
 
 }  // namespace ask
 
-using Question =
-    std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
-                 ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed, ask::Outcomes,
-                 ask::SetService, ask::Drained, ask::DropSeeds, ask::Room, ask::Find, ask::Begin, ask::ForgetDisks>;
+using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
+                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
+                              ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds, ask::Room,
+                              ask::Find, ask::Begin, ask::ForgetDisks>;
 
 struct Accepted {
   void serialize(auto&) {}

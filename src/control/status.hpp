@@ -131,8 +131,8 @@ struct ClusterStatus {
   std::vector<std::string> etcd_lacks;  // the addresses of its members that serve no reads
   std::vector<std::string> warnings;    // that the rest does not show
   std::vector<JobId> deleted;           // only in an unconfirmed answer, to overrule nodes that list them
-  bool knows_jobs = true;        // or else none is listed, and the trouble says why
-  store::DiskAddresses awaited;  // by a registry that is new or has gone back
+  bool knows_jobs = true;               // or else none is listed, and the trouble says why
+  store::DiskAddresses awaited;         // by a registry that is new or has gone back
 
   static constexpr std::size_t page_bytes = 2 * MiB;
   void serialize(auto& archive) {

@@ -29,7 +29,7 @@ constexpr std::size_t etcd_members = 3, contacts_max = 5;
 constexpr std::uint64_t etcd_address_bytes = 11'400 * MiB;  // mostly to map its whole quota
 constexpr auto patience = 180s, pause_borne_for = 3s;
 constexpr const char* new_mark_name = "new.mark";  // from the making of the cluster file until `begin`
-constexpr unsigned starts_max = 3;  // of one node in one `up`
+constexpr unsigned starts_max = 3;                 // of one node in one `up`
 
 Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const LocalSettings& settings) {
   if (fs::exists(cluster_file_in(folder))) return ClusterFile::load(cluster_file_in(folder));
@@ -222,7 +222,8 @@ Result<> check_one_version(const fs::path& folder, const LocalSettings& settings
 
 // The folder may have been open to others once, or be from another version.
 Result<> check_contents(const fs::path& folder) {
-  for (const char* name : {"cluster.toml", "settings.toml", "up.log", "up.mark", new_mark_name, seed_folder_name})
+  for (const char* name :
+       {"cluster.toml", "settings.toml", "up.log", "up.mark", new_mark_name, seed_folder_name})
     TW_TRY(check_private(folder / name));
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));
@@ -387,7 +388,8 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   // With a quorum, jobs can be read and deleted, which may be just what the last member needs.
   Result<> started = etcd;
   if (etcd || (!is_new && etcd_has_quorum(*cluster)))
-    started = LocalNodes(folder, *settings, options.ends_with_caller, census).start_and_await(folder / new_mark_name);
+    started = LocalNodes(folder, *settings, options.ends_with_caller, census)
+                  .start_and_await(folder / new_mark_name);
   if (!started && is_new) TW_TRY(end_all(folder));
   TW_TRY(started);
   TW_TRY(check_awake(processes_in(folder / "nodes", census)));

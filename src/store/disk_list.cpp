@@ -106,8 +106,9 @@ void DiskListFile::write() {
     changed_();
   };
   if (is_written_) return disk_.sync(name, end);
-  disk_.append(name, SharedView(list_line(list_, seal_)),
-               [this, name, end](const Result<>& appended) { appended ? disk_.sync(name, end) : end(appended); });
+  disk_.append(name, SharedView(list_line(list_, seal_)), [this, name, end](const Result<>& appended) {
+    appended ? disk_.sync(name, end) : end(appended);
+  });
 }
 
 }  // namespace tidewright::store

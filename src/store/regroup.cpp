@@ -137,7 +137,8 @@ Result<> spread_list(std::span<Listed> all, std::size_t staying, std::uint64_t s
     }
   }
   for (const DiskId disk : ids) list.disks.erase(disk);
-  const std::uint64_t salt = XXH3_64bits_withSeed(ids.data(), ids.size() * sizeof(DiskId), seal + ++list.version.serial);
+  const std::uint64_t salt =
+      XXH3_64bits_withSeed(ids.data(), ids.size() * sizeof(DiskId), seal + ++list.version.serial);
   for (std::size_t index = 0; index < staying; ++index) {
     if (ids[index] == 0) {
       ids[index] = XXH3_64bits_withSeed(&index, sizeof index, salt) | 1;
@@ -150,7 +151,8 @@ Result<> spread_list(std::span<Listed> all, std::size_t staying, std::uint64_t s
   for (Listed& listed : all.first(staying)) TW_TRY(listed.folder->append(own, line));
   for (Listed& listed : all) {
     for (const std::string& name : listed.names)
-      if (is_list(name) && (name != own || &listed >= all.data() + staying)) TW_TRY(listed.folder->remove(name));
+      if (is_list(name) && (name != own || &listed >= all.data() + staying))
+        TW_TRY(listed.folder->remove(name));
   }
   return {};
 }

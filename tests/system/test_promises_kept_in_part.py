@@ -2,14 +2,13 @@
 
 import os
 import shutil
-import signal
 import time
 
 import closed_forms
 import pytest
 import test_files_cluster
 import test_stores
-from harness import tidewright, until, write_job
+from harness import tidewright
 from other_formats import exact_winds
 from wind_files import write
 

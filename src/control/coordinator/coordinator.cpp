@@ -45,8 +45,8 @@ void Coordinator::on_join(Roster::Joined joined) {
     nodes_->presume_strain(inherited_strain_);
     disks_.emplace(platform_, tenure_, links_, roster_, *nodes_, nodes_moved_, [this] { pulse_soon(); });
     deeds_.emplace(platform_.log, links_, book_, *nodes_, seeds_, sites_, *disks_);
-    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *disks_, *deeds_, seeds_, sites_, supervisors_,
-                  outlook_);
+    desk_.emplace(platform_, links_, tenure_, roster_, book_, *nodes_, *disks_, *deeds_, seeds_, sites_,
+                  supervisors_, outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
     disks_->tick();
@@ -147,8 +147,7 @@ void Coordinator::on_crash(const job::Crash& crash) {
 }
 
 void Coordinator::on_request(platform::Peer from, Request request) {
-  if (const auto* last_words = std::get_if<ask::Crashed>(&request.question);
-      last_words && is_loaded()) {
+  if (const auto* last_words = std::get_if<ask::Crashed>(&request.question); last_words && is_loaded()) {
     on_crash(last_words->crash);
     pulse_soon();
     return links_.reply(from, Reply{request.number, true, 0, self_.address, Accepted{}});

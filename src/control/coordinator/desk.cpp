@@ -166,8 +166,9 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
 }
 
 bool Desk::is_barred(const Question& question) const {
-  return !disks_.knows_jobs() && !is_one_of<ask::Cluster, ask::Load, ask::SetService, ask::DropSeeds, ask::Begin,
-                                            ask::ForgetDisks>(question);
+  return !disks_.knows_jobs() &&
+         !is_one_of<ask::Cluster, ask::Load, ask::SetService, ask::DropSeeds, ask::Begin, ask::ForgetDisks>(
+             question);
 }
 
 // Waiting will not help the `submit` of a cluster that has not begun, once its nodes are all here.
@@ -201,7 +202,8 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
           false);
     return true;
   }
-  if (std::holds_alternative<ask::Cluster>(question) && disks_.knows_jobs() && deeds_.is_any_returning() && waited < linger_max * 10)
+  if (std::holds_alternative<ask::Cluster>(question) && disks_.knows_jobs() && deeds_.is_any_returning() &&
+      waited < linger_max * 10)
     return false;
   if (id && book_.is_damaged(*id)) {
     reply(ticket, Error{Error::Kind::failure,
@@ -278,8 +280,9 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     if (disks_.knows_jobs()) return Accepted{};
     disks_.begin();
     if (waited < fresh_for) return std::nullopt;
-    return not_now(disks_.knowledge() == Knowledge::unbegun ? "the nodes are still reading their data folders"
-                                                            : "the cluster has begun before: " + disks_.trouble());
+    return not_now(disks_.knowledge() == Knowledge::unbegun
+                       ? "the nodes are still reading their data folders"
+                       : "the cluster has begun before: " + disks_.trouble());
   }
 
   const JobId id = *job_in(question);
@@ -409,7 +412,8 @@ std::optional<Answer> Desk::judge_service(const ask::SetService& change, Duratio
   if (!departures_.is_made(change)) return std::nullopt;
   const Safety notes = departures_.notes(&membership::View::alive);
   if (change.service == membership::Service::draining ||
-      ((disks_.is_noted() || !disks_.knows_jobs()) && notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do()))
+      ((disks_.is_noted() || !disks_.knows_jobs()) &&
+       notes.suffices(std::min<std::size_t>(2, nodes_.alive())) && notes.will_do()))
     return Accepted{};
   if (waited <= erasure_max) return std::nullopt;
   if (change.service == membership::Service::forgotten || (notes.will_do() && notes.is_distant))
@@ -433,7 +437,8 @@ std::size_t Desk::notes_of_deletions(std::uint64_t version) const {
   const Census census = nodes_.census();
   std::size_t notes = 0;
   for (NodeId node = 0; node < census.nodes.size(); ++node)
-    notes += census.view.alive(node) && census.nodes[node].deletions_noted >= version && disks_.is_listed(node);
+    notes +=
+        census.view.alive(node) && census.nodes[node].deletions_noted >= version && disks_.is_listed(node);
   return notes;
 }
 

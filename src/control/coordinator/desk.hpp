@@ -18,8 +18,8 @@ class Desk {
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& roster, JobBook& book, Nodes& nodes,
-       DiskTracker& disks, const Deeds& deeds, SeedFiles& seeds, const Sites& sites, const Supervisors& supervisors,
-       const Outlook& outlook);
+       DiskTracker& disks, const Deeds& deeds, SeedFiles& seeds, const Sites& sites,
+       const Supervisors& supervisors, const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
   // Looks again at the requests that are waiting.

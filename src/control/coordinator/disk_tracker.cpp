@@ -52,7 +52,9 @@ void DiskTracker::load() {
     record_ = entries->empty() ? DiskRecord{.list = {.disks = roster_.disks()}, .is_settled = true}
                                : wire::decode<DiskRecord>(entries->front().value).value_or(DiskRecord());
     is_begun_ = record_.is_settled || has_list();
-    knowledge_ = record_.is_settled ? Knowledge::settled : is_begun_ ? Knowledge::awaiting : Knowledge::unbegun;
+    knowledge_ = record_.is_settled ? Knowledge::settled
+                 : is_begun_        ? Knowledge::awaiting
+                                    : Knowledge::unbegun;
     on_change_();
   });
 }
@@ -152,8 +154,8 @@ void DiskTracker::review(const Signs& signs) {
   // Until then a new list could hide a later one, on a disk that has yet to report.
   if (is_complete && (signs.is_informed || !record_.is_settled) && amend(found, signs)) issue();
   if (is_complete && !signs.is_behind) is_changed_ |= !std::exchange(record_.is_settled, true);
-  needs_sponsor_ = record_.newcomers.size() < record_.list.disks.size() &&
-                   (found.has_sound_listed || !signs.is_informed);
+  needs_sponsor_ =
+      record_.newcomers.size() < record_.list.disks.size() && (found.has_sound_listed || !signs.is_informed);
 
   if (is_complete && is_begun_)
     knowledge_ = record_.is_settled ? Knowledge::settled : Knowledge::restoring;
@@ -172,8 +174,8 @@ void DiskTracker::fetch(const std::vector<NodeId>& sources) {
   fetch_at_ = census.now + asked_again_after + census.pace.slack;
   const auto serial_of = [&](NodeId node) { return census.nodes[node].status.disk.list.version.serial; };
   // The latest makes the others needless, but its node may be hard to reach.
-  for (const NodeId node : std::set{std::ranges::max(sources, {}, serial_of),
-                                    sources[platform_.random() % sources.size()]})
+  for (const NodeId node :
+       std::set{std::ranges::max(sources, {}, serial_of), sources[platform_.random() % sources.size()]})
     links_.send(census.view.members[node].address, FetchList{});
 }
 
@@ -185,7 +187,8 @@ void DiskTracker::summon() {
   for (const auto& [disk, address] : awaited())
     if (!address.empty() && !census.view.alive(roster_.id_of(address))) addresses.push_back(address);
   // Those that are dead must not take the same turns every time.
-  if (!addresses.empty()) std::ranges::rotate(addresses, addresses.begin() + platform_.random() % addresses.size());
+  if (!addresses.empty())
+    std::ranges::rotate(addresses, addresses.begin() + platform_.random() % addresses.size());
   for (NodeId node = 0; node < census.nodes.size() && !addresses.empty(); ++node) {
     if (!census.view.alive(node)) continue;
     const auto first = addresses.end() - std::min(addresses.size(), summoned_by_each_max);
@@ -212,7 +215,8 @@ bool DiskTracker::amend(const Survey& found, const Signs& signs) {
     if (is_forgotten || (is_gone && *is_all_noted)) struck.push_back(disk);
   }
   // A list must also outrank any of another founding that a disk still has.
-  is_due_ = !has_list() || !struck.empty() || !record_.forgotten.empty() || least_serial_ > record_.list.version.serial ||
+  is_due_ = !has_list() || !struck.empty() || !record_.forgotten.empty() ||
+            least_serial_ > record_.list.version.serial ||
             !std::ranges::includes(record_.list.disks, found.heard);
   if (!is_due_ || (record_.is_settled && census.now < issue_at_)) return false;
 
@@ -282,7 +286,8 @@ void DiskTracker::forget(const ask::ForgetDisks& request) {
 std::string DiskTracker::trouble() const {
   if (knows_jobs()) return "";
   if (knowledge_ == Knowledge::unbegun) {
-    return "no node that is here has belonged to a cluster: if this one is new, run `tidewright begin`; if it "
+    return "no node that is here has belonged to a cluster: if this one is new, run `tidewright begin`; if "
+           "it "
            "has had jobs, start the nodes that have its data folders";
   }
   const std::string start = "etcd is new or has gone back in time, and ";
@@ -293,11 +298,13 @@ std::string DiskTracker::trouble() const {
   if (lacking.empty()) return start + "the nodes are still telling which jobs they hold";
   std::vector<std::string> names;
   for (auto each = lacking.begin(); each != lacking.end() && names.size() < named_max; ++each)
-    names.push_back(fmt::format("{:016x}{}{}", each->first, each->second.empty() ? "" : " of ", each->second));
-  return fmt::format("{}cannot tell what became of any job until {} of the {} disks have reported ({}{}): start "
-                     "nodes on those data folders{}",
-                     start, lacking.size(), record_.list.disks.size(), fmt::join(names, ", "),
-                     lacking.size() > named_max ? ", ..." : "", remedy);
+    names.push_back(
+        fmt::format("{:016x}{}{}", each->first, each->second.empty() ? "" : " of ", each->second));
+  return fmt::format(
+      "{}cannot tell what became of any job until {} of the {} disks have reported ({}{}): start "
+      "nodes on those data folders{}",
+      start, lacking.size(), record_.list.disks.size(), fmt::join(names, ", "),
+      lacking.size() > named_max ? ", ..." : "", remedy);
 }
 
 }  // namespace tidewright::control

@@ -11,7 +11,8 @@ namespace tidewright::control {
 // Below `restoring` no job is taken, restored, traced, ended, served or denied.
 enum class Knowledge : std::uint8_t {
   unbegun,    // no disk has a list or a job. Only `begin`, or a disk that has, ends this
-  awaiting,   // the registry is new or has gone back, and a listed disk has neither reported nor been forgotten
+  awaiting,   // the registry is new or has gone back, and a listed disk has neither reported nor been
+              // forgotten
   restoring,  // all those are here, and the registry is getting its jobs back from them
   settled,    // the registry lacks nothing, so no node is waited for
 };
@@ -88,9 +89,9 @@ class DiskTracker {
 
   Knowledge knowledge_ = Knowledge::unbegun;
   bool is_reviewed_ = false, is_fetching_ = false, is_informed_ = false, saw_lapse_ = false;
-  bool is_due_ = false;          // a change that waits for its turn
-  bool needs_sponsor_ = true;    // newcomers count only once a listed disk has synced the list
-  bool may_make_first_ = false;  // list, of the disks that are here
+  bool is_due_ = false;                        // a change that waits for its turn
+  bool needs_sponsor_ = true;                  // newcomers count only once a listed disk has synced the list
+  bool may_make_first_ = false;                // list, of the disks that are here
   std::set<store::DiskList::Version> merged_;  // of other foundings
   std::uint64_t least_serial_ = 0;             // that outranks those
   store::DiskList::Version noted_;

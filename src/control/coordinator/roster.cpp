@@ -256,11 +256,10 @@ void Roster::extend(std::vector<std::string> newcomers) {
   platform::Registry::Transaction transaction{.expect = {{keys::roster, *revision_}},
                                               .put = {{keys::roster, wire::encode(addresses)}}};
   if (*revision_ == 0 && !has_list_) transaction.put.push_back({keys::disks, wire::encode(DiskRecord())});
-  tenure_.commit(std::move(transaction),
-                 [this](Result<Tenure::Revision>) {
-                   revision_.reset();
-                   load();
-                 });
+  tenure_.commit(std::move(transaction), [this](Result<Tenure::Revision>) {
+    revision_.reset();
+    load();
+  });
 }
 
 // A request that is replaced just before it is erased is not lost: the node asks again.

@@ -8,7 +8,8 @@
 namespace tidewright::sim {
 
 inline void begin_in(RegistryService& registry) {
-  TW_CHECK(registry.commit({.put = {{control::keys::disks, wire::encode(control::DiskRecord{.is_settled = true})}}}));
+  TW_CHECK(registry.commit(
+      {.put = {{control::keys::disks, wire::encode(control::DiskRecord{.is_settled = true})}}}));
 }
 
 }  // namespace tidewright::sim

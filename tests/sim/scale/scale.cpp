@@ -1,5 +1,5 @@
-#include "sim/cluster/begun.hpp"
 #include "sim/scale/scale.hpp"
+#include "sim/cluster/begun.hpp"
 
 #include <fmt/format.h>
 

@@ -37,7 +37,8 @@ class History {
       client_ = &client;
       build_up();
       const bool is_any_wiped = strike();
-      for (const Duration end = world_.now() + dice_.one_of<Duration>({3min, 3min, 12min}); world_.now() < end;)
+      for (const Duration end = world_.now() + dice_.one_of<Duration>({3min, 3min, 12min});
+           world_.now() < end;)
         check_all(), sleep(client, 2s);
       is_any_wiped || dice_.chance(0.3) ? forget() : bring_all_back();
     });
@@ -84,7 +85,8 @@ class History {
       told_[submit()] = JobState::queued;
       if (round == 0) backup_ = world_.registry.backup();
       for (auto& [id, state] : told_) {
-        if (state == JobState::queued && dice_.chance(0.3) && client_->cancel(id)) state = JobState::cancelled;
+        if (state == JobState::queued && dice_.chance(0.3) && client_->cancel(id))
+          state = JobState::cancelled;
         if (state != JobState::deleted && dice_.chance(0.2) && client_->erase(id)) state = JobState::deleted;
       }
       if (dice_.chance(0.6)) continue;

@@ -18,7 +18,9 @@ void lose_registry(Cluster& cluster, const std::vector<std::size_t>& starting,
   cluster.world.run_for(5s);
 }
 
-ClusterStatus status_of(Cluster& cluster) { return std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{})); }
+ClusterStatus status_of(Cluster& cluster) {
+  return std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{}));
+}
 
 // What the coordinator says at once.
 Error refusal_of(Cluster& cluster, const Question& question) {
@@ -59,7 +61,8 @@ TEST(Arrivals, OnlyForgettingEndsTheWaitForADiskAndItNamesTheDisk) {
   lose_registry(cluster, {0, 1, 2, 3}, {3});
   cluster.add_node();
   cluster.world.run_for(15min);
-  for (const Question& question : {Question(ask::Status{1}), Question(ask::Status{2}), Question(ask::Begin{})})
+  for (const Question& question :
+       {Question(ask::Status{1}), Question(ask::Status{2}), Question(ask::Begin{})})
     EXPECT_TRUE(says(refusal_of(cluster, question), fmt::format("{:016x} of host:4", lost)));
   EXPECT_TRUE(cluster.world.registry.peek(keys::jobs).empty());
   EXPECT_FALSE(Health::of(status_of(cluster)).shortage);
@@ -67,8 +70,10 @@ TEST(Arrivals, OnlyForgettingEndsTheWaitForADiskAndItNamesTheDisk) {
   forget_lost_disks(cluster);
   expect_done(cluster, 1, digest);
   EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{2})));
-  EXPECT_EQ(std::get<Error>(cluster.ask(cluster.view().coordinator, ask::Status{.job = 2, .seen = true})->answer).kind,
-            Error::Kind::unavailable);
+  EXPECT_EQ(
+      std::get<Error>(cluster.ask(cluster.view().coordinator, ask::Status{.job = 2, .seen = true})->answer)
+          .kind,
+      Error::Kind::unavailable);
   ask_all(cluster, ask::Delete{1});
   EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{.job = 1, .seen = true})));
 }
@@ -175,7 +180,8 @@ TEST(Arrivals, ManyJoinsMakeFewListsAndANewCoordinatorSendsNone) {
   EXPECT_LE(lists, 5U);
   for (const Cluster::Node& node : cluster.nodes) EXPECT_EQ(node.store->list().disks.size(), 103U);
   cluster.world.fabric.tap = [](std::size_t, std::size_t, platform::Channel channel, Bytes& frame) {
-    const auto message = channel == platform::Channel::control ? decode(platform::Overlay::contents_of(frame)) : std::nullopt;
+    const auto message =
+        channel == platform::Channel::control ? decode(platform::Overlay::contents_of(frame)) : std::nullopt;
     EXPECT_FALSE(message && std::holds_alternative<Listing>(*message));
     return true;
   };

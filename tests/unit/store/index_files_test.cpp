@@ -21,7 +21,8 @@ class IndexFilesTest : public testing::Test {
     sim::Drive::Files files = cluster.drive(0).files();
     for (auto& [name, file] : files) {
       if (name.ends_with(".index")) change_index(file.bytes);
-      file.synced_bytes = file.bytes.size();  // a chunk that lost its mark would be moved to a file with no index
+      file.synced_bytes =
+          file.bytes.size();  // a chunk that lost its mark would be moved to a file with no index
     }
     cluster.drive(0).replace_with(std::move(files));
     sim::Process& process = cluster.machine(0).start();
