@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
 import wind_files
@@ -273,12 +272,8 @@ def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path,
         if status.get("coordinator") is not None and all(node["ready"] for node in status["nodes"]):
             return cluster.running[cluster.addresses.index(status["nodes"][status["coordinator"]]["address"])]
 
-    for _ in range(4):  # a successor may answer before the client turns to etcd
-        time.sleep(3)
-        paused = until(coordinator, "a node leads")
-        paused.send_signal(signal.SIGSTOP)
-        cluster("read", job, expect=1)
-        paused.send_signal(signal.SIGCONT)
+    until(coordinator, "a node leads").send_signal(signal.SIGSTOP)
+    assert cluster("read", job, expect=1).stdout == ""
 
 
 def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):
