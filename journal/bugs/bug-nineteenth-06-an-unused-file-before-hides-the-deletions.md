@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_a_move_keeps_the_deletions_of_both_files`; `tests/bugs/nineteenth-06-an-unused-file-before-hides-the-deletions.py`
+- Test: `tests/system/test_disk_list.py`. [The disk list](../the-disk-list.md) has since replaced `FILE.deleted`.
 - Found by: an independent test (nineteenth)
 
 **How it showed.** `FILE.before` was moved once and never used, and the cluster went on with `FILE`. A job was deleted, and `FILE` was moved without `--data`. While the nodes that had noted the deletion were late, the job was `done` and could be read, against P45 and P196. This is new with the fix of [sixteenth-03](bug-sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.md).

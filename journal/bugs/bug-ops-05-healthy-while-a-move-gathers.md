@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/unit/control/arrivals_test.cpp`, `Arrivals.NoJobIsDeniedAndNothingIsHealthyUntilAllHaveComeOrAreForgotten`
+- Test: `tests/unit/control/arrivals_test.cpp`, `Arrivals.OnlyForgettingEndsTheWaitForADiskAndItNamesTheDisk`
 - Found by: an independent test (ops)
 
 **How it showed.** `status` listed three nodes of six, and no warning.

@@ -2,7 +2,7 @@
 
 - Class: hang
 - State: fixed
-- Test: `tests/unit/control/arrivals_test.cpp`, `Arrivals.ARestartingNodeDoesNotProlongTheWaitForALostOne`
+- Test: `tests/unit/control/arrivals_test.cpp`, `Arrivals.ADiskThatWasForgottenReplacedOrLongGoneIsNotAwaited`. [The disk list](../the-disk-list.md) has since replaced the minute.
 - Found by: an independent test (ops)
 
 **How it showed.** One of five nodes never came, and one restarted every 20 s. After 100 s no job was back.
