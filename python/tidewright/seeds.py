@@ -47,7 +47,8 @@ class SeedTable(Columns):
         ]
         self.attributes: dict[str, dict[str, str]] = {}
         for (ours, (_, values)), heading in zip(given.items(), self.headings):
-            has_units = ours != "time" and columns[ours].any()  # zero is zero in any, but not from any datum
+            # A coordinate's zero is zero in any units, though not from any datum. A value's may be 0 degC.
+            has_units = columns[ours].any() if ours in ("x", "y", "z") else ours != "time"
             for attributes in map(attributes_of, _parts_of(values)) if has_units or ours == "z" else ():
                 if kept := {key: text for key, text in attributes.items() if (ours == "z" if key in _MEANINGS else has_units)}:
                     add_attributes(self.attributes, heading, kept)
@@ -85,7 +86,7 @@ def attributes_of(values: Any) -> dict[str, str]:
             found[key] = getattr(holder, theirs, found.get(key))
     if str(found.get("standard_name")) in _SALINITIES and str(found.get("units")) in ("1", "1e-3", "0.001"):
         found["units"] = "psu"  # CF has given it both, for the same numbers
-    return {key: str(found[key]) for key in ("units", "positive", *_MEANINGS) if found.get(key) is not None}
+    return {key: str(found[key]) for key in ("units", "positive", *_MEANINGS) if found.get(key) is not None and str(found[key])}
 
 
 def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> SeedTable:

@@ -70,6 +70,18 @@ void check_datum(const Section& particles, const std::string& name, field::Datum
   }
 }
 
+void check_units_by(decltype(are_same_units) are_same, const Section& particles, const std::string& name,
+                    const std::string& units) {
+  if (units.empty()) return;
+  for (const std::string& each : variants_of(particles, name)) {
+    const std::string theirs = attribute_of(particles, each, "units");
+    if (!theirs.empty() && !are_same(theirs, units)) refuse(name, "units", theirs, units);
+    // Those of a whole table count only for the columns that they could be meant for.
+    const std::string shared = attribute_of(particles, each, "table_units");
+    if (are_convertible(shared, units) && !are_same(shared, units)) refuse(name, "units", shared, units);
+  }
+}
+
 }  // namespace
 
 std::string units_given(const Section& particles, const std::string& name) {
@@ -77,20 +89,13 @@ std::string units_given(const Section& particles, const std::string& name) {
 }
 
 void check_units(const Section& particles, const std::string& name, const std::string& units) {
-  if (units.empty()) return;
-  for (const std::string& each : variants_of(particles, name)) {
-    const std::string theirs = attribute_of(particles, each, "units");
-    if (!theirs.empty() && !are_same_units(theirs, units)) refuse(name, "units", theirs, units);
-    // Those of a whole table count only for the columns that they could be meant for.
-    const std::string shared = attribute_of(particles, each, "table_units");
-    if (are_convertible(shared, units) && !are_same_units(shared, units))
-      refuse(name, "units", shared, units);
-  }
+  check_units_by(are_same_units, particles, name, units);
 }
 
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
                       int axis) {
-  check_units(particles, name, axis < 2 && field.radius > 0 ? "degrees" : field.axes[axis].units);
+  check_units_by(are_units_of_axis, particles, name,
+                 axis < 2 && field.radius > 0 ? "degrees" : field.axes[axis].units);
   if (const auto datum = field.vertical.datum(); datum && axis == 2 && field.axes[2].points.size() > 1)
     check_datum(particles, name, *datum);
   for (const std::string& each : variants_of(particles, name)) {

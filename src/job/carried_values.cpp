@@ -36,7 +36,7 @@ void name_values(const Origin& earlier, const LastRecords& last, Submission& sub
       if (stated.empty()) submission.undeclared_units[variable.name] = variable.units;
     } else if (!are_same_units(variable.units, taken)) {
       if (!stated.empty() || !may_be_borrowed(last, variable, submission.job))
-        earlier.refuse(other_units_text(variable.name, variable.units, taken));
+        earlier.refuse(other_units_text(submission.job.physics, variable.name, variable.units, taken));
       submission.undeclared_units[variable.name] = variable.units;
     }
   }

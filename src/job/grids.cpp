@@ -230,7 +230,7 @@ double metres_in(std::string_view units) {
 bool has_units_of_axis(const Column& column, const field::Description& field, int axis) {
   const std::string& stated = field.axes[axis].units;
   const std::string units = axis < 2 && field.radius > 0 ? "degrees" : stated.empty() ? "1" : stated;
-  return column.units.empty() || are_same_units(column.units, units);
+  return column.units.empty() || are_units_of_axis(column.units, units);
 }
 
 }  // namespace tidewright::job

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "dataset/cf/udunits.hpp"
+#include "dataset/cf/units.hpp"
 #include "field/calendar.hpp"
 
 namespace tidewright::job {
@@ -26,12 +27,11 @@ constexpr Definition definitions[] = {
     {"", "s", "second sec"},
     {"", "g", "gram"},
     {"", "mol", "mole"},
-    {"", "K °K", "kelvin degK deg_K degree_K degrees_K degree_kelvin degrees_kelvin"},
-    {"", "°",
-     "degree deg arc_degree degree_east degrees_east degree_E degrees_E degreeE degreesE deg_E degE "
-     "degree_north degrees_north degree_N degrees_N degreeN degreesN deg_N degN"},
+    {"", "K", "kelvin degK degree_K degree_kelvin delta_degree_celsius"},
+    {"", "° º",
+     "degree deg arcdeg arc_degree angular_degree degree_east degree_E degree_north degree_N degree_true"},
     {"", "", "psu pss practical_salinity_unit"},
-    {"1", "", "dimensionless unitless fraction"},
+    {"1", "", "dimensionless unitless fraction count"},
     {"0.01", "%", "percent percentage"},
     {"1e-6", "ppm ppmv", ""},
     {"1e-9", "ppb ppbv", ""},
@@ -48,9 +48,8 @@ constexpr Definition definitions[] = {
     {"1852 m/h", "", "knot"},
     {"1000 g", "Kg KG", ""},
     {"1000 kg", "t", "tonne metric_ton"},
-    {"K @ 273.15", "°C ºC ℃", "celsius degC deg_C degree_C degrees_C degree_celsius degrees_celsius"},
-    {"(K/1.8) @ 459.67", "°F",
-     "fahrenheit degF deg_F degree_F degrees_F degree_fahrenheit degrees_fahrenheit"},
+    {"K @ 273.15", "℃", "celsius centigrade degC degree_C degree_celsius degree_centigrade"},
+    {"(K/1.8) @ 459.67", "", "fahrenheit degF degree_F degree_fahrenheit"},
     {"57.29577951308232 degree", "rad", "radian"},
     {"kg m s-2", "N", "newton"},
     {"N m", "J", "joule"},
@@ -100,9 +99,13 @@ Unit parse(std::string text) {
       {std::regex("⁻²"), "-2"},
       {std::regex("⁻³"), "-3"},
       {std::regex(R"(^ms\^?-1$)"), "m/s"},  // nobody means "per millisecond"
-      {std::regex("^decimal[ _](?=deg)"), ""},
-      {std::regex(R"(\b(deg|degrees?)\.? ([CFKEN]|[Cc]elsius|[Ff]ahrenheit|[Kk]elvin|[Ee]ast|[Nn]orth)\b)"),
-       "$1_$2"}};
+      {std::regex(R"(^\(0 - 1\)$)"), "1"},  // ECMWF's fraction
+      {std::regex("^pss-?78$", std::regex::icase), "psu"},
+      {std::regex("^decimal[ _](?=deg)", std::regex::icase), ""},
+      {std::regex(
+           R"((?:\bdeg(?:ree)?s?\.?|°|º)[ _]?([CFKEN]|celsius|centigrade|fahrenheit|kelvin|east|north|true)\b)",
+           std::regex::icase),
+       "degree_$1"}};
   if (text.empty() || text.size() > letters_max) return own(nullptr);
   for (const auto& [pattern, replacement] : to_its_grammar)
     text = std::regex_replace(text, pattern, replacement);
@@ -152,6 +155,10 @@ bool are_same_units(const std::string& one, const std::string& other) {
   const std::string epoch = epoch_in(first.substr(a + since.size()));  // xarray respells it
   return !epoch.empty() && epoch == epoch_in(second.substr(b + since.size())) &&
          mean_the_same(first.substr(0, a), second.substr(0, b));
+}
+
+bool are_units_of_axis(const std::string& given, const std::string& axis) {
+  return are_same_units(given, axis) || conversion(given, axis) == 1;
 }
 
 bool are_convertible(const std::string& one, const std::string& other) {

@@ -8,6 +8,8 @@ namespace tidewright::job {
 
 // Equal text, or a ratio of 1 by UDUNITS. All else differs, and so do units that it does not know.
 bool are_same_units(const std::string& one, const std::string& other);
+// Or else as the wind's own units are read, where "M" is a metre.
+bool are_units_of_axis(const std::string& given, const std::string& axis);
 // Whether they are known to measure the same thing.
 bool are_convertible(const std::string& one, const std::string& other);
 

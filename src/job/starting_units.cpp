@@ -10,6 +10,11 @@
 namespace tidewright::job {
 namespace {
 
+// A built-in physics converts nothing, so no declaration can help it.
+std::string or_declare(const Physics& physics, const std::string& name, const std::string& given) {
+  return physics.builtin.empty() ? ". " + how_to_declare(name, given) : "";
+}
+
 void check_seeds(const Section& particles, Submission& submission) {
   for (const std::string& name : submission.job.seeding.columns) {
     const std::string given = units_given(particles, name);
@@ -17,9 +22,9 @@ void check_seeds(const Section& particles, Submission& submission) {
     if (taken.empty()) {
       submission.undeclared_units[name] = given;
     } else if (!given.empty() && !are_same_units(given, taken)) {
-      throw Mistake{fmt::format(
-          R"(`{}` has units = "{}", where "{}" is needed; convert it, and set that attribute. {})", name,
-          given, taken, how_to_declare(name, given))};
+      throw Mistake{
+          fmt::format(R"(`{}` has units = "{}", where "{}" is needed; convert it, and set that attribute{})",
+                      name, given, taken, or_declare(submission.job.physics, name, given))};
     }
     check_units(particles, name, taken.empty() ? given : taken);  // its values may come from several arrays
   }
@@ -29,7 +34,8 @@ void check_releases(const Section& particles, Submission& submission) {
   const Physics& physics = submission.job.physics;
   const std::string taken = declared_units(particles, physics, "mass");
   if (!taken.empty()) {
-    if (!are_same_units(taken, "kg")) throw Mistake{"release: " + other_units_text("mass", "kg", taken)};
+    if (!are_same_units(taken, "kg"))
+      throw Mistake{"release: " + other_units_text(physics, "mass", "kg", taken)};
     return;
   }
   std::string& given = submission.undeclared_units["mass"];  // so far by an earlier job, if by any
@@ -104,15 +110,18 @@ std::string how_to_declare(const std::string& name, const std::string& units) {
   entry.is_inline(true);
   std::ostringstream line;
   line << toml::toml_formatter(entry, toml::format_flags::allow_unicode_strings);
-  return fmt::format(
-      "If the physics does take it up {}, as when its seed converts it, add under [particles]:\n  units = {}",
-      units.empty() ? "as it comes" : fmt::format(R"(in "{}")", units), line.str());
+  return fmt::format("If the physics does take it up {}, add under [particles]:\n  units = {}",
+                     units.empty()
+                         ? "as it comes"
+                         : fmt::format(R"(in "{0}", as when its seed converts it from "{0}")", units),
+                     line.str());
 }
 
-std::string other_units_text(const std::string& name, const std::string& given, const std::string& taken) {
+std::string other_units_text(const Physics& physics, const std::string& name, const std::string& given,
+                             const std::string& taken) {
   return fmt::format(
-      R"(its '{0}' is in "{1}", but the physics takes it up in "{2}"; convert it, or give the physics' {0} the units "{1}". {3})",
-      name, given, taken, how_to_declare(name, given));
+      R"(its '{0}' is in "{1}", but the physics takes it up in "{2}"; convert it, or give the physics' {0} the units "{1}"{3})",
+      name, given, taken, or_declare(physics, name, given));
 }
 
 }  // namespace tidewright::job

@@ -23,6 +23,7 @@ Result<> check_recorded_units(const Submission& submission, const std::vector<st
 // For refusals: the advice to declare that a value is taken up in these units, and the words for one that is
 // not.
 std::string how_to_declare(const std::string& name, const std::string& units);
-std::string other_units_text(const std::string& name, const std::string& given, const std::string& taken);
+std::string other_units_text(const Physics& physics, const std::string& name, const std::string& given,
+                             const std::string& taken);
 
 }  // namespace tidewright::job

@@ -31,8 +31,16 @@ def recording(units, factor=1.0):
         ("m2 s-1", ["meter ** 2 / second"], ["centimeter ** 2 / second"]),
         ("kg m-3", ["kilogram / meter ** 3", "g/L", "kg·m⁻³"], ["gram / meter ** 3", "kg"]),
         ("K", ["kelvin", "degK"], ["degC", "degrees C"]),
-        ("degC", ["Celsius", "°C", "degrees C", "℃"], ["degK", "degF", "degrees"]),
-        ("degC/day", ["degree_Celsius / day", "degK/day", "K/day"], ["degC/s", "degK/s", "degK/month", "degK/km"]),
+        (
+            "degC",
+            ["Celsius", "°C", "degrees C", "℃", "degreesC", "Deg C", "degree_Centigrade"],
+            ["degK", "degF", "degrees"],
+        ),
+        (
+            "degC/day",
+            ["degree_Celsius / day", "degK/day", "K/day", "delta_degree_Celsius / day"],
+            ["degC/s", "degK/s", "degK/month", "degK/km"],
+        ),
         ("K/day", ["degC/day", "degK day-1"], ["degF day-1"]),
         ("degC/year", ["K yr-1"], ["degC/decade", "degK per day"]),
         ("um", ["µm", "microns"], ["mm"]),
@@ -40,12 +48,17 @@ def recording(units, factor=1.0):
         ("mg", ["milligrams"], ["Mg"]),
         ("kt", ["Gg"], ["knots", "kg"]),
         ("%", ["percent"], ["ppm", "1"]),
-        ("1", ["kg/kg", "mol mol-1", "dimensionless", "psu"], ["g/kg", "%", "ppm", "1e-6", "rad", "kg"]),
+        (
+            "1",
+            ["kg/kg", "mol mol-1", "dimensionless", "psu", "count", "(0 - 1)"],
+            ["g/kg", "%", "ppm", "1e-6", "rad", "kg"],
+        ),
         ("g/kg", ["1e-3"], ["1", "mmol/mol", "psu"]),
         ("ppm", ["umol/mol", "1e-6"], ["ppb", "mol/mol"]),
-        ("psu", ["PSU", "1", "1e-3"], ["percent"]),
+        ("psu", ["PSU", "1", "1e-3", "PSS-78"], ["percent"]),
         ("degrees", ["degrees_east", "decimal degrees east", "deg. N"], ["degrees_west", "deg. S", "degrees (west)"]),
-        ("degrees_north", ["DEGREES"], ["degrees_S", "decimal_degrees_west ", "radians"]),
+        ("degrees_east", ["°E", "Degrees East", "Decimal Degrees", "degrees_true"], ["°W", "°C"]),
+        ("degrees_north", ["DEGREES", "°N"], ["degrees_S", "decimal_degrees_west ", "radians"]),
         ("cells per drop", ["cells per drop"], ["cells", "cells/drop"]),
     ],
 )
@@ -56,6 +69,27 @@ def test_units_are_the_same_or_differ(ours, same, others, declared_by):
     for units in others:
         with pytest.raises(tw.BadInput, match=r'changes={"particles.units": {"amount": '):
             seeded(physics, units)
+
+
+def test_zero_degrees_celsius_are_not_zero_kelvins():
+    for physics in tw.physics(tw.rk4, amount=(280.0, "K")), recording("K"):
+        with pytest.raises(tw.BadInput, match="degC"):
+            seeded(physics, "degC", 0.0)
+
+
+def test_empty_units_say_nothing():
+    assert seeded(recording("kg"), "") == 2
+
+
+@pytest.mark.parametrize(("axis", "same", "other"), [("M", "m", "km"), ("MB", "hPa", "Pa"), ("km", "Km", "m")])
+def test_a_coordinates_units_are_read_as_the_winds_are(axis, same, other):
+    def height(units):
+        wind = calm(([100.0, 500, 1000], {"units": axis, "positive": "down" if axis == "MB" else "up"}))
+        return trace(tw.rk4, wind, lon=10, lat=0, z=xr.DataArray([500.0], attrs={"units": units}), step="1d").z[0, 0]
+
+    assert height(same) == 500
+    with pytest.raises(tw.BadInput, match="has units"):
+        height(other)
 
 
 def test_a_salinitys_standard_name_makes_its_thousandths_psu():
@@ -128,6 +162,8 @@ def test_a_releases_kilograms_in_cpp(tmp_path):
 
 def test_the_atmosphere_converts_nothing_whatever_the_job_says():
     seeds = {"lon": [10], "lat": [0], "z": [500], "mass": xr.DataArray([2.0], attrs={"units": "g"})}
+    with pytest.raises(tw.BadInput, match="and set that attribute$"):
+        trace("atmosphere", calm(), seeds=seeds)
     with pytest.raises(tw.BadInput, match='"atmosphere" takes it up in "kg"'):
         trace("atmosphere", calm(), seeds=seeds, changes={"particles.units": {"mass": "g"}})
 
