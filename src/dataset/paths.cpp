@@ -4,6 +4,7 @@
 
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "dataset/cf/producers.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
 #include "dataset/parallel.hpp"
@@ -125,6 +126,9 @@ Result<Matches> join_levels(platform::Objects& objects, const Request& request, 
   std::vector<std::string> variables = request.wind;
   variables.insert(variables.end(), request.scalars.begin(), request.scalars.end());
   variables.push_back(request.temperature);
+  variables.insert(variables.end(), request.level_heights.begin(), request.level_heights.end());
+  for (const cf::Producer& producer : cf::known_producers())
+    variables.insert(variables.end(), producer.heights.of_faces.begin(), producer.heights.of_faces.end());
   Matches matches = alone;
   for (Match& match : matches) {
     Result<std::vector<Paths>> joined =

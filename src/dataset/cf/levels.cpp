@@ -271,7 +271,8 @@ Result<> take_as_hybrid(const Variable& variable, Survey& found, const std::stri
 const Producer* producer_of_levels(const Variable& variable, const Coordinate& axis) {
   const bool are_its_own = axis.name.empty()
                                ? is_any_of(variable.dimension(z)->name, {"bottom_top", "bottom_top_stag"})
-                               : !Levels(variable, axis).producer_that_mislabels_them().empty();
+                               : variable.array().text("GRIB_typeOfLevel").starts_with("generalVertical") ||
+                                     !Levels(variable, axis).producer_that_mislabels_them().empty();
   if (!are_its_own) return nullptr;
   for (const Recognised& one : producers_of(variable.container(), variable.array()))
     if (!one->heights.of_faces.empty()) return one.producer;
