@@ -14,7 +14,7 @@ namespace {
 
 using field::Format;
 
-enum class Signature { none, classic, hdf5, grib };
+enum class Signature { none, classic, hdf5, grib, archive };
 
 Result<Signature> signature_of(platform::Objects& objects, const platform::Object& object) {
   constexpr std::string_view hdf5 = "\x89HDF\r\n\x1a\n";
@@ -29,7 +29,10 @@ Result<Signature> signature_of(platform::Objects& objects, const platform::Objec
     head.resize(std::min(object.bytes, grib::filler_bytes_max));
     TW_TRY(objects.read(object, 0, std::as_writable_bytes(std::span(head))));
   }
-  return head.find("GRIB") == head.npos ? Signature::none : Signature::grib;
+  if (head.find("GRIB") != head.npos) return Signature::grib;
+  for (const char* magic : {"PK\3\4", "\x1f\x8b\b", "BZh", "\3757zXZ"})  // zip, gzip, bzip2 and xz
+    if (head.starts_with(magic)) return Signature::archive;
+  return Signature::none;
 }
 
 auto wrong_format(const std::string& path, const char* what, const char* source) {
@@ -70,6 +73,9 @@ Result<field::File> find_file(platform::Objects& objects, Format format, const s
                     format == Format::zarr ? "a Zarr group" : "a file"));
   const Result<Signature> signature = signature_of(objects, **object);
   TW_TRY(signature);
+  if (*signature == Signature::archive)
+    return bad_input(fmt::format(
+        "{} is a zip archive or a compressed file; unpack it, as `unzip`, `gunzip` or `bunzip2` does", path));
   if (*signature == Signature::none) TW_TRY(refuse_references(objects, path));
   if (*signature == Signature::none)
     return bad_input(fmt::format(

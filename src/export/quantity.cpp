@@ -72,7 +72,12 @@ std::string divide_by_depth(const job::Grid& grid, Scaling& scaling) {
 Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scaling) {
   const double pascals = job::pascals_in(grid.vertical_units), metres = job::metres_in(grid.vertical_units);
   scaling.uses_air_sums = grid.air_sum == AirSum::over_density;
-  if (grid.edges[2].empty() || !is_in_metres(job.field) || (pascals == 0 && !scaling.uses_air_sums)) {
+  if (grid.edges[2].empty())
+    return bad_input(
+        fmt::format("--as: the air in the cells of \"{}\" cannot be weighed, since they have no layers; give "
+                    "the grid a z",
+                    grid.name));
+  if (!is_in_metres(job.field) || (pascals == 0 && !scaling.uses_air_sums)) {
     return bad_input(
         fmt::format("--as: the air in the cells of \"{}\" cannot be weighed; that needs winds on pressure or "
                     "hybrid levels, and a grid whose z is pressures or heights",

@@ -32,7 +32,8 @@ class Source : public io::ByteSourceBase {
           fmt::format("cannot read {}; check its path, its permissions and its disk", path_)};
     if (got.find('\0') != got.npos) {
       throw Table::Malformed{path_ +
-                             " has zero bytes, as a workbook or text in UTF-16 has; save it as CSV in UTF-8"};
+                             " is not plain text: it holds zero bytes, as NetCDF, a workbook and UTF-16 do; "
+                             "save it as CSV in UTF-8"};
     }
     return static_cast<int>(got.size());
   }

@@ -266,3 +266,29 @@ def test_a_redirect_to_ever_new_paths_does_not_cost_a_download_for_each_read(ser
     assert end_of(job_for(tmp_path, f"{server.url}/w.nc")) == end_of(job_for(tmp_path, "wind.nc"))
     bounds = [each.removeprefix("bytes=").split("-") for each in ranges if each]
     assert sum(int(last) - int(first) for first, last in bounds) / path.stat().st_size < 10
+
+
+def test_a_bucket_that_timed_a_request_out_is_asked_again(server, tmp_path):
+    (tmp_path / "wind").mkdir()
+    flat().to_netcdf(tmp_path / "wind/w.nc")
+    left = iter(range(2))
+    late = b"<Error><Code>RequestTimeout</Code></Error>"
+    server.intercept = lambda request: (
+        request.command == "GET" and next(left, None) is not None and request.reply(400, late)
+    )
+    job = job_for(tmp_path, "s3://wind/w.nc", source="netcdf")
+    assert end_of(job, {"AWS_ENDPOINT_URL": server.url}) == at_speed(10)
+
+
+@pytest.mark.parametrize("link", ['<A HREF="w.nc">w.nc</A>', "<a href='w.nc'>w.nc</a>"])
+def test_an_index_may_spell_its_links_otherwise(server, tmp_path, link):
+    flat().to_netcdf(tmp_path / "w.nc")
+    page = f"<html><title>Index of /</title>{link}</html>".encode()
+    server.intercept = lambda request: request.path == "/" and request.reply(200, page, Content_Type="text/html")
+    assert end_of(job_for(tmp_path, f"{server.url}/*.nc")) == at_speed(10)
+
+
+@pytest.mark.parametrize("kind", ["zip", "gztar", "bztar", "xztar"])
+def test_a_download_that_is_still_packed_is_called_so(tmp_path, kind):
+    flat().to_netcdf(tmp_path / "w.nc")
+    assert "unpack it" in refusal(job_for(tmp_path, shutil.make_archive(tmp_path / "cds", kind, tmp_path, "w.nc")))

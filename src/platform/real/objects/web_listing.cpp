@@ -35,11 +35,14 @@ std::string unescaped(std::string url) {
 // The names of the links that lead one level down.
 std::vector<std::string> links_of(const std::string& page, std::string_view folder) {
   const std::string_view path = folder.substr(folder.find('/', folder.find("//") + 2));
-  const std::string_view mark = "href=\"";
+  const std::string lower = boost::to_lower_copy(page, std::locale::classic());
+  const std::string_view mark = "href=";
   std::vector<std::string> names;
-  for (std::size_t at = page.find(mark); at != std::string::npos; at = page.find(mark, at)) {
+  for (std::size_t at = lower.find(mark); at != std::string::npos; at = lower.find(mark, at)) {
     at += mark.size();
-    std::string_view link = std::string_view(page).substr(at, page.find('"', at) - at);
+    const char quote = page[at];
+    if (quote != '"' && quote != '\'') continue;
+    std::string_view link = std::string_view(page).substr(at + 1, page.find(quote, at + 1) - at - 1);
     for (const std::string_view prefix : {folder, path, std::string_view("./")})
       if (link.starts_with(prefix)) link.remove_prefix(prefix.size());
     if (link.ends_with('/')) link.remove_suffix(1);

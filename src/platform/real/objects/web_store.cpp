@@ -284,7 +284,8 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   } else if (status == 404 || status == 410) {
     tries.note(fmt::format("there is no such object (HTTP {})", status), false);
   } else if (status >= 300) {
-    tries.note("the server answered " + response->summary(), status >= 500 || status == 408 || has_learnt);
+    const bool timed_out = status == 408 || response->error_code() == "RequestTimeout";  // S3's is a 400
+    tries.note("the server answered " + response->summary(), status >= 500 || timed_out || has_learnt);
   } else if (!response->broken.empty()) {
     tries.note(response->broken, true, response->timed_out);
   } else {
