@@ -38,6 +38,7 @@ constexpr std::size_t members_max = 65'536;
 struct Record {
   double time;
   std::uint32_t file, layout, index, member_in_file;
+  double middle = time;  // of its period, if it is a mean
 };
 
 // Of one variable, by member. What has none belongs to all of a pattern's members.
@@ -232,6 +233,8 @@ class Describer {
         return cf::refusal(
             path_of(records.back().file), names_[v],
             "it has several members, and the wind has none; keep one, or give the wind members");
+      if (request_.format == field::Format::grib && !firsts_[dated_]->times.centred.empty())
+        for (Record& record : records) record.time = record.middle;
       std::ranges::stable_sort(records, {}, &Record::time);
       if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
       if (is_ground && v != dated_) keep_those_of_the_wind(records);
@@ -336,7 +339,8 @@ class Describer {
       for (std::uint32_t m = 0; m < std::max<std::size_t>(members->size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
           records[v][members->empty() ? std::nullopt : std::optional((*members)[m])].push_back(
-              {found.times.seconds[i], file, *layout, i, m});
+              {found.times.seconds[i], file, *layout, i, m,
+               found.times.means.empty() ? found.times.seconds[i] : found.times.means[i].middle()});
     }
     return {};
   }

@@ -81,6 +81,29 @@ def test_months_and_their_climatologies_keep_a_round_label(bench, years):
     assert bench.end(data, start="2020-01-21") == blown_east(2.05)
 
 
+@pytest.mark.parametrize(
+    ("share", "said"),
+    [(0, {"statistic": "Mean"}), (1, {"GRIB_stepType": "avg"}), (1, {"Grib_Statistical_Interval_Type": "Average"})],
+)
+def test_a_mean_may_be_declared_without_cell_methods(bench, share, said):
+    data = means(share)
+    data.U.attrs = data.V.attrs = SPEED | said
+    assert bench.end(data, **START) == blown_east(5)
+
+
+@pytest.mark.parametrize("kind", ["avg", "avgua"])
+def test_cfgribs_means_have_no_bounds_and_need_the_key(bench, kind):
+    data = means(0.5).drop_vars("time_bnds").rename(time="valid_time")
+    data.valid_time.attrs = HOURS
+    data.U.attrs = data.V.attrs = SPEED | {"GRIB_stepType": kind}
+    [key] = bench.refusal("which GRIB dates by an end", data, **START)
+    assert bench.end(data, **START, **key) == blown_east(5)
+    with pytest.raises(tw.BadInput, match="which GRIB dates by an end"):
+        in_python(xr.decode_cf(data), **START)
+    assert in_python(xr.decode_cf(data), **START, **key) == blown_east(5)
+    assert bench.end(data.isel(valid_time=[2]), **START, steady=True) == blown_east(5)
+
+
 def test_e3sms_means_need_their_bounds(bench):
     bench.refusal("were dropped", means(1).assign_attrs(source="E3SM Atmosphere Model")[["U", "V"]])
 
@@ -145,6 +168,9 @@ def with_omega(name, text):
         ("history", "multiplied by -1"),
         ("long_name", "minus omega"),
         ("remark", "the sign was changed"),
+        ("comment", "values greater than zero mean ascent"),
+        ("comment", "reversed so that up is +"),
+        ("long_name", "-1 x omega"),
     ],
 )
 def test_a_word_on_omegas_sign_must_be_seen_to_agree(bench, said):
@@ -169,8 +195,11 @@ def test_a_note_against_a_speeds_standard_name(bench):
     data.w.attrs |= {"standard_name": "upward_air_velocity", "note": "positive for sinking"}
     bench.refusal("its note that it is downward", data, seed)
     data = box()
-    data.u.attrs["long_name"] = "zonal wind, positive westward"
-    bench.refusal("blows westward", data)
+    data.u.attrs["long_name"] = "zonal wind, positive from the west"
+    assert bench.end(data) == blown_east(10)
+    for text in "zonal wind, positive toward the west", "zonal wind, positive westward":
+        data.u.attrs["long_name"] = text
+        bench.refusal("blows westward", data)
     data.u.attrs["standard_name"] = "westward_wind"
     assert bench.end(data) == blown_east(-10)
 

@@ -255,13 +255,15 @@ def test_a_grib_message_with_several_time_ranges_is_dated_by_the_outermost_that_
     winds = replace(WINDS, axes=WINDS.axes | {"time": 3600.0 * np.array([0, 6, 12, 240])})
     messages = grib_messages(winds)
 
-    def job(ranges_until):
+    def job(ranges_until, **keys):
         ends = (eccodes.codes_get(eccodes.codes_new_from_message(each), "endStep", int) for each in messages)
         changed = (with_time_ranges(each, *ranges_until(end)) for each, end in zip(messages, ends))
         (tmp_path / "w.grib").write_bytes(b"".join(changed))
-        return write_job(tmp_path, winds, end_h=4, source="grib", files=["w.grib"])
+        return write_job(tmp_path, winds, end_h=4, source="grib", files=["w.grib"], **keys)
 
-    truth = Reference(job(lambda end: [(2, end)])).digest
-    assert Reference(job(lambda end: [(2, end), (2, end // 2)])).digest == truth
-    assert Reference(job(lambda end: [(1, 720), (2, end)])).digest == truth
+    ends = {"time_coordinate": "time"}
+    truth = Reference(job(lambda end: [(2, end)], **ends)).digest
+    assert Reference(job(lambda end: [(2, end), (2, end // 2)], **ends)).digest == truth
+    assert Reference(job(lambda end: [(1, 720), (2, end)], **ends)).digest == truth
+    assert "do not give one period" in tidewright("reference", job(lambda end: [(1, 720), (2, end)]), expect=2).stderr
     assert "unusual kind" in tidewright("reference", job(lambda end: [(1, 720), (1, end)]), expect=2).stderr

@@ -99,6 +99,43 @@ def test_but_a_mean_is(tmp_path, keys):
     assert end_of(job_of(tmp_path, snapshot(0, **keys), snapshot(2, **keys)))[0] == moved_at(10)
 
 
+def two_hour_means(edition, **keys):
+    """The wind grows from 10 m/s by 5 m/s an hour."""
+
+    def period(begin):
+        if edition == 1:
+            return {"edition": 1, "timeRangeIndicator": 3, "P1": begin, "P2": begin + 2}
+        mean = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 0}
+        return mean | {"forecastTime": begin, "indicatorOfUnitForTimeRange": 0, "lengthOfTimeRange": 120}
+
+    return [snapshot(0, 15 + 5 * begin, **period(begin) | keys) for begin in (0, 2, 4, 6)]
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_a_mean_wind_stands_for_the_middle_of_its_period(tmp_path, edition):
+    means = two_hour_means(edition)
+    assert end_of(job_of(tmp_path, *means, start_h=3))[0] == moved_at(30)
+    assert 'time_coordinate = "time"' in refusal(job_of(tmp_path, *means, start_h=6))
+    assert end_of(job_of(tmp_path, *means, start_h=6, time_coordinate="time"))[0] == moved_at(40)
+    assert "longest_interval" in refusal(job_of(tmp_path / "holed", *means[::2], start_h=2))
+
+
+def test_a_mean_scalar_is_dated_as_the_wind_is(tmp_path):
+    mean = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 0, "lengthOfTimeRange": 2}
+    scalars = [grib_message("wz", 100, 50_000, begin, 1, **mean) for begin in (0, 2, 4, 6)]
+    instants = [snapshot(hour, 10 + 5 * hour) for hour in (2, 4, 6, 8)]
+    for winds in two_hour_means(2), instants:
+        assert end_of(job_of(tmp_path, *winds, scalars, start_h=3, scalars=["wz"]))[0] == moved_at(30)
+    scalars = [grib_message("wz", 100, 50_000, hour, 1) for hour in (2, 4, 6, 8)]
+    assert "is a mean" in refusal(job_of(tmp_path, *two_hour_means(2), scalars, start_h=3, scalars=["wz"]))
+
+
+def test_a_mean_over_many_analyses_needs_the_key(tmp_path):
+    means = [snapshot(0, edition=1, timeRangeIndicator=123, P2=1, dataTime=100 * hour) for hour in (0, 2)]
+    assert 'time_coordinate = "time"' in refusal(job_of(tmp_path, *means))
+    assert end_of(job_of(tmp_path, *means, time_coordinate="time"))[0] == moved_at(10)
+
+
 # Other values of these make other sound messages: the date, the step and the level.
 MEANT = {(1, octet) for octet in range(13, 20)} | {(4, octet) for octet in range(18, 35)}
 # The small values of these codes that leave the field what it is.

@@ -201,6 +201,7 @@ def test_only_listed_statistics_are_winds(bench, attribute, plain, statistics):
         return data
 
     for text in plain:
-        assert bench.end(described(text), wind=["u", "v"], scalars=["t"]) == blown_east(10)
+        dated = {"time_coordinate": "time"} if text.startswith("avg") else {}
+        assert bench.end(described(text), wind=["u", "v"], scalars=["t"], **dated) == blown_east(10)
     for text in statistics:
         bench.refusal(f'"v": its {attribute} is .* statistic', described(text), wind=["u", "v"])

@@ -136,7 +136,12 @@ Direction of_rate_of_pressure(const Array& array) {
   texts["name"].text += " " + array.name;
   for (const auto& [name, attribute] : texts) {
     const Said said = sign_in(name, attribute.text);
-    if (said == Said::up || said == Said::unknown)
+    // A remark on rising air alone is most likely one on the sign, in words that are not known.
+    const std::string words = words_of(attribute.text);
+    const bool is_of_rising = said == Said::nothing &&
+                              has_any_of(words, {" upward", " ascen", " rising ", " up is "}) &&
+                              !has_any_of(words, {" velocit", " down", " descen", " sinking "});
+    if (said == Said::up || said == Said::unknown || is_of_rising)
       return {.doubt = fmt::format(
                   "{} by its {}, but a rate of pressure is positive downward",
                   said == Said::up ? "it is said to be positive upward" : "its sign is left in doubt", name)};
@@ -284,7 +289,9 @@ Result<> check_not_reversed(const Variable& variable) {
     for (const auto& [usual, way] : {std::pair{" east", "west"}, {" north", "south"}})
       if (const std::string words = words_of(name + " " + attribute.text);
           !has_any_of(words, {usual, " negative "}) &&
-          has_any_of(words, {fmt::format(" {}ward", way).c_str(), fmt::format(" positive {} ", way).c_str()}))
+          (has_any_of(words, {fmt::format(" {}ward", way).c_str()}) ||
+           (has_any_of(words, {" positive "}) && !has_any_of(words, {" from "}) &&
+            has_any_of(words, {fmt::format(" {} ", way).c_str()}))))
         return variable.refuse(fmt::format(
             R"(its {0} says that it blows {1}ward; if so, give it the standard_name "{1}ward_wind", and if not, )"
             "correct its {0}",

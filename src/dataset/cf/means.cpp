@@ -16,8 +16,20 @@ using field::Calendar;
 
 constexpr double day_s = 86'400;
 
-// Several dimensions may share a method, as in "time: area: mean".
+bool is_wind(const Variable& variable) {
+  return std::ranges::count(variable.request().wind, variable.array().name) > 0;
+}
+
+// As cfgrib and THREDDS say so. GRIB labels a mean by one end of its period.
+bool was_a_mean_in_grib(const Array& array) {
+  return boost::istarts_with(array.text("GRIB_stepType"), "avg") ||
+         is_any_of(array.text("Grib_Statistical_Interval_Type"), {"average"});
+}
+
+// Several dimensions may share a method, as in "time: area: mean". NOAA's reanalyses give a `statistic`.
 bool is_mean(const Variable& variable, const Array& dates) {
+  if (was_a_mean_in_grib(variable.array()) || is_any_of(variable.array().text("statistic"), {"mean"}))
+    return true;
   static const std::regex entry(R"(((?:\w+ *: *)+)(?:mean|average|avg))", std::regex::icase);
   const std::string methods = variable.array().text("cell_methods").substr(0, 1024);
   return std::any_of(std::sregex_iterator(methods.begin(), methods.end(), entry), std::sregex_iterator(),
@@ -165,17 +177,47 @@ std::optional<double> shift_of(const Container& container) {
   return std::stod(parts.str(1)) * conversion(parts.str(2), "s").value_or(NAN);
 }
 
+// A scalar in GRIB can have no lag, so it keeps its labels until the wind is known to be a mean too.
+Result<> date_gribs_means(const Variable& variable, Times& times) {
+  times.are_named |= variable.request().time_coordinate == std::vector<std::string>{"time"};
+  const std::vector<double> lengths = variable.array().numbers("GRIB_mean_lengths");
+  if (times.are_named || lengths.size() != times.seconds.size()) return {};
+  if (const auto unknown = std::ranges::find_if(lengths, [](double length) { return std::isnan(length); });
+      unknown != lengths.end()) {
+    if (!is_wind(variable)) return {};
+    return variable.refuse(fmt::format(
+        R"(it is a mean, and its messages of {} do not give one period whose middle would date it; to take )"
+        R"(their own dates, which are usually an end of the period, set [field] time_coordinate = "time")",
+        to_string(date_at(times.seconds[unknown - lengths.begin()], times.calendar))));
+  }
+  for (std::size_t t = 0; t < lengths.size(); ++t)
+    times.means.push_back({times.seconds[t] - lengths[t], times.seconds[t]});
+  if (!is_wind(variable)) return {};
+  std::ranges::transform(times.means, times.seconds.begin(), &Times::Bounds::middle);
+  times.centred = "time";
+  return {};
+}
+
 }  // namespace
+
+Result<> check_not_gribs_mean(const Variable& variable, const Times& times, const std::string& line) {
+  if (times.are_named || !times.means.empty() || !is_wind(variable) || !was_a_mean_in_grib(variable.array()))
+    return {};
+  return variable.refuse(
+      fmt::format("it is a mean, which GRIB dates by an end of its period, and its times have no bounds; "
+                  "give them bounds, "
+                  "or once they are the middles of the periods, set {}",
+                  line));
+}
 
 Result<> date_means(const Variable& variable, const Array& dates, Times& times) {
   const Request& request = variable.request();
+  if (request.format == field::Format::grib) return date_gribs_means(variable, times);
   const Array* bounds = bounds_of(variable, dates);
   const bool is_by_bounds = bounds && request.time_coordinate == std::vector{bounds->name};
   const bool is_by_labels = times.are_named;
   times.are_named |= is_by_bounds;
-  if (!is_mean(variable, dates) &&
-      !(is_by_bounds && std::ranges::count(request.wind, variable.array().name) > 0))
-    return {};
+  if (!is_mean(variable, dates) && !(is_by_bounds && is_wind(variable))) return {};
   if (bounds) {
     Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, *bounds, times);
     TW_TRY(periods);
@@ -203,7 +245,7 @@ Result<> date_means(const Variable& variable, const Array& dates, Times& times) 
   for (std::size_t t = 0; t < times.means.size(); ++t) {
     const Times::Bounds& period = times.means[t];
     const Place place = place_of(times.seconds[t], period, times);
-    const double middle = std::round((period.begin + period.end) / 2);
+    const double middle = period.middle();
     if (place == Place::middle && !is_by_bounds) continue;
     // Means that were shifted and then averaged: with the shift undone, the bounds agree with the labels.
     if (place == Place::elsewhere && !is_by_bounds && shift_s &&

@@ -9,4 +9,8 @@ namespace tidewright::dataset::cf {
 // that are an end of their period to its middle. It refuses labels that are neither that nor the middle.
 Result<> date_means(const Variable& variable, const Array& dates, Times& times);
 
+// Refuses a wind that was converted from a mean in GRIB, and has no bounds. `line` is the key that names its
+// labels.
+Result<> check_not_gribs_mean(const Variable& variable, const Times& times, const std::string& line);
+
 }  // namespace tidewright::dataset::cf

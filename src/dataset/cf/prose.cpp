@@ -40,7 +40,7 @@ Said sign_in(const std::string& name, const std::string& text) {
                                                                            " orientation ", " convention "})))
     return way;
   if (has_any_of(boost::erase_all_copy(all, "**-1"),
-                 {" minus ", " negated ", " -omega ", "*-1 ", " * -1 ", " -1*", " -1 * ", " by -1 ",
+                 {" minus ", " negated ", " -omega ", "*-1 ", " * -1 ", " -1*", " -1 * ", " -1 x ", " by -1 ",
                   " times -1 ", " flipped "}))
     return Said::unknown;
   // Within a clause, signs and directions pair off in their order.

@@ -516,10 +516,10 @@ Result<Times> read_times(const Variable& variable) {
     }
     TW_TRY(date_means(variable, *reading.dates, *times));
   }
+  TW_TRY(check_not_gribs_mean(variable, *times, reading.line()));
   if (!times->centred.empty())
     variable.decide({"time of snapshots", "the middles of the bounds of " + reading.text(),
-                     times->are_named ? "the key time_coordinate"
-                                      : "its cell_methods, and labels that are an end of each mean"});
+                     times->are_named ? "the key time_coordinate" : "labels that are an end of each mean"});
   else
     variable.decide({"time of snapshots", reading.text(), evidence});
   return times;

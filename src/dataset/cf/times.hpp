@@ -1,6 +1,8 @@
 // When a variable's snapshots are valid. A forecast's time is not its start, but its start plus its step.
 #pragma once
 
+#include <cmath>
+
 #include "dataset/cf/variable.hpp"
 
 namespace tidewright::dataset::cf {
@@ -18,6 +20,8 @@ constexpr field::Calendar counted(field::Calendar c) {
 struct Times {
   struct Bounds {
     double begin, end;
+
+    double middle() const { return std::round((begin + end) / 2); }
   };
 
   field::Calendar calendar = field::Calendar::standard;

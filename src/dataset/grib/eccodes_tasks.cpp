@@ -130,8 +130,13 @@ class Message {
 
 Message open_header(ByteView header) { return Message(header, false); }
 
+// In seconds: from the reference time to the field's end, and the length of the period that it is over.
+struct Step {
+  double end = 0, length = 0;  // the length is NaN if the period has another end, as over many forecasts
+};
+
 // The header's own date is not the field's, so a step in months or years would come out wrong.
-double step_of(const Message& message, bool is_edition_2) {
+Step step_of(const Message& message, bool is_edition_2) {
   static const std::map<int, double> common{{0, 60},        {1, 3600},      {2, 86400},
                                             {10, 3 * 3600}, {11, 6 * 3600}, {12, 12 * 3600}};
   const auto seconds = [&](double count, double unit) {
@@ -148,25 +153,27 @@ double step_of(const Message& message, bool is_edition_2) {
                               lengths = message.numbers("lengthOfTimeRange"),
                               units = message.numbers("indicatorOfUnitForTimeRange");
     const std::size_t range = std::ranges::find(kinds, along_the_forecast) - kinds.begin();
-    if (range >= std::min({kinds.size(), lengths.size(), units.size()})) return NAN;
-    return seconds(message.find("forecastTime").value_or(0), unit) + seconds(lengths[range], units[range]);
+    if (range >= std::min({kinds.size(), lengths.size(), units.size()})) return {NAN};
+    const double length = seconds(lengths[range], units[range]);
+    return {seconds(message.find("forecastTime").value_or(0), unit) + length, range == 0 ? length : NAN};
   }
-  if (is_edition_2)
-    return seconds(message.find("forecastTime").value_or(0), unit) +
-           seconds(message.find("lengthOfTimeRange").value_or(0),
-                   message.find("indicatorOfUnitForTimeRange").value_or(-1));
+  if (is_edition_2) {
+    const double length = seconds(message.find("lengthOfTimeRange").value_or(0),
+                                  message.find("indicatorOfUnitForTimeRange").value_or(-1));
+    return {seconds(message.find("forecastTime").value_or(0), unit) + length, length};
+  }
   const double first = message.find("P1").value_or(255), second = message.find("P2").value_or(255);
   switch (static_cast<int>(message.number("timeRangeIndicator"))) {
-    case 0: return seconds(first, unit);
-    case 1:
+    case 0: return {seconds(first, unit)};
+    case 1: return {};
     case 113:
-    case 123: return 0;
+    case 123: return {0, NAN};
     case 2:
     case 3:
     case 4:
-    case 5: return seconds(second, unit);
-    case 10: return seconds(first * 256 + second, unit);
-    default: return NAN;
+    case 5: return {seconds(second, unit), first <= second ? seconds(second - first, unit) : NAN};
+    case 10: return {seconds(first * 256 + second, unit)};
+    default: return {NAN};
   }
 }
 
@@ -225,9 +232,12 @@ Label label_of(ByteView header) {
     if (scaled || label.level_kind == "isobaricInPa") label.level /= 100;
     label.level_kind = "isobaricInhPa";
   }
-  label.step = step_of(message, is_edition_2);
+  const Step step = step_of(message, is_edition_2);
+  label.step = step.end;
   if (is_edition_2) label.dated = dating_of(message);
   label.statistic = statistic_of([&](const char* key) { return message.codes(key); });
+  if (label.statistic.key.empty() && step.length != 0)
+    label.mean_s = label.dated == Label::Dated::when_valid ? NAN : step.length;
   label.member = message.find("perturbationNumber");
   if (!label.member) label.member = message.find("number");
   const std::vector<double> coefficients = message.numbers("pv");

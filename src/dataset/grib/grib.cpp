@@ -25,6 +25,7 @@ struct Entry {
   std::vector<Range> ranges;
   double step = 0;                       // of the forecast, which is part of `time`
   const Statistic* statistic = nullptr;  // if it is one
+  double mean_s = 0;                     // as in its Label
 };
 
 // The fields of one parameter on one kind of level.
@@ -98,6 +99,17 @@ std::map<std::string, Attribute> time_attributes(const std::vector<Entry>& entri
   attributes["GRIB_step_min"] = {{}, std::move(least), Type::f64};
   attributes["GRIB_step_max"] = {{}, std::move(most), Type::f64};
   return attributes;
+}
+
+// For each time, the length of the means that end then. NaN if that is not known, or they differ.
+std::vector<double> lengths_of_means(const std::vector<Entry>& entries) {
+  std::map<double, double> lengths;
+  for (const Entry& entry : entries)
+    if (double& length = lengths.try_emplace(entry.time, entry.mean_s).first->second; length != entry.mean_s)
+      length = NAN;
+  std::vector<double> all;
+  for (const auto& [time, length] : lengths) all.push_back(length);
+  return all;
 }
 
 // A ring grid has one dimension, and is described by GRIB's keys, as cfgrib names them.
@@ -232,7 +244,7 @@ class Messages final : public Container {
 
   Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) {
     group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
-                             std::move(field.ranges), label.step});
+                             std::move(field.ranges), label.step, nullptr, label.mean_s});
     if (!label.statistic.key.empty())
       group.entries.back().statistic =
           &statistics_.try_emplace(label.statistic.key, label.statistic).first->second;
@@ -369,6 +381,8 @@ class Messages final : public Container {
     Array array{.name = name, .type = Type::f32, .access = Access::whole};
     array.attributes = attributes_of(group);
     if (statistic) array.attributes[statistic_key] = Attribute::of(statistic->key);
+    if (std::ranges::any_of(group.entries, [](const Entry& entry) { return entry.mean_s != 0; }))
+      array.attributes["GRIB_mean_lengths"] = {{}, lengths_of_means(group.entries), Type::f64};
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
     add_dimension(array, "time", times, time_attributes(group.entries, times), false);
