@@ -38,6 +38,12 @@ def with_own_bounds(dataset: xr.Dataset, dimensions: Sequence[Hashable]) -> xr.D
         said = (dates.encoding | dates.attrs).get("bounds")
         for key in {str(said), f"{name}_bnds", f"{name}_bounds", f"{name}_bound"} & dataset.data_vars.keys():
             bounds = dataset.variables[key]
+            # xarray decodes only the bounds that the dates name. Others still count in the file's units.
+            is_undecoded = bounds.dtype.kind in "fiu" and "units" not in bounds.attrs
+            if is_undecoded and calendar_of(dates.variable) and "units" in dates.encoding:
+                bounds = bounds.copy(deep=False)
+                bounds.attrs |= {each: dates.encoding[each] for each in dates.encoding.keys() & {"units", "calendar"}}
+                dataset = dataset.assign({key: bounds})
             others = [each for each in bounds.dims if each in dimensions and each not in dates.dims]
             if others and bounds.size and calendar_of(dates.variable):
                 copies = bounds.stack(copy=others)  # type: ignore[no-untyped-call]

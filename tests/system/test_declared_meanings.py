@@ -91,6 +91,17 @@ def test_a_mean_may_be_declared_without_cell_methods(bench, share, said):
     assert bench.end(data, **START) == blown_east(5)
 
 
+@pytest.mark.parametrize("calendar", [{}, {"calendar": "noleap"}])
+def test_bounds_that_the_times_do_not_name_keep_their_units_through_xarray(bench, calendar):
+    data = means(0)
+    data.time.attrs = HOURS | calendar
+    assert bench.end(path := bench.save(data), **START) == blown_east(5)
+    data = xr.load_dataset(path)
+    for field in data, data.isel(time=slice(1, None)), data.where(data.lat > 18):
+        assert in_python(field, **START) == blown_east(5)
+    assert not data.time_bnds.attrs
+
+
 @pytest.mark.parametrize("kind", ["avg", "avgua"])
 def test_cfgribs_means_have_no_bounds_and_need_the_key(bench, kind):
     data = means(0.5).drop_vars("time_bnds").rename(time="valid_time")
