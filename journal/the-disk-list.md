@@ -48,7 +48,7 @@ Each has the bytes of a sound cluster.
 
 **Every script that runs `init` and starts nodes by hand now needs `begin`.** Without it, its first `submit` exits 1 and names that command. The libraries in `tests/bugs` run it. Copies of the older libraries (`stress_lib`, `ops_lib`, `durable_lib`, `promises_lib`) need one call of `begin` after a new cluster's first start, and so do older copies of the promise check. They were run through a wrapper that does just that.
 
-These scripts destroy a listed disk together with etcd, and expect the jobs back with no person: durable-06, lead-02, lead-03, lead-08, store-01 and store-02. Their commands now exit 1 and name the disks, and nothing is denied. They need `forget --absent`, as did usher-02 and books-04. nineteenth-04, sixteenth-01, sixteenth-02 and left-02 wait for a job to be restored while a disk is away, which no longer happens. nineteenth-06 pinned `FILE.deleted`.
+These scripts destroy a listed disk together with etcd, and expect the jobs back with no person: durable-06, lead-02, lead-03, lead-08, promises-12, store-01 and store-02. Their commands now exit 1 and name the disks, and nothing is denied. They need `forget --absent`, as did usher-02 and books-04. nineteenth-04, sixteenth-01, sixteenth-02 and left-02 wait for a job to be restored while a disk is away, which no longer happens. nineteenth-06 pinned `FILE.deleted`.
 
 `Rereading.VerifyFailsUntilRottenSeedsAndDeedsAreMadeAgain` rested on luck. Its damage also cut the power, which may drop a file's last mark. The node then noticed at once and was repaired before `verify` reached the seeds, so `verify` was right to pass. The damage now keeps the mark. `IndexFilesTest.ADamagedOneCostsNoChunkAndIsWrittenAgain` had the same flaw.
 

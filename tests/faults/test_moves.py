@@ -133,5 +133,7 @@ def test_machines_that_ran_etcd_are_replaced_under_other_names(allocated):
                 shutil.rmtree(rig.data(node))
             rig.move(5, shared=False)
             rig.start()
+            assert "2 of the 5 disks" in rig.status()["trouble"]
+            tidewright("forget", "--absent", "--cluster", rig.file)
         trial.advance(job)
         trial.finish(job)

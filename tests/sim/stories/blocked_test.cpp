@@ -65,7 +65,7 @@ const supply::WindFiles& plain_files() {
 
 std::string on_a_plain_grid() {
   return fmt::format(R"(
-      field = {{files = ['{}'], wind = ['u', 'v', 'w']}}
+      field = {{files = ['{}'], wind = ['u', 'v', 'w'], fastest = 1e6}}
       time = {{start = 1970-01-01T00:00:00Z, runtime = 4, step = 0.25}}
       particles.count = 100
       physics.name = "rk4"
