@@ -59,3 +59,5 @@ A second write of the key for each change, to record that newcomers count, prove
 ## Cost
 
 About 1,090 lines of source were added, and 290 removed. The review had guessed 350 and 300.
+
+`begin` adds one write to etcd to a first `up`. From the last node's report to its return took 42 ms, against 36, in one run each. etcd's own start varies by far more. A refused command takes 12 s, since the disks may be about to come. Only a `submit` before `begin` fails sooner.

@@ -160,7 +160,8 @@ void DiskTracker::review(const Signs& signs) {
   if (is_complete && is_begun_)
     knowledge_ = record_.is_settled ? Knowledge::settled : Knowledge::restoring;
   else
-    knowledge_ = has_list() || is_fetching_ || found.has_jobs ? Knowledge::awaiting : Knowledge::unbegun;
+    knowledge_ = (has_list() && !is_complete) || is_fetching_ || found.has_jobs ? Knowledge::awaiting
+                                                                                : Knowledge::unbegun;
   if (before < Knowledge::restoring && knows_jobs())
     platform_.log.info("all {} listed disks have reported", record_.list.disks.size());
   if (knows_jobs() && is_written()) spread();
