@@ -63,6 +63,25 @@ Each has the very bytes and stamps of a sound input, wherever `submit` and the n
 
 NFS, Lustre and the other network file systems, which are known by their type; and clocks that differ.
 
+## An independent test
+
+Some 75 cases in ten minutes found no wrong answer, and no refusal beyond the price above.
+They had large GRIB, sharded and plain Zarr, 33,000 files, 5 GiB with the key, S3, Datasets, six odd servers, restarts on copies, and 0.13.0's done jobs.
+New files beside a wind, and a folder that is moved and put back, do no harm. If one node of three has an edited copy, the others read for it.
+
+- **P98 was untrue.** A large wind's file that is moved away and put back fails the job for good. The promises and the manual now say so. The fault tests put back only small winds.
+- The changed tests are as strict as before, and the 15 new cases that were run on 0.13.0 fail there. The case of 257 MiB in `test_files_cluster` would pass without its edit, since it renames the file; `test_pins` edits in place.
+- Shared slabs now have a test.
+
+| `submit`, with 30 ms for each request | 0.13.0 | Now |
+|---|---|---|
+| 200 MiB on disk | 0.5 s | 0.2 s |
+| The same from a server | 0.8 s, 76 requests, 1 MB | 1.0 s, 100 requests, 211 MB |
+| 20,000 chunks on disk | 0.7 s | 0.4 s |
+| The same from a server | 85 s, 67,000 requests | 38 s, 37,000 requests |
+
+These are single runs on a busy machine, with no limit on bandwidth. The jobs made as many requests as before. Six hours of the member's slice took 6.2 to 7.2 s, against 5.9 to 7.7 s.
+
 ## Size
 
 In src: 727 lines added and 317 removed. This fix adds more than it removes, since 0.13.0's samples must still be read.

@@ -157,6 +157,26 @@ def test_a_link_that_is_put_back_lets_the_job_go_on(cluster, tmp_path):
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 
+def test_a_large_file_that_was_away_fails_the_job_and_names_the_key_that_lets_it_go_on(cluster, tmp_path):
+    file = write_wind(tmp_path / "wind", "netcdf", is_large=True)
+    reference = Reference(job := job_on(tmp_path, "wind", "netcdf"))
+    with queued(cluster, job) as job_id:
+        checked = cluster.submit(job, '--set=field.pin="bytes"')
+        file.rename(tmp_path / "away").rename(file)
+    assert 'pin = "bytes"' in cluster("wait", job_id, expect=1).stderr
+    assert cluster.wait(checked)["digest"] == reference.digest
+
+
+def test_the_folder_of_a_large_wind_may_gain_files_and_be_away(cluster, tmp_path):
+    folder = write_wind(tmp_path / "wind", "netcdf", is_large=True).parent
+    reference = Reference(job := job_on(tmp_path, "wind", "netcdf"))
+    with queued(cluster, job) as job_id:
+        (folder / "next.nc").touch()
+        folder.rename(tmp_path / "away").rename(folder)
+        folder.chmod(0o750)
+    assert cluster.wait(job_id)["digest"] == reference.digest
+
+
 @pytest.mark.parametrize(("is_large", "field"), [(False, {}), (True, {"pin": "bytes"})])
 @pytest.mark.parametrize("source", ["netcdf", "zarr"])
 def test_checksums_let_a_wind_be_restored_and_linked(cluster, tmp_path, source, is_large, field):
