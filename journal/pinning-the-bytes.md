@@ -65,9 +65,10 @@ NFS, Lustre and the other network file systems, which are known by their type; a
 
 ## An independent test
 
-Some 75 cases in ten minutes found no wrong answer, and no refusal beyond the price above.
+Some 75 cases in 13 minutes found no wrong answer, and no refusal beyond the price above.
 They had large GRIB, sharded and plain Zarr, 33,000 files, 5 GiB with the key, S3, Datasets, six odd servers, restarts on copies, and 0.13.0's done jobs.
 New files beside a wind, and a folder that is moved and put back, do no harm. If one node of three has an edited copy, the others read for it.
+Winds of 300 MB gave the reference's digest through a kill and a pause, with the key and without, and warm caches hid no edit.
 
 - **P98 was untrue.** A large wind's file that is moved away and put back fails the job for good. The promises and the manual now say so. The fault tests put back only small winds.
 - The changed tests are as strict as before, and the 15 new cases that were run on 0.13.0 fail there. The case of 257 MiB in `test_files_cluster` would pass without its edit, since it renames the file; `test_pins` edits in place.
