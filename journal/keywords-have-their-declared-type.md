@@ -22,3 +22,14 @@ A keyword that is declared as a float and given an int is a float in the next st
 Two refusals of going on are gone, with `keyword_marks.py`, `zero_signs.py` and the function `is_brought`.
 
 `system/test_keyword_types.py` holds the property for three declarations and seven kinds of store, compiled and plain.
+
+## An independent test
+
+Two legs equalled one run, compiled and plain, for 54 generated programs and some 60 written ones: NaN, infinite and numpy defaults, float seeds for int keywords, and seed functions. A job that 0.13.0 stored was verified, scanned, exported and gone on from.
+No wrong answer was found. These stay, and each fails the job aloud. Declaring the keyword as a float ends all three.
+
+- An int keyword that is given only floats is now an int while it is whole. So `p.age ** 3 // 2` may need digits beyond 2^53, where 0.13.0 used floats.
+- In plain Python, a custom record of such a keyword changes its type from record to record. 0.13.0 did so too, unless `seed` gave it a float.
+- An int keyword that only its seeds made fractional cannot go on, as in 0.13.0.
+
+The changed tests are as strict, and 23 cases of `test_keyword_types.py` fail on 0.13.0.

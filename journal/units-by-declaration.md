@@ -32,3 +32,20 @@ A physics that converts in `seed`, or has a mass of its own in grams beside a re
 The scripts of intake-04, filer-02, final-01, nineteenth-02, fourteenth-05, sixth-05 and tenth-04 had such a physics as their sound control, and now give no verdict. `system/test_starting_units.py` has their cases, refused without the line and right with it.
 
 `released_mass.cpp`, `unit_spellings.cpp`, `Probe::peak` and the copy of `mass` in plain Python's State are gone.
+
+## An independent test
+
+About twenty minutes, shared with keywords and States. Some 280 spellings on axes, keywords and frames were compared with 0.13.0. The printed remedies were pasted, for seeds, releases, `from` and both, in job files, `tw.trace` and `submit`.
+
+| Found | Now |
+|---|---|
+| A column of zeros lost its units, so seeds of 0 degC passed for 0 K. That was the last comparison of values. | Only a coordinate's zeros are exempt. |
+| A wind whose axis is in `M`, `MB` or `KM` refused seeds in `m`, `hPa` or `km`. | An axis also takes what the wind's own table equates. |
+| `°E`, `Degrees East`, `degreesC`, `count`, `PSS-78`, ECMWF's `(0 - 1)` and pint's `delta_degree_Celsius` were newly refused. So were empty units, as before. | Taken |
+| The refusal for `"atmosphere"` advised a key that it then refuses. | It does not. |
+| "As when its seed converts it" invited a seed that converts from kilograms to declare grams. | It names the units that are converted from. |
+
+A physics that converts in `seed` cannot take both a release's kilograms and its own earlier grams, and the two refusals advise opposite keys. Converting the earlier result works.
+`ppmv` passes for `mg/kg`, as in UDUNITS.
+
+The changed tests are as strict as the rule allows, and all of `test_starting_units.py` fails on 0.13.0. Its table would fail there by the remedy's words alone.

@@ -28,3 +28,8 @@ A State that hides its members, by a base or a private part, cannot be looked in
 Repeated steps are compared in the bytes that surely have a meaning, which a `bit_cast` at compile time finds. g++ refuses that cast for a `long double` with ones beyond its seventh byte. So such a State was compared in 7 of each 16 bytes, and counted as fully known. A counter in the other nine went unnoticed.
 
 Now a State is either wholly known, or not at all. In the second case it is compared member by member, with 10 bytes for a `long double`. Whatever is still unknown goes to the test that unions get: by what `record` and later steps make of it.
+
+## An independent test
+
+24 States were tried, with bases, private members, unions, bit-fields, complex numbers, empty structs and long doubles. Each sound one was traced, unless it had a plain array of a class, such as `std::complex`, or held a `std::pair`, which is not trivially copyable.
+Each of eight writes beyond an array was refused or trapped. One more test of ours, in `test_guest.py`, needed `std::array`. The test of the refusal fails on 0.13.0.
