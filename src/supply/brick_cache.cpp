@@ -81,8 +81,8 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   }
   make_room(opened.brick_bytes);
   // Only what is used takes memory. The rest is for excess.
-  if (!opened.arena && may_add_arena())
-    opened.arena = std::make_shared<Arena>(memory_bytes_ + memory_bytes_ / 8, opened.brick_bytes);
+  if (const std::size_t bytes = memory_bytes_ + memory_bytes_ / 8; !opened.arena && may_add_arena(bytes))
+    opened.arena = std::make_shared<Arena>(bytes, opened.brick_bytes);
   auto slot = std::make_shared<Slot>();
   if (opened.arena) slot->values = opened.arena->allocate();
   if (slot->values) {
@@ -107,12 +107,13 @@ void BrickCache::trim_beyond_capacity(const Opened& needy) {
     if (opened.arena && &opened != &needy) opened.arena->trim();
 }
 
-// Each takes its whole size of address space. Under `ulimit -v` later jobs use the heap, and workers get
-// copies.
-bool BrickCache::may_add_arena() const {
+// Each takes its whole size of address space, however little it holds. A job without one uses the heap, and
+// its workers get copies. Under `ulimit -v` that heap needs room too, so arenas get a quarter of the limit at
+// most.
+bool BrickCache::may_add_arena(std::size_t bytes) const {
+  const std::size_t arenas = 1 + std::ranges::count_if(jobs_, [](auto& job) { return !!job.second.arena; });
   rlimit limit{};
-  return (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY) ||
-         std::ranges::none_of(jobs_, [](const auto& job) { return job.second.arena != nullptr; });
+  return getrlimit(RLIMIT_AS, &limit) == 0 && arenas * bytes <= limit.rlim_cur / 4;
 }
 
 void BrickCache::make_room(std::size_t bytes) {

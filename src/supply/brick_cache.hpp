@@ -83,7 +83,7 @@ class BrickCache {
   std::shared_ptr<Slot> use(const Key& key);
   void make_room(std::size_t bytes);
   void trim_beyond_capacity(const Opened& needy);
-  bool may_add_arena() const;
+  bool may_add_arena(std::size_t bytes) const;
   Entries::iterator first_unused(JobId job, std::uint32_t member, std::int64_t end_order);
   Entries::iterator first_stale(JobId job, std::uint32_t member, std::int64_t first_kept);
   Entries::iterator victim();

@@ -1,7 +1,10 @@
 #include "supply/brick_cache.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+
+#include <fstream>
 
 #include "base/bytes.hpp"
 
@@ -104,6 +107,30 @@ TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
       ASSERT_EQ(std::ranges::count(values, job), std::ssize(values));
     }
   }
+}
+
+// As under `ulimit -v`, with room for the cache once but not twice.
+[[noreturn]] void fill_cache_under_a_limit() {
+  constexpr std::size_t capacity = 256 * MiB, brick_bytes = MiB;
+  std::size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  limit.rlim_cur = pages * getpagesize() + capacity + capacity / 2;
+  setrlimit(RLIMIT_AS, &limit);
+  BrickCache cache(capacity);
+  for (JobId job = 1; job <= 2; ++job) {
+    cache.open(job, brick_bytes, false);
+    for (std::uint32_t brick = 0; brick < capacity / brick_bytes; ++brick) cache.claim(job, {0, 0, brick});
+  }
+  std::_Exit(0);
+}
+
+TEST(BrickCache, TwoJobsFitInTheAddressSpaceThatOneNeeds) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer keeps what is freed";
+#endif
+  EXPECT_EXIT(fill_cache_under_a_limit(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
