@@ -92,6 +92,11 @@ def test_what_cannot_be_a_condition_needs_no_name(tmp_path):
     assert compiled(str(file), {"x": False}) == compiled(f"{file}:meant", {"x": False})
 
 
+def test_a_local_variable_makes_no_imported_function_a_condition(tmp_path):
+    (file := tmp_path / "one.py").write_text("from math import *\ndef far(p):\n    gamma = p.x\n    return gamma > 1\n")
+    assert compiled(str(file), {"x": False}) == compiled(f"{file}:far", {"x": False})
+
+
 def test_a_history_that_grows_is_not_compiled_for_each_length(monkeypatch):
     passes, load = [], conditions._Test._load
     monkeypatch.setattr(conditions._Test, "_load", lambda test: passes.append(load(test)))

@@ -3,8 +3,9 @@
 python -m tidewright.language.condition_command FILE.py[:NAME]|EXPRESSION VARIABLES.json OUT
 """
 
-import ast
+import importlib.util
 import inspect
+import symtable
 import sys
 import tempfile
 from collections.abc import Mapping
@@ -27,10 +28,10 @@ def _takes_one_record(value: Any) -> bool:
     return not inspect.isclass(value)
 
 
-def _candidates(names: Mapping[str, Any], tree: ast.Module) -> list[str]:
+def _candidates(names: Mapping[str, Any], text: bytes) -> list[str]:
     """Every name that could be meant: any Condition, and whatever the file defines that takes one argument."""
-    defined = {node.name for node in ast.walk(tree) if isinstance(node, ast.FunctionDef)}
-    defined |= {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    symbols = symtable.symtable(importlib.util.decode_source(text), "condition", "exec").get_symbols()
+    defined = {symbol.get_name() for symbol in symbols if symbol.is_assigned() or symbol.is_declared_global()}
     return [
         key
         for key, value in names.items()
@@ -48,7 +49,7 @@ def compiled(source: str, recorded: Mapping[str, bool]) -> str:
     if not file.is_file():
         raise BadInput(f"there is no file {file}")
     names = names_in(file, text := file.read_bytes())
-    candidates = _candidates(names, ast.parse(text))
+    candidates = _candidates(names, text)
     if name is None and len({id(names[key]) for key in candidates}) == 1:
         name = candidates[0]
     if name is None or name not in names:
