@@ -20,6 +20,7 @@ set -euo pipefail
 STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
 export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright}
+if [[ " $* " == *" --trust-parents "* ]]; then export TIDEWRIGHT_TRUST_PARENTS=1; fi # `move` needs it too
 (umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data" "$STATE/submitted")
 
 # The nodes get only a copy of the cluster file, so they cannot tell whose keys it holds.

@@ -137,12 +137,12 @@ def test_a_users_defaults_for_squeue_do_not_hide_who_has_the_folder(slurm, tmp_p
     assert f"Allocation {holder} is using" in (tmp_path / "told").read_text()
 
 
-def trace_to_its_end(slurm, state, job, options=("--nodes=3",)):
+def trace_to_its_end(slurm, state, job, options=("--nodes=3",), for_nodes=()):
     """Returns the job's id."""
     out = state.parent / "out.nc"
     out.unlink(missing_ok=True)
     script = ROOT / "deploy/trace.sbatch"
-    slurm("sbatch", *options, f"--output={state.parent}/%j.out", script, state, job, out, "--threads", "1")
+    slurm("sbatch", *options, f"--output={state.parent}/%j.out", script, state, job, out, "--threads=1", *for_nodes)
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
     assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
     return (state / "job").read_text()
@@ -161,6 +161,14 @@ def test_a_job_whose_file_or_physics_has_changed_is_traced_anew(slurm, tmp_path)
     write_drifters(tmp_path, particles={"count": 50})
     assert trace() == first
     shutil.rmtree(state)
+
+
+def test_trust_in_a_project_folder_holds_for_later_allocations_too(slurm, tmp_path):
+    (project := tmp_path / "project").mkdir()
+    project.chmod(0o777)
+    line = [slurm, project / "state", write_job(tmp_path), ["--nodes=2"], ["--trust-parents"]]
+    assert trace_to_its_end(*line) == trace_to_its_end(*line)
+    shutil.rmtree(project)
 
 
 def test_the_task_that_runs_the_only_member_of_etcd_is_started_again(slurm, tmp_path):
