@@ -63,3 +63,15 @@ Refusing all reversed periods would have refused `slice(start, end)` of a backwa
 ## Source
 
 632 lines were added to src/ and python/, and 106 removed. Three of the fixes needed a fact that nothing kept, so this group grew.
+
+## An independent test
+
+About 20 minutes, shared with two other groups.
+
+- **Keys** held with a seed file and C++ physics: from another folder, in a race, for a cancelled job, after `move`, in a back-up, and while disks were awaited.
+- **`cancel`** was tried with eleven mixes of dead nodes. It exited 1 only with one node left, or when the only node outside etcd was dead.
+- **Periods** in the years 1 and 2020 were selected rightly or refused.
+- **Fixed:** after `from math import *`, a local variable such as `gamma` counted as a second condition. Only the module's own names count now.
+- **Open:** a disk that damaged three writes in ten left three of eight tiny jobs, all within seconds, with one sound copy of a chunk, though `verify` had found damage on it. Such a job is done before its sample is read, and most samples pass. Every read was right. Probation after any damage would close it, but would slow every node that starts with a torn file.
+
+The changed test lost no strictness: its helper is the very case that must now be refused, and new tests assert that.

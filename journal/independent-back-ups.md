@@ -30,3 +30,14 @@ A copy that is started without `--backup` is the same cluster.
 The scripts of keeper-01, record-04, seventh-01, seventh-03, steward-02, steward-05 and tail-02 pinned the silent keeping, and are gone. Their input is refused, and whole with `--keep`, which `test_moving_safely.py` checks.
 
 Source: 279 lines added, 162 removed.
+
+## An independent test
+
+About 20 minutes, shared with two other groups. No deletion crossed, and no job was lost.
+
+- `move --backup --keep` was killed at each of its 40 syncs, once or twice, and repeated. The folders were of 0.13.0, both an original's and those of a back-up that it had opened. `up --backup` was killed at eight places.
+- With the disk list: a back-up that lacks a folder, a linked back-up of a back-up, and all but the marks copied both ways, before a restart and before a lost etcd.
+
+Two things stay. A node of a back-up that 0.13.0 opened exits 1 on a wholly full disk, since it cannot reseal its notes. It names the cause, and to start without them would revive jobs. And after a killed `up --backup`, a plain `up` advises a file of `move`. The manual now says to repeat the command.
+
+The changed tests are as strict. `--keep` only states what they took for granted, and the refusal that went is replaced by checks that the file is unchanged and its cluster answers. The refusal by `up --backup` had no test, and now has.

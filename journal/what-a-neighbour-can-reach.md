@@ -12,7 +12,7 @@ A node had one arena for all its bricks, and every worker mapped the whole of it
 | Copy each brick for the worker | A copy for every visit, on the main job's path. |
 | An arena for each job | Chosen. Its bricks have one size, so a free list replaces the search for gaps. |
 
-The price is that no job can reuse another's free room. The cache counts that room, and gives it back to the system once the total passes its capacity by a sixteenth. It discards small pages too, since scattered bricks would otherwise hold every huge page. A lone job never does so. Each arena reserves the whole cache's address space, so under `ulimit -v` only one job has one, and the others use the heap.
+The price is that no job can reuse another's free room. The cache counts that room, and gives it back to the system once the total passes its capacity by a sixteenth. It discards small pages too, since scattered bricks would otherwise hold every huge page. A lone job never does so. Each arena reserves the whole cache's address space, so under `ulimit -v` some jobs use the heap.
 
 `bench/member/run PROGRAM slice --hours 12 --nodes 2 --threads 2`, on three cores of a busy machine, four runs each. The difference is within the noise.
 
@@ -31,3 +31,12 @@ The warning is now a refusal, before anything is created. It covers each folder 
 Root's private group is trusted as root is. In a user namespace `/tmp` seems to belong to nobody, so the owner of `/proc` counts as root. There all unmapped users look alike, and only the folder's mode protects it.
 
 Source: 169 lines added, 71 removed.
+
+## An independent test
+
+About 20 minutes, shared with two other groups. It tried nine kinds of parent folder as three users, real Slurm, a library from `LD_LIBRARY_PATH`, and three C++ jobs in 16 MiB of cache, whose digests were right. The changed tests are stricter. Two finds are fixed:
+
+- **Under `ulimit -v` a second job crashed every node,** where 0.13.0 finished both. The first job's arena took the whole cache's address space, and the second needed as much again on the heap. Arenas now get a quarter of the limit at most, so under a tight one all jobs share the heap.
+- **`--trust-parents` served only Slurm's first allocation.** The script gave it to the nodes, but not to `move`.
+
+Root in another user's checkout, a volume of mode 777, and a folder that a shared or nameless group can write need that option. That is the rule, and the message names it.

@@ -369,6 +369,8 @@ def test_a_backup_of_ups_folder_keeps_a_job_that_was_deleted_while_it_was_copied
     shutil.rmtree(backup.folder / copied_last)
     shutil.copytree(live.folder / copied_last, backup.folder / copied_last)
     try:
+        if copied_last != "etcd":
+            assert job in tidewright("up", "--dir", backup.folder, "--backup", expect=2).stderr
         tidewright("up", "--dir", backup.folder, "--backup", "--keep")
         backup.wait(job)
         assert backup.read(job) == records
