@@ -54,7 +54,7 @@ The review expected third-02 to go with the means. It did not: the air's tempera
 
 ## An independent test
 
-In about ten minutes, some 90 small jobs were run with `reference` on this version and on 0.13.0, and 45 more through GRIB, Zarr, Python and a cluster: means as NCEP, CMIP, CDO and xarray write them, mean scalars beside
+In about a quarter of an hour, some 125 small jobs were run with `reference` on this version and on 0.13.0, and 45 more through GRIB, Zarr, Python and a cluster: means as NCEP, CMIP, CDO and xarray write them, mean scalars beside
 instantaneous winds, notes on omega, u and z, stray poles, and other pressures beside the levels. The changed tests are as strict as those they replaced.
 
 | Found | Now |
@@ -63,10 +63,11 @@ instantaneous winds, notes on omega, u and z, stray poles, and other pressures b
 | So were cfgrib's `avg` winds, which have no bounds | Refused until `time_coordinate` names the labels |
 | NCEP's daily means, which have bounds and `statistic = "Mean"` but no `cell_methods`, were half a day early | Moved to the middles, as are THREDDS's |
 | In Python, bounds that the times do not name were read as seconds since 1970, and so refused | They keep the file's units |
+| A 3-D pressure or height in a file of its own was not held against the labels of the levels | It is, if that file has the same labels |
 | "Values greater than zero mean ascent", "-1 x omega" and "positive toward the west" were passed over | Refused. Words still decide whether an attribute speaks of a sign. |
 
 `test_only_listed_statistics_are_winds` and the test of GRIB's several time ranges trace means by their labels, so they now give that key.
 
 These rare, sound inputs are refused, each with a remedy: a 3-D thickness of layers that is over a quarter of every level's pressure; a remark on "westward" drift in u's comment;
 an instantaneous GRIB wind in a file of its own before the means; and a job without `start` whose mean scalar begins half a period after its wind. `cdo ydaymean`, `settime`, CDO's copy of GRIB's means and `ds[["u", "v"]]` leave no bounds, so their labels stay on trust.
-A 3-D pressure in a file of its own is still not held against the labels of the levels.
+A ground with an invented standard name, such as `ground_level`, or with units that are no length, is still passed over.

@@ -129,6 +129,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
       contents.grounds.push_back(std::move(name));
     else if (request.format != field::Format::grib && may_be_ground(array))
       contents.grounds.push_back(array.name);
+    if (request.format != field::Format::grib && may_place_levels(array))
+      contents.rivals.push_back(array.name);
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
   }
   return contents;

@@ -19,6 +19,7 @@ struct Contents {
   std::vector<std::optional<Variable>> variables;  // those that were asked for, in that order
   std::vector<std::string> surface_pressures;      // the variables that may be it
   std::vector<std::string> grounds;                // those that give the ground's height, or may
+  std::vector<std::string> rivals;                 // those that may place the levels
   std::vector<std::string> others;                 // that might have been meant
   std::vector<std::string> given_units;            // its arrays that [field.units] names
   std::string levels_passed_over;                  // as in second_store.hpp

@@ -89,7 +89,7 @@ class Describer {
     TW_TRY(check_units_named());
     TW_TRY(check_time_named());
     TW_TRY(describe_variables());
-    TW_TRY(audit(objects_, request_, firsts_, field_, grounds_));
+    TW_TRY(audit(objects_, request_, firsts_, field_, grounds_, rivals_));
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
     // Each array was pinned by its own times, but the ground and a lagging scalar are read at the wind's.
@@ -159,6 +159,7 @@ class Describer {
       if (field_.files.files.size() == first_file) others = contents->others;
       for (const std::string& name : contents->grounds)
         grounds_.try_emplace(name, contents->file.object.path);
+      for (const std::string& name : contents->rivals) rivals_.try_emplace(name, contents->file.object.path);
       for (std::size_t v = 0; v < names_.size(); ++v)
         if (const auto& variable = contents->variables[v];
             variable && is_repeated(variable->survey, records[v]))
@@ -617,7 +618,7 @@ class Describer {
   bool is_time_named_ = false;      // some file has what [field] time_coordinate names
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;
-  Grounds grounds_;
+  Grounds grounds_, rivals_;
   std::map<std::size_t, double> lags_;  // by variable. All members must agree
   std::size_t first_lagging_ = 0;       // the snapshot from which they hold
   field::Description field_;

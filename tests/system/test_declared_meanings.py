@@ -266,6 +266,9 @@ def on_labelled_levels(units, labels, share, **said):
 def test_labels_are_held_against_any_array_that_is_like_them(bench, units, labels, share):
     data, seed = on_labelled_levels(units, labels, share)
     *_, key = bench.refusal("follow the ground", data, seed)
+    bench.refusal("follow the ground", [data[["u", "v"]], data[["P"]]], seed)
+    on_other_levels = data[["P"]].assign_coords(lev=data.lev.copy(data=data.lev.values + 1))
+    assert bench.end([data[["u", "v"]], on_other_levels], seed) == blown_east(10, seed)
     with pytest.raises(tw.BadInput, match="follow the ground"):
         in_python(xr.decode_cf(data), seed)
     assert bench.end(data, seed, **key) == blown_east(10, seed)

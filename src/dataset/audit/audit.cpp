@@ -23,6 +23,7 @@ struct Finished {
   Surveys surveys;
   const field::Description& field;
   const Grounds& grounds;
+  const Grounds& rivals;
 
   const Survey& wind() const { return *surveys[0]; }
 };
@@ -143,6 +144,24 @@ Result<> check_labels_against(const Finished& it, const SheetFiles& files, const
           : fmt::format(R"(set [field] level_heights = "{}")", array.name)));
 }
 
+// Many producers write a file for each variable. Only one with the wind's own labels can speak of them.
+Result<> check_labels_against_other_files(const Finished& it) {
+  const cf::Coordinate& axis = it.wind().axes[2];
+  for (const auto& [name, path] : it.rivals) {
+    if (path == it.wind().path) continue;
+    const Survey survey{.path = path, .name = name};
+    SheetFiles files(it.objects, it.request, survey);
+    TW_TRY(files.open(false));
+    const auto level = files.variable(axis.name), other = files.variable(name);
+    const Rival rivalry = level && other ? rivalry_of(*other, level->array(), axis.units) : Rival::no;
+    if (rivalry == Rival::no) continue;
+    const Result<std::vector<double>> labels = level->values_of(level->array());
+    TW_TRY(labels);
+    if (*labels == axis.points) TW_TRY(check_labels_against(it, files, *other, rivalry));
+  }
+  return {};
+}
+
 // Levels that follow the ground or the sea floor are often labelled as they would be over a flat one.
 Result<> check_labels_of_levels(const Finished& it) {
   const cf::Coordinate& axis = it.wind().axes[2];
@@ -167,7 +186,7 @@ Result<> check_labels_of_levels(const Finished& it) {
     if (const auto other = files.variable(name); level && other)
       if (const Rival rivalry = rivalry_of(*other, level->array(), axis.units); rivalry != Rival::no)
         TW_TRY(check_labels_against(it, files, *other, rivalry));
-  return {};
+  return check_labels_against_other_files(it);
 }
 
 // In metres, from its lowest point to its highest.
@@ -433,12 +452,17 @@ bool may_be_ground(const Array& array) {
          array.name != array.dimensions[0].name;
 }
 
+bool may_place_levels(const Array& array) {
+  const std::string units = cf::units_in_file(array);
+  return array.dimensions.size() >= 3 && (cf::conversion(units, "m") || cf::conversion(units, "Pa"));
+}
+
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
-               const field::Description& field, const Grounds& grounds) {
+               const field::Description& field, const Grounds& grounds, const Grounds& rivals) {
   for (const auto check :
        {check_axes, check_levels_of_winds, check_third_wind, check_labels_of_levels, check_lowest_half_level,
         check_full_levels, check_datum_is_used, check_slopes, check_ground_on_rings, check_land})
-    TW_TRY(check({objects, request, surveys, field, grounds}));
+    TW_TRY(check({objects, request, surveys, field, grounds, rivals}));
   return {};
 }
 

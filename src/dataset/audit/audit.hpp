@@ -10,11 +10,14 @@ namespace tidewright::dataset {
 std::string name_as_ground(const Array& array);
 // Whether its units allow that, and no standard name says that it is something else.
 bool may_be_ground(const Array& array);
+// Whether it may give each point of some levels a height, a depth or a pressure. Those are audit()'s
+// `rivals`.
+bool may_place_levels(const Array& array);
 using Grounds =
     std::map<std::string, std::string>;  // by such a name, the first of the job's files that has it
 
 // The field has its grid, its levels and its variables.
 Result<> audit(platform::Objects& objects, const Request& request, Surveys surveys,
-               const field::Description& field, const Grounds& grounds);
+               const field::Description& field, const Grounds& grounds, const Grounds& rivals);
 
 }  // namespace tidewright::dataset
