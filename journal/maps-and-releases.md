@@ -66,4 +66,4 @@ It tried ordered and mixed inventories, losses with classes and on meshes, grids
 The changed tests are as strict as before. `meaning_test.cpp` no longer has a backward period, which `test_honest_maps.py` covers.
 The hourly burden is now tested with two and four particles to a row, and each row's mean time with one, two and three.
 
-Still open: layers above the top level stay zero after a particle has left that way, and a `height` that a physics itself records as NaN drops out of its job's own grid.
+Still open: the `half_life_days` of a physics that Python has compiled is not seen (an expected failure in the tests). Layers above the top level stay zero after a particle has left that way, and a `height` that a physics itself records as NaN drops out of its job's own grid.

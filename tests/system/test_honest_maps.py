@@ -333,3 +333,19 @@ def test_a_table_of_releases_may_have_remarks(tmp_path):
     for heading, cell in (("hieght", "10"), ("when", "2020-01-02"), ("EW", "W"), ("units", "tonnes")):
         with pytest.raises(tw.BadInput, match=f"`{heading}`"):
             traced(heading, cell)
+
+
+@tw.physics(mass=(1.0, "kg"))
+def decay(p, field, dt, half_life_days=1.0):
+    p.mass *= 0.5 ** (abs(dt) / DAY / half_life_days)
+
+
+@pytest.mark.xfail(reason="a physics that Python has compiled leaves Physics::parameters empty")
+def test_a_footprint_does_not_pass_over_a_half_life_in_python():
+    grid = GRID | {"vertical": "height", "z": [0, 1000], "quantity": "footprint"}
+    keys = {"releases": [SOURCE], "runtime": "-1d", "parameters": {"half_life_days": 1}}
+    with pytest.raises(tw.BadInput, match='weight = "mass"'), warnings.catch_warnings(action="ignore"):
+        trace(decay, **keys, grid=grid)
+    decayed = trace(decay, **keys, grid=grid | {"weight": "mass", "weight_is": "amount"}).footprint.sum()
+    inert = trace(decay, **keys, grid=grid | {"weight_is": "factor"}).footprint.sum()
+    assert (decayed / inert).item() == pytest.approx(0.5 / np.log(2), rel=0.01)
