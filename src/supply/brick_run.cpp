@@ -63,4 +63,8 @@ void BrickRun::mark_fetched() const {
   for (const auto& pin : pins_) pin->slot->fetched = true;
 }
 
+void BrickRun::give_up() const {
+  for (const auto& pin : pins_) pin->is_given_up = true, pin->is_being_fetched = false;
+}
+
 }  // namespace tidewright::supply

@@ -21,6 +21,7 @@ class BrickRun {
   void fill(const field::Part& part, const field::Slab& slab) const;
   void fill(const field::Part& part, ByteView floats) const;
   void mark_fetched() const;
+  void give_up() const;
 
  private:
   std::uint32_t size() const { return static_cast<std::uint32_t>(pins_.size()); }

@@ -13,9 +13,6 @@ using platform::Peer;
 constexpr platform::Duration tick = 250ms;
 constexpr int ticks_to_probe = 2;
 constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
-// A brick that has failed keeps its room, so it fails the job after this long even if nothing seems to need
-// it.
-constexpr int ticks_to_failure = 40;
 constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
 constexpr std::uint8_t attempt_here = 2;
@@ -313,7 +310,7 @@ void Fetcher::count_part(Fetch& fetch) {
   if (job == nullptr) return;
   job->has_got_part |= fetch.error.has_value();
   if (fetch.parts_missing > 0) return;
-  fetch.run.mark_fetched();
+  fetch.is_given_up ? fetch.run.give_up() : fetch.run.mark_fetched();
   ++job->shelf->fetches_ended;
   for (const auto& waiter : fetch.waiters) waiter->wake({});
   job->fetches.erase(fetch.run.first());
@@ -331,7 +328,15 @@ void Fetcher::on_refusal(const Refusal& refusal) {
     return;
   }
   Job& job = jobs_.at(request->second.job);
-  for (const Need& need : withdraw(refusal.request)) need.fetch->failure = refusal.error;
+  for (const Need& need : withdraw(refusal.request)) {
+    // No step may ever read a brick that is merely held, as when all particles end before a gap in the wind.
+    if (need.fetch->urgency != Ask::a_step_waits) {
+      need.fetch->is_given_up = true;
+      count_part(*need.fetch);
+    } else if (!job.trouble || job.trouble->kind == Error::Kind::unavailable) {
+      job.trouble = refusal.error;
+    }
+  }
   review(job);
 }
 
@@ -426,24 +431,12 @@ void Fetcher::probe_readers() {
   }
 }
 
-// What was only fetched ahead may never be needed, as when all particles end before a gap in the wind.
-bool Fetcher::is_needed(const Job& job, const Fetch& fetch) {
-  if (fetch.urgency < urgency_of_later_windows || !fetch.waiters.empty() || fetch.ticks >= ticks_to_failure)
-    return true;
-  const field::BrickKey key = fetch.run.first();
-  const auto oldest = job.oldest.find(key.member);
-  return oldest != job.oldest.end() &&
-         (job.shelf->backward() ? oldest->second <= key.snapshot + 1 : key.snapshot <= oldest->second + 1);
-}
-
 // A failure stays. Other trouble lasts as long as a brick is late because of an error.
 void Fetcher::review(Job& job) {
   if (!job.trouble || job.trouble->kind == Error::Kind::unavailable) {
     job.trouble.reset();
     for (const auto& [key, fetch] : job.fetches)
-      if (!job.trouble && fetch->failure && is_needed(job, *fetch)) job.trouble = fetch->failure;
-    for (const auto& [key, fetch] : job.fetches)
-      if (!job.trouble && !fetch->failure && fetch->ticks >= ticks_to_trouble) job.trouble = fetch->error;
+      if (!job.trouble && fetch->ticks >= ticks_to_trouble) job.trouble = fetch->error;
   }
   if (!job.trouble) return;
   for (const auto& [key, fetch] : job.fetches)

@@ -24,7 +24,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then. `urgency` is as in
   // Ask.
   void fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, std::uint8_t urgency);
-  // The brick is being fetched. The waiter is woken when it is here, or when the job is in trouble.
+  // The brick is being fetched. The waiter is woken when it is here or given up, or when the job is in
+  // trouble.
   void await(JobId job, field::BrickKey key, std::shared_ptr<Waiter> waiter);
   std::optional<Error> trouble(JobId job) const;
 
@@ -40,8 +41,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::size_t parts_missing = 0;
     std::vector<std::shared_ptr<Waiter>> waiters;
     int ticks = 0;
-    std::optional<Error> error;    // the last that any of its parts met
-    std::optional<Error> failure;  // of a part that was read here. It is not tried again
+    std::optional<Error> error;  // the last that any of its parts met
+    bool is_given_up = false;    // it still ends only once no part is on its way into the bricks
   };
   struct Need {
     std::shared_ptr<Fetch> fetch;  // null once it is met
@@ -107,7 +108,6 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void begin_cutting();
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
   void take_delivery(const Delivery& delivery, ByteView floats);
-  static bool is_needed(const Job& job, const Fetch& fetch);
   void count_part(Fetch& fetch);
   std::vector<Need> withdraw(Ticket request);
   void repeat(Ticket request);

@@ -99,10 +99,16 @@ Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
 
 Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
                      const std::shared_ptr<Slot>& slot) {
-  const auto waiter = std::make_shared<Waiter>();
-  const auto request = [=] { shelf->fetch ? shelf->fetch(key, slot, waiter) : waiter->wake(job_stopped()); };
-  if (!shelf->await_loop(request, waiter->done)) return job_stopped();
-  return waiter->result;
+  // The fetch that it joins may be given up.
+  while (!slot->fetched) {
+    const auto waiter = std::make_shared<Waiter>();
+    const auto request = [=] {
+      shelf->fetch ? shelf->fetch(key, slot, waiter) : waiter->wake(job_stopped());
+    };
+    if (!shelf->await_loop(request, waiter->done)) return job_stopped();
+    TW_TRY(waiter->result);
+  }
+  return {};
 }
 
 }  // namespace
@@ -129,7 +135,7 @@ Result<dataset::GridTables> Shelf::read_grid_tables(Headway& headway) {
   return counting.without_cached_damage([&] { return dataset::read_grid_tables(counting, field()); });
 }
 
-bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched; }
+bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched || pin_->is_given_up; }
 
 Result<field::BrickValues> Provider::get(field::BrickKey key) {
   Shelf& shelf = *shelf_;

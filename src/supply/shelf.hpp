@@ -68,8 +68,7 @@ class Shelf {
   std::atomic<std::uint64_t> bytes_loaded = 0, source_bytes_read = 0;
 };
 
-// All the leases of one brick share a pin, and so does its fetch. A brick of a dataset that is not yet
-// fetched has a pin only while it is being fetched.
+// All the leases of one brick share a pin, and so does its fetch.
 struct Pin {
   Pin(std::shared_ptr<Shelf> its_shelf, std::shared_ptr<Slot> its_slot)
       : shelf(std::move(its_shelf)), slot(std::move(its_slot)) {
@@ -80,6 +79,9 @@ struct Pin {
 
   const std::shared_ptr<Shelf> shelf;
   const std::shared_ptr<Slot> slot;
+  // Its fetch failed before any step asked for it. A step that does ask has it fetched anew.
+  mutable std::atomic<bool> is_given_up = false;
+  mutable bool is_being_fetched = false;  // on the event loop only
 };
 
 inline auto job_stopped() { return unavailable("the job has stopped"); }

@@ -172,14 +172,14 @@ class Supply::Parts::Handle final : public JobSupply {
  private:
   std::shared_ptr<const Pin> pin(field::BrickKey key, const std::shared_ptr<Slot>& slot,
                                  std::uint8_t urgency) {
-    if (auto known = slot->pin.lock()) return known;
-    auto made = std::make_shared<const Pin>(shelf_, slot);
-    slot->pin = made;
-    if (shelf_->dataset && !slot->fetched) {
+    std::shared_ptr<const Pin> its = slot->pin.lock();
+    if (its && urgency != Ask::a_step_waits) return its;
+    if (!its) slot->pin = its = std::make_shared<const Pin>(shelf_, slot);
+    if (shelf_->dataset && !slot->fetched && !std::exchange(its->is_being_fetched, true)) {
       parts_.populate(slot, brick_bytes_);
-      parts_.fetcher.fetch(key, made, urgency);
+      parts_.fetcher.fetch(key, its, urgency);
     }
-    return made;
+    return its;
   }
 
   Parts& parts_;

@@ -35,7 +35,8 @@ struct Pin;
 class Lease {
  public:
   explicit Lease(std::shared_ptr<const Pin> pin) : pin_(std::move(pin)) {}
-  // Once true it stays so, and Provider::get does not wait for this brick. A formula's is true at once.
+  // Once true it stays so. Provider::get then waits only if the brick could not be read: that fails a job
+  // only when a step asks for it, as on one machine. A formula's is true at once.
   bool ready() const;
 
  private:

@@ -367,14 +367,40 @@ TEST_F(SupplyTest, AMissingFileIsUnavailableUntilItReturns) {
   EXPECT_FALSE(wind(0).trouble());
 }
 
-TEST_F(SupplyTest, AChangedFileIsAFailure) {
+TEST_F(SupplyTest, AChangedFileIsAFailureOnceAStepReadsIt) {
   const WindFiles files(1, {});
+  tasks_can_wait_ = true;
   start(files, 3, 4);
   std::filesystem::last_write_time(files.path(0), std::filesystem::last_write_time(files.path(0)) + 1ms);
-  fetch(0, {});
-  ASSERT_FALSE(run_for(5s));
-  EXPECT_EQ(wind(0).trouble().value().kind, Error::Kind::failure);
-  EXPECT_TRUE(wind(0).trouble()->message.starts_with(files.path(0).string() + " has changed"));
+  std::optional<Lease> ahead = wind(0).hold({0, 2, 0}, 2);
+  const std::optional<Lease> now = wind(0).hold({}, 0);
+  world_.run_for(60s);
+  EXPECT_TRUE(ahead->ready() && now->ready());
+  EXPECT_FALSE(wind(0).trouble());
+  ahead.reset();
+  EXPECT_EQ(wind(0).bricks_held(), 1);
+
+  // Each step fetches it anew, whether its own fetch has been given up, or is still going on.
+  const std::optional<Lease> joined = wind(1).hold({}, 2);
+  for (const NodeId node : {1, 0}) {
+    const Error error = wind(node).provider().get({}).error();
+    EXPECT_EQ(error.kind, Error::Kind::failure);
+    EXPECT_TRUE(error.message.starts_with(files.path(0).string() + " has changed"));
+    EXPECT_EQ(wind(node).trouble().value().message, error.message);
+  }
+}
+
+TEST_F(SupplyTest, ABrickThatWasGivenUpIsWholeIfItCanBeReadLater) {
+  const WindFiles files(1, {});
+  tasks_can_wait_ = true;
+  start(files, 3, 4);
+  const auto written = std::filesystem::last_write_time(files.path(0));
+  std::filesystem::last_write_time(files.path(0), written + 1ms);
+  const std::optional<Lease> lease = wind(0).hold({}, 1);
+  world_.run_for(5s);
+  ASSERT_TRUE(lease->ready());
+  std::filesystem::last_write_time(files.path(0), written);
+  EXPECT_TRUE(WindFiles::is_right(*bricks_, {}, wind(0).provider().get({}).value().get()));
 }
 
 TEST_F(SupplyTest, WhatMakesNoSenseIsNotAnswered) {
