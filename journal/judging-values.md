@@ -50,3 +50,17 @@ An absent first chunk of integer times, with one time in it, is the 0 that xarra
 ## Source
 
 723 lines added, and 229 removed. The shapes of jets took 75 lines. The search for gaps is new, and takes 310.
+
+## An independent test
+
+About 20 minutes, with some 80 small cases: backward runs beside a gap, members in one chunk, HDF5 with a fill value of 0, shards, runs from rest, changed Datasets, fast jets and straits, and 27 forms of `cell_methods`.
+The changed tests are as strict as before: each `fastest` that was added admits a made-up jet that the new bound refuses, and the values asserted are the same. Six faults were found and mended, and two passages above no longer hold.
+
+- **A timer decided a result.** A particle that left the grid at noon, with slow steps, failed on a cluster for a gap a day later. Now a fetch that no step waits for is given up, and frees its room. The brick counts as ready, and a step that does ask has it fetched anew, so only that can fail the job.
+- **Without `start`, every chunk of a Zarr store was looked up.** ARCO-ERA5's layout took 24 s on a local disk to be refused, and now takes 1.4. The run begins with the array, so the same rule narrows the pin.
+- **A steady C-grid that had lost a component was traced.** It is now a gap. `test_layers_and_the_sea_floor` closes every face of v on three rows, which is the same bytes, so it declares `calm`.
+- **Under a ROMS mask no speed was judged.** A slab that fails is now judged again with only its open faces, so the mask is read only where land holds an undeclared marker.
+- **In NetCDF-4, a current that only its dimensions showed had the air's bound.** Readers do not name dimensions there. The field's depths and ROMS's points now tell, in every format.
+- **After `where` or `astype`, a Dataset's unwritten snapshots were calm.** It forgets its store, but its coordinates show Zarr 3, so zeros are doubted.
+
+`zarr/zarr.cpp` is still one class of over 600 lines, whose metadata and chunks share their state.

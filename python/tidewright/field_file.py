@@ -97,7 +97,7 @@ def write_field(
             check_join(dataset[key], origins)
             check_lost_fill(name, variable, origins)
         if key in wind:
-            note_unwritten(variable, origins)
+            note_unwritten(variable, origins, is_from_zarr)
         note_fills(variable, origins)
         settle_limits(name, variable, origins, is_sampled, key in wind)
         if is_sampled and is_from_zarr and not origins and "dtype" not in variable.encoding:

@@ -35,10 +35,13 @@ def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
             variable.attrs = variable.attrs | {"missing_value": own}
 
 
-def note_unwritten(variable: xr.Variable, origins: Sequence[Origin]) -> None:
+def note_unwritten(variable: xr.Variable, origins: Sequence[Origin], is_from_zarr: bool) -> None:
     """Tells the program what a wind's store gives where nothing was written, so that it can tell a gap from a calm."""
     is_decoded = not variable.attrs.keys() & {*FILLS, *PACKING}
-    for way in [variable.encoding, *(origin.stored for origin in origins if not origin.is_guess)]:
+    ways = [variable.encoding, *(origin.stored for origin in origins)]
+    if is_from_zarr and not origins and "dtype" not in variable.encoding:  # `where` and `astype` forget the store
+        ways = [{"fill_value": 0}]
+    for way in ways:
         if way.get("fill_value") is not None and np.isfinite(fill := float(way["fill_value"])):
             scale, offset = scale_and_offset(way) if is_decoded else (1, 0)
             variable.attrs = variable.attrs | {"tidewright_unwritten": fill * scale + offset}

@@ -21,7 +21,8 @@ namespace {
 
 constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
 
-// From the last snapshot before the run to the first after it.
+// From the last snapshot before the run to the first after it. Without a start, the run begins with the
+// array.
 Needed records_needed(const cf::Survey& survey, const Request& request) {
   const std::vector<double>& times = survey.times.seconds;
   // NaN where it is not known, and then every record is needed.
@@ -29,10 +30,12 @@ Needed records_needed(const cf::Survey& survey, const Request& request) {
     constexpr double unknown = std::numeric_limits<double>::quiet_NaN();
     return date ? seconds_since_1970(*date, survey.times.calendar).value_or(unknown) : unknown;
   };
-  const double start = moment(request.start),
-               end = request.end ? moment(request.end) : start + request.runtime;
   if (times.empty() || survey.dimensions[cf::time] < 0) return {};
   auto [early, late] = std::ranges::minmax(times);
+  const double start = request.start         ? moment(request.start)
+                       : request.runtime < 0 ? late
+                                             : early,
+               end = request.end ? moment(request.end) : start + request.runtime;
   for (const double time : times) {
     if (time < start && time < end) early = std::max(early, time);
     if (time > start && time > end) late = std::min(late, time);

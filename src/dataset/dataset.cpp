@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/wire.hpp"
+#include "dataset/audit/coast.hpp"
 #include "dataset/audit/gaps.hpp"
 #include "dataset/audit/values.hpp"
 #include "dataset/buffered.hpp"
@@ -93,9 +94,13 @@ cf::Rows rows_of(Shape shape) {
   return {shape.back(), shape[shape.size() - 2]};
 }
 
+bool is_masked(const field::Description& field, std::uint32_t variable) {
+  return variable < 2 && field.mesh && field.mesh->source.mask;
+}
+
 // Of one variable of one file. Each is read to where it belongs, and unpacked there, except that values
 // of 8 bytes need more room than their floats.
-Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Means means,
+Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Coast& coast, Means means,
                                             const Container& container, std::span<const SlabKey> keys) {
   const field::Slabs any(field, keys.front());
   const auto changed = [&] {
@@ -145,8 +150,16 @@ Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Mea
     const std::span values(slab.values.get(), slab.bytes / sizeof(float));
     const std::span boxes = rest.first(values.size() / values_in(rest.front().count));
     rest = rest.subspan(boxes.size());
-    const Result<> is_sound =
-        cf::unpack_and_judge(*array, *packing, raws[s], values, rows[s], field, keys[s].variable);
+    const std::uint32_t variable = keys[s].variable;
+    Result<> is_sound = cf::unpack_and_vet(*packing, raws[s], values, rows[s], is_masked(field, variable));
+    if (is_sound && variable < field.wind_components) {
+      is_sound = cf::judge_wind(*array, values, rows[s], field, variable);
+      if (!is_sound && is_masked(field, variable)) {
+        const Result<std::vector<float>> open = coast.on_open_faces(means.objects, keys[s], slab);
+        TW_TRY(open);
+        is_sound = cf::judge_wind(*array, *open, rows[s], field, variable);
+      }
+    }
     if (!is_sound) {
       slabs[s].refusal = is_sound.error().message;
       continue;
@@ -164,7 +177,7 @@ Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Mea
 
 Identity identity_of(const field::Description& field) {
   return hash_of(field.files, field.variables, field.axes, field.times, field.rings, field.wind_components,
-                 field.radius, field.fastest, field.calm);
+                 field.radius, field.fastest, field.calm, field.mesh ? field.mesh->hash : 0);
 }
 
 Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_t session) {
@@ -178,8 +191,12 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   const ByteView levels = std::as_bytes(std::span(layout.levels));
   // A slab that passed under one job's rules must not be served under another's.
   const std::array rules{field.radius, field.fastest.value_or(0), field.calm ? 1.0 : 0.0,
-                         field.variables[slab.variable].to_grid_units};
-  const XXH64_hash_t judged = slab.variable < field.wind_components ? XXH3_64bits(&rules, sizeof rules) : 0;
+                         field.variables[slab.variable].to_grid_units,
+                         field.variables[slab.variable].fill == field::Fill::still ? 1.0 : 0.0};
+  const XXH64_hash_t judged =
+      slab.variable < field.wind_components
+          ? XXH3_64bits_withSeed(&rules, sizeof rules, field.mesh ? field.mesh->hash : 0)
+          : 0;
   const XXH64_hash_t seed = XXH3_64bits_withSeed(
       name.data(), name.size(),
       levels.empty() ? judged : XXH3_64bits_withSeed(levels.data(), levels.size(), judged));
@@ -208,7 +225,8 @@ Dataset::Dataset(std::shared_ptr<const field::Description> field, std::size_t sc
     : field_(std::move(field)),
       scratch_bytes_max_(scratch_bytes_max),
       open_(std::make_unique<OpenContainers>(containers_bytes_max)),
-      gaps_(std::make_unique<Gaps>(*field_)) {}
+      gaps_(std::make_unique<Gaps>(*field_)),
+      coast_(std::make_unique<Coast>(*field_)) {}
 
 Dataset::~Dataset() = default;
 
@@ -279,7 +297,7 @@ Result<std::vector<DecodedSlab>> Dataset::decode(platform::Objects& objects, std
     TW_TRY(container);
     std::vector<SlabKey> keys;
     for (const std::size_t s : places) keys.push_back(slabs[s]);
-    const auto read = read_slabs(*field_, {objects, pages, scratch_bytes_max_}, **container, keys);
+    const auto read = read_slabs(*field_, *coast_, {objects, pages, scratch_bytes_max_}, **container, keys);
     TW_TRY(read);
     for (std::size_t k = 0; k < keys.size(); ++k) all[places[k]] = (*read)[k];
   }

@@ -22,6 +22,7 @@ Identity identity_of(const field::Description& field);
 // `session`, which the caller may number as it likes, is the same.
 Identity identity_of(const field::Description& field, field::SlabKey slab, std::uint64_t session = 0);
 
+class Coast;
 class Gaps;
 class OpenContainers;
 struct DecodedSlab;
@@ -60,6 +61,7 @@ class Dataset {
   const std::size_t scratch_bytes_max_;
   std::unique_ptr<OpenContainers> open_;
   std::unique_ptr<Gaps> gaps_;
+  std::unique_ptr<Coast> coast_;
 };
 
 }  // namespace tidewright::dataset

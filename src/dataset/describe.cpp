@@ -93,8 +93,7 @@ class Describer {
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
     // Each array was pinned by its own times, but the ground and a lagging scalar are read at the wind's.
-    if ((is_ground_thinned_ || longest_lag() > 0) && !wider_ && request_.start &&
-        request_.format == field::Format::zarr) {
+    if ((is_ground_thinned_ || longest_lag() > 0) && !wider_ && request_.format == field::Format::zarr) {
       const Request wider = widened_to_snapshots();
       return Describer(objects_, request_, &wider, dated_names_).run(matches);
     }
@@ -302,11 +301,16 @@ class Describer {
     return longest;
   }
 
+  std::optional<double> start_of_run() const {
+    if (request_.start) return seconds_since_1970(*request_.start, calendar());
+    return request_.runtime < 0 ? field_.times.back() : field_.times.front();
+  }
+
   // From the wind's last snapshot before the run to its first after it. A lag moves both the snapshots that
   // are read, and their own times. The run has been checked.
   Request widened_to_snapshots() const {
     const std::vector<double>& times = field_.times;
-    const double start = *seconds_since_1970(*request_.start, calendar());
+    const double start = *start_of_run();
     const double end =
         request_.end ? *seconds_since_1970(*request_.end, calendar()) : start + request_.runtime;
     const double lag = longest_lag();
@@ -560,9 +564,7 @@ class Describer {
   Result<std::uint32_t> check_run() {
     const std::vector<double>& times = field_.times;
     std::uint32_t snapshot = 0;
-    const std::optional<double> start = request_.start ? seconds_since_1970(*request_.start, calendar())
-                                        : request_.runtime < 0 ? times.back()
-                                                               : times.front();
+    const std::optional<double> start = start_of_run();
     const std::optional<double> end = request_.end ? seconds_since_1970(*request_.end, calendar())
                                                    : start.value_or(times.front()) + request_.runtime;
     for (const auto& [key, date, time] :

@@ -205,3 +205,26 @@ def test_only_listed_statistics_are_winds(bench, attribute, plain, statistics):
         assert bench.end(described(text), wind=["u", "v"], scalars=["t"], **dated) == blown_east(10)
     for text in statistics:
         bench.refusal(f'"v": its {attribute} is .* statistic', described(text), wind=["u", "v"])
+
+
+@pytest.mark.parametrize("mark", [-32.767, 1e37])
+def test_a_mask_excuses_only_what_is_on_its_land(bench, mark):
+    def coast(u_from=30, v_from=30):
+        data = closed_forms.roms()
+        data.mask_rho[:, 30:], data.mask_rho[20:] = 0, 0
+        data.u[:, :, u_from - 1 :], data.v[:, :, v_from:], data.u[:, 20:], data.v[:, 19:] = mark, mark, mark, mark
+        return bench.save(
+            data, encoding={name: {"_FillValue": None, "chunksizes": (1, 7, 9), "zlib": True} for name in "uv"}
+        )
+
+    assert bench.end(coast(), (11, 1), wind=["u", "v"]) == blown_east(0.5, (11, 1))
+    bench.refusal('"u": .* no current flows', coast(u_from=29), (11, 1), wind=["u", "v"])
+    bench.refusal('"v": .* no current flows', coast(v_from=29), (11, 1), wind=["u", "v"])
+
+
+@pytest.mark.parametrize("kind", ["NETCDF3_64BIT", "NETCDF4"])
+@pytest.mark.parametrize("depths", [[5.0], [5.0, 15.0]])
+def test_a_flow_on_depths_is_a_current_in_every_format(bench, kind, depths):
+    levels = ("depth", depths, {"units": "m", "positive": "down"})
+    data = box(levels=levels, u=lambda d: xr.where(d.lon > 12, -30, 0.5), v=0)
+    bench.refusal("no current flows", bench.save(data, format=kind), (10, 20, 5))

@@ -164,7 +164,7 @@ def reading(folder, name):
 def test_layers_and_the_sea_floor(tmp_path):
     sea, stretch, z = overturning()
     seeds = np.array([[1000 + 900 * n, 7000, -1 - 5 * n] for n in range(20)], float)
-    field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"], "scalars": ["layer"]}
+    field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"], "scalars": ["layer"], "calm": True}
     job = write_job(tmp_path, field, seeds, physics=reading(tmp_path, "layer"))
     ends = traced(job)[DAYS :: DAYS + 1]
     assert Reference(job, "--fast").digest == Reference(job).digest

@@ -13,7 +13,7 @@ import tomli_w
 import xarray as xr
 import zarr
 from closed_forms import blown_east, box, nemo, on_map, roms
-from harness import tidewright
+from harness import Reference, tidewright
 from other_formats import exact_winds, grib_messages, write_zarr
 from tidewright.fields import field_section
 
@@ -88,11 +88,16 @@ def test_what_a_store_gives_for_unwritten_snapshots_is_no_calm(bench, layout):
     assert bench.end(unfinished(bench, eastward, 2, **layout), land="still", calm=True) == blown_east(7.5)
 
 
-def test_a_dataset_remembers_what_its_store_gives(bench):
+@pytest.mark.parametrize(
+    "change",
+    [lambda d: d.sel(lon=slice(5, 40)), lambda d: d.where(d.lat > 3), lambda d: d.astype("f8")],
+    ids=["sel", "where", "astype"],
+)
+def test_a_dataset_remembers_what_its_store_gives(bench, change):
     def written(snapshots):
         with warnings.catch_warnings(action="ignore"):
             data = xr.open_zarr(unfinished(bench, box(hours=HOURS), snapshots), chunks=None)
-        return field_section(data.sel(lon=slice(5, 40)), {}, [], bench.folder)["files"]
+        return field_section(change(data), {}, [], bench.folder)["files"]
 
     is_gap(bench, written(2))
     assert bench.end(written(3)) == blown_east(10)
@@ -152,6 +157,57 @@ def test_on_every_grid(bench):
     is_gap(bench, without(on_map(False), 1), closed_forms.ON_MAP, land="still")
     rings = ring_files.healpix(8).assign_coords(time=("time", [0.0, 12, 24], closed_forms.HOURS))
     is_gap(bench, without(rings, 1), (10, 20, 500), land="still")
+
+
+def test_a_steady_c_grid_that_has_lost_a_component(bench):
+    u, v, mesh = nemo([5.0, 15.0])
+    keys = {"wind": ["uo", "vo"], "mesh": bench.save(mesh), "steady": True}
+    files = [each.isel(time_counter=[0]) for each in (u, v.where(False))]
+    is_gap(bench, files, (11, 1, 5), **keys)
+    assert bench.end(files, (11, 1, 5), calm=True, **keys) == blown_east(0.5, (11, 1, 5))
+
+
+@pytest.mark.parametrize(("runtime", "written"), [("1d", slice(-3, None)), ("-1d", slice(3))])
+def test_an_archive_that_is_laid_out_for_times_it_lacks(bench, runtime, written):
+    """As ARCO-ERA5 is, from 1900 on. It has more chunks than a run may use, so they must not all be looked up."""
+    path, times, data = bench.folder / "archive.zarr", 100_000, box(hours=HOURS[:3])
+    group = zarr.open_group(path, mode="w", zarr_format=3)
+    for name, variable in data.variables.items():
+        values = 12.0 * np.arange(times) if name == "time" else variable.values
+        shape = values.shape if values.ndim == 1 else (times, *values.shape[1:])
+        chunks = shape if values.ndim == 1 else (1, 2, 3)
+        how = {"dimension_names": variable.dims, "attributes": variable.attrs, "fill_value": np.nan}
+        array = group.create_array(name, shape=shape, chunks=chunks, dtype=values.dtype, **how)
+        array[slice(None) if values.ndim == 1 else written] = values
+
+    def run(runtime, expect):
+        job = {"field": {"files": [str(path)]}, "time": {"runtime": runtime, "step": "1h"}}
+        (bench.folder / "job.toml").write_text(
+            tomli_w.dumps(job | {"particles": {"count": 1}, "physics": {"name": "rk4"}})
+        )
+        return tidewright("reference", bench.folder / "job.toml", expect=expect).stderr
+
+    assert GAP in (message := run(runtime, 2)) and "[time] start" in message
+    run("-1d" if runtime == "1d" else "1d", 0)
+
+
+@pytest.mark.parametrize("runtime", ["1d", "-1d"])
+def test_without_a_start_a_longer_ground_is_pinned_for_the_winds_times(bench, runtime):
+    data = closed_forms.cmip()
+    ground = data[["ps"]].isel(time=np.zeros(401, int))
+    ground["time"] = "time", 24.0 * np.arange(-200, 201), closed_forms.HOURS
+    with warnings.catch_warnings(action="ignore"):
+        data.drop_vars("ps").to_zarr(bench.folder / "wind.zarr")
+        ground.to_zarr(bench.folder / "ground.zarr", encoding={"ps": {"chunks": (1, 3, 4)}})
+
+    def digest(files):
+        job = {"field": {"files": [files], "wind": ["ua", "va"]}, "time": {"runtime": runtime, "step": "1h"}}
+        (bench.folder / "job.toml").write_text(
+            tomli_w.dumps(job | {"particles": {"count": 1}, "physics": {"name": "rk4"}})
+        )
+        return Reference(bench.folder / "job.toml").digest
+
+    assert digest(["wind.zarr", "ground.zarr"]) == digest([bench.save(data)])
 
 
 def test_a_channel_has_no_open_face_across_it(bench):

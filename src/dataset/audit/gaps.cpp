@@ -25,12 +25,6 @@ bool is_through_faces(const field::Description& field) {
   return field.mesh && field.mesh->winds == field::Mesh::Winds::through_faces;
 }
 
-// If one component alone is lost. Otherwise particles end as `missing_data`, or there is no snapshot to lose.
-bool may_pass_for_land(const field::Description& field, std::uint32_t variable) {
-  const field::Variable& wind = field.variables[variable];
-  return wind.fill == field::Fill::still && !(wind.steady && is_through_faces(field));
-}
-
 bool has_neighbours_along(int axis, const field::Slab& slab) {
   const std::span<const float> values(slab.values.get(), slab.bytes / sizeof(float));
   const std::size_t stride = std::abs(slab.strides[axis]), size = slab.box.size[axis];
@@ -100,7 +94,8 @@ Result<std::vector<std::string>> Gaps::judge(std::span<const SlabKey> keys, std:
   for (std::size_t k = 0; k < keys.size(); ++k) {
     if (keys[k].variable >= field_.wind_components) continue;
     note(keys[k], {contents[k]});
-    if (contents[k] == Content::missing && may_pass_for_land(field_, keys[k].variable))
+    // Elsewhere one lost component passes for nothing else: particles end as `missing_data`.
+    if (contents[k] == Content::missing && field_.variables[keys[k].variable].fill == field::Fill::still)
       missing.insert(component_of(keys[k]));
     // A calm stills the vertical wind too.
     if (contents[k] <= Content::blank && (keys[k].variable < 2 || field_.calm))

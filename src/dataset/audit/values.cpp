@@ -57,17 +57,20 @@ bool is_the_earth(const field::Description& field) {
   return std::abs(field.radius / Request().radius - 1) < 0.01;
 }
 
-bool is_of_the_sea(const Array& array) {
+// The names of dimensions are no help, since a NetCDF-4 file that is opened for its values has none.
+bool is_of_the_sea(const Array& array, const field::Description& field) {
   for (const char* attribute : {"standard_name", "long_name"}) {
     const std::string said = array.text(attribute);
     if (has_any_of(said, {"wind", "air"})) return false;
     if (has_any_of(said, {"water", "sea_ice", "sea ice", "ocean", "current", "momentum component"}))
       return true;
   }
-  const auto is_marine = [](const Dimension& along) {
-    return has_any_of(along.name, {"depth"}) || is_any_of(along.name, {"xi_rho", "xi_u", "xi_v"});
+  if (has_any_of(array.name, {"wind"})) return false;
+  const bool has_depths = field.z_positive == "down" && conversion(field.axes[2].units, "m");
+  const auto is_of_roms = [](const field::MeshArray& points) {
+    return points.name.ends_with("_rho") || points.name.ends_with("_psi");
   };
-  return std::ranges::any_of(array.dimensions, is_marine) ||
+  return has_depths || (field.mesh && std::ranges::any_of(field.mesh->source.arrays, is_of_roms)) ||
          is_any_of(array.name,
                    {"uo", "vo", "wo", "vozocrtx", "vomecrty", "vovecrtz", "water_u", "water_v", "water_w"});
 }
@@ -82,7 +85,7 @@ Result<> check_speeds(const field::Description& field, std::uint32_t variable, c
   const std::string& units = field.variables[variable].units;
   const std::optional<double> to_metres = conversion_to_rate(units, "m"),
                               to_pascals = conversion_to_rate(units, "Pa");
-  const bool is_sea = to_metres && is_of_the_sea(array) && (is_the_earth(field) || field.radius == 0);
+  const bool is_sea = to_metres && is_of_the_sea(array, field) && (is_the_earth(field) || field.radius == 0);
   const Limits limits = is_sea ? of_the_sea : is_the_earth(field) ? of_the_air : of_anywhere;
   constexpr double of_unknown_units = 1e-6;  // so that only the likes of 1e20 are refused
   const double unit = to_metres.value_or(to_pascals.value_or(field.fastest ? 1 : of_unknown_units));
@@ -168,15 +171,16 @@ Result<> check_spikes(const field::Description& field, std::uint32_t variable, s
 
 }  // namespace
 
-Result<> unpack_and_judge(const Array& array, const Packing& packing, const std::byte* raw,
-                          std::span<float> values, Rows rows, const field::Description& field,
-                          std::uint32_t variable) {
-  // What a wind has on the land of a mask is never used.
-  const bool is_masked = variable < 2 && field.mesh && field.mesh->source.mask;
+Result<> unpack_and_vet(const Packing& packing, const std::byte* raw, std::span<float> values, Rows rows,
+                        bool is_masked) {
   if (!is_masked) TW_TRY(packing.vet_marks(raw, values.size(), rows.length));
   TW_TRY(packing.vet_range(raw, values.size()));
   packing.unpack(raw, values.size(), values.data());
-  if (is_masked || variable >= field.wind_components) return {};
+  return {};
+}
+
+Result<> judge_wind(const Array& array, std::span<const float> values, Rows rows,
+                    const field::Description& field, std::uint32_t variable) {
   TW_TRY(check_speeds(field, variable, array, values));
   return check_spikes(field, variable, values, rows);
 }

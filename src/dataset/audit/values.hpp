@@ -13,9 +13,12 @@ struct Rows {
   std::size_t length = 1, count = 1;
 };
 
-// As Packing::unpack(). It refuses values that belie their attributes, and a wind that no air or sea has.
-Result<> unpack_and_judge(const Array& array, const Packing& packing, const std::byte* raw,
-                          std::span<float> values, Rows rows, const field::Description& field,
-                          std::uint32_t variable);
+// As Packing::unpack(). It refuses values that belie their attributes. Under a mask, land may hold anything.
+Result<> unpack_and_vet(const Packing& packing, const std::byte* raw, std::span<float> values, Rows rows,
+                        bool is_masked);
+
+// Refuses a wind that no air or sea has.
+Result<> judge_wind(const Array& array, std::span<const float> values, Rows rows,
+                    const field::Description& field, std::uint32_t variable);
 
 }  // namespace tidewright::dataset::cf
