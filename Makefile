@@ -47,7 +47,7 @@ all: packages-build
 demo: all
 	mkdir -p demo
 	build/bin/tidewright run examples/double-gyre/gyre.toml -o demo/gyre.nc
-	build/bin/tidewright plot demo/gyre.nc -o demo/gyre.png
+	build/bin/tidewright plot demo/gyre.nc -o demo/gyre.png --overwrite
 	@echo "The trajectories are in demo/gyre.nc, and their picture is demo/gyre.png."
 
 bundle: all

@@ -19,12 +19,16 @@
 set -euo pipefail
 STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
+if [[ $out == */* && ${out%%/*} == *: ]]; then
+  echo "OUT is a URL, and only local files can be written. Give a path, and upload the result." >&2
+  exit 2
+fi
 export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright}
 if [[ " $* " == *" --trust-parents "* ]]; then export TIDEWRIGHT_TRUST_PARENTS=1; fi # `move` needs it too
 (umask 077 && mkdir -p "$STATE" "$STATE/logs" "$STATE/allocations" "$STATE/data" "$STATE/submitted")
 
 # The nodes get only a copy of the cluster file, so they cannot tell whose keys it holds.
-for path in "$STATE"/{,logs,allocations,data,submitted,earlier,job,machines,new,cluster.toml}; do
+for path in "$STATE"/{,logs,allocations,data,submitted,earlier,job,exported,machines,new,cluster.toml}; do
   if [[ -e $path || -L $path ]] && [[ -n $(find "$path" -maxdepth 0 ! -uid "$(id -u)" ! -uid 0) ]]; then
     echo "$path belongs to another user, who could then read and change your jobs. Give a STATE of your own." >&2
     exit 2
@@ -264,4 +268,13 @@ until "$TIDEWRIGHT" wait "$id" & wait $!; do
   if ((status != 1)) || is_gone; then leave $status; fi
   sleep 1
 done
-"$TIDEWRIGHT" export "$id" -o "$out" || leave $?
+# A job with a Python physics replaces no file unasked. So $STATE/exported vouches for the OUT that this script
+# wrote: by its stamp, or by the job's id if the name was free when that job's export began.
+stamp() { echo "$(realpath -m "$out") $(stat -c '%s %y' "$out" 2>/dev/null)"; }
+claim="$id $(realpath -m "$out")" replacing=()
+if [[ ! -e $out || $(cat "$STATE/exported" 2>/dev/null) == @("$claim"|"$(stamp)") ]]; then
+  echo "$claim" >"$STATE/exported"
+  replacing=(--overwrite)
+fi
+"$TIDEWRIGHT" export "$id" -o "$out" "${replacing[@]}" || leave $?
+stamp >"$STATE/exported"

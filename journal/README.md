@@ -144,6 +144,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A study of the atmosphere is a job file](a-study-without-code.md)
 - [A weight is declared, and a carried value is tried](weights-and-carried-values.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)
+- [An output replaces nothing on a guess](outputs-and-inputs.md)
 - [Questions go to the nodes, and their state travels with them](questions-on-the-nodes.md)
 - [Positions stay in longitude and latitude, and a C-grid's step is taken in index space](meshes.md)
 - [Nodes read the mesh whole, and PROJ runs only at submit](where-a-mesh-comes-from.md)

@@ -94,10 +94,10 @@ Worst class first. Each entry names its test in full.
 | [sixteenth-04](bug-sixteenth-04-drain-gives-up-a-job-cancelled-while-its-holders-were-away.md) | `drain` gives up a job that was cancelled while its holders were away | lost data | `unit/control/vanished_files_test.cpp` | fixed |
 | [eighteenth-01](bug-eighteenth-01-a-move-from-the-file-before-takes-the-originals-folder.md) | a move from FILE.before takes a folder of the original | lost data | `system/test_moving_safely.py` | fixed |
 | [eighteenth-02](bug-eighteenth-02-a-later-back-up-restored-over-an-opened-one-erases-a-job.md) | a later back-up, restored over an opened one, erases a job | lost data | `system/test_backups.py` | fixed |
-| [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `bugs/exports-01-an-export-replaces-the-result-behind-a-few-floats.py` | open |
+| [exports-01](bug-exports-01-an-export-replaces-the-result-behind-a-few-floats.md) | an export replaces the result behind a few seeds that are 32-bit floats | lost data | `system/test_inputs_kept.py` | fixed |
 | [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
-| [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `bugs/nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.py` | open |
-| [filer-01](bug-filer-01-an-export-replaces-a-file-in-an-array-of-parameters.md) | an export replaces a file that an array among the parameters names | lost data | `bugs/filer-01-an-export-replaces-a-file-in-an-array-of-parameters.py` | open |
+| [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `system/test_golden.py` | fixed |
+| [filer-01](bug-filer-01-an-export-replaces-a-file-in-an-array-of-parameters.md) | an export replaces a file that an array among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -584,7 +584,7 @@ Worst class first. Each entry names its test in full.
 | [leads-04](bug-leads-04-slurm-uses-another-users-state.md) | the Slurm script uses another user's STATE | security | `system/test_slurm.py` | fixed |
 | [pages-07](bug-pages-07-a-worker-reads-its-nodes-cache.md) | a C++ physics can read other jobs' wind in its node's cache | security | `system/test_guest.py` | fixed |
 | [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `system/test_folders.py` | fixed |
-| [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | open |
+| [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -940,12 +940,12 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-02](bug-nineteenth-02-a-salinity-in-cfs-units-is-refused.md) | a salinity in CF's units is refused | other promise | `system/test_seed_meanings.py` | fixed |
 | [nineteenth-06](bug-nineteenth-06-an-unused-file-before-hides-the-deletions.md) | an unused FILE.before hides the deletions from a move | other promise | `system/test_moving_safely.py` | fixed |
 | [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
-| [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `bugs/twentieth-04-hiding-a-login-cuts-the-exports-job-file.py` | open |
+| [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `system/test_credentials_stay.py` | fixed |
 | [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `system/test_starting_units.py` | fixed |
 | [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `bugs/filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.py` | open |
 | [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
 | [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `system/test_pins.py` | fixed in part |
-| [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `bugs/filer-08-an-older-versions-selection-cannot-be-written-again.py` | open |
+| [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `system/test_golden.py` | fixed |
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |
 | [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |
 | [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `bugs/final-03-a-restored-job-is-done-and-99-percent-stepped.py` | open |

@@ -247,6 +247,7 @@ class Job:
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
+        overwrite: bool = False,  # as in export()
     ) -> Path:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
         options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
@@ -255,7 +256,7 @@ class Job:
                 keys = changed(from_records, {"name": name})
                 (file := Path(folder, "from_records")).write_text(tomli_w.dumps({"grid": [keys]}), "utf-8")
                 options += _options(from_records=file)
-            run(*self._command("export"), "-o", out, *options)
+            self._export(out, overwrite, *options)
         return Path(out)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
@@ -270,11 +271,12 @@ class Job:
         variables: str | Iterable[str] | None = None,
         partial: bool = False,
         parallel: bool = False,
+        overwrite: bool = False,  # off, since `out` may be an input: journal/outputs-and-inputs.md
     ) -> Path:
         """Writes .nc, .zarr or .parquet. With `parallel`, the nodes write a Zarr store into a folder that they share."""
         flags = ["--partial"] * partial + ["--parallel"] * parallel
         with self._selecting(ids, member, time, variables) as selecting:
-            run(*self._command("export"), "-o", out, *selecting, *flags)
+            self._export(out, overwrite, *selecting, *flags)
         return Path(out)
 
     def verify(self) -> None:
@@ -287,6 +289,12 @@ class Job:
     def delete(self) -> None:
         """Frees the job's storage."""
         run(*self._command("delete"))
+
+    def _export(self, out: StrPath, overwrite: bool, *options: str) -> None:
+        try:
+            run(*self._command("export"), "-o", out, *options, *["--overwrite"] * bool(overwrite))
+        except BadInput as error:
+            raise BadInput(str(error).replace("give --overwrite", "give overwrite=True")) from None
 
     def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:
         def members() -> int:

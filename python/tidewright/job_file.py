@@ -7,7 +7,7 @@ import os
 import re
 import tempfile
 import tomllib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, MutableMapping
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,7 @@ from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
+from .provenance import bound_values, described
 from .seeds import (
     SeedTable,
     add_attributes,
@@ -55,8 +56,9 @@ def job_file(
         return
 
     table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
-    has_places = seeds is not None or "release" in (job if isinstance(job, Mapping) else changes or {})
-    note_sources(table, list(arrays_in([job, changes, seeds, release])), has_places)
+    is_like_set = all(isinstance(each, str | int | float | os.PathLike) for each in (changes or {}).values())
+    if isinstance(job, Mapping) or seeds is not None or not is_like_set:
+        note_sources(table, list(arrays_in([job, changes, seeds, release])))
     home = Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent
     with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
         physics = take_physics(table)
@@ -68,7 +70,7 @@ def job_file(
         program = None
         if physics:
             program = compile_physics(physics, table["physics"].get("parameters", {}), floats_in(columns))
-        write_job(path, table, program, columns, home, seeds)
+        write_job(path, table, program, columns, home, seeds, physics)
         try:
             yield path
         except BadInput as error:
@@ -89,18 +91,40 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
     for key, value in changes.items():
         *sections, last = key.split(".")
         inner = table
+        if sections and sections[0] in ("release", "grid"):
+            inner, sections = _entry_for(table, key), sections[2:]
         for section in sections:
             if isinstance(inner.get(section), Physics):
                 inner[section] = {"source": inner[section]}
             if section in inner:  # within a parameter, it is still the caller's own
                 inner[section] = (copy.copy if isinstance(inner[section], dict) else copy.deepcopy)(inner[section])
-            inner = inner.setdefault(section, {})
+            if not isinstance(inner := inner.setdefault(section, {}), MutableMapping):
+                raise BadInput(f"changes: {key}: `{section}` has no keys; give all of it a new value")
         if key == "physics.name":  # as with --set, it replaces the job's own physics
             inner.pop("source", None)
         inner[last] = _plain(value, key)
     for key, value in (("", job), *changes.items()):
-        _note_attributes(table, key, value)
+        _note_attributes(table, re.sub(r"^(release|grid)\..*\.", r"\1.", key), value)
     return table
+
+
+def _entry_for(table: dict[str, Any], key: str) -> dict[str, Any]:
+    """As with --set, release.NAME.key or release.0.key changes that [[release]], and release.key the only one."""
+    section, *which, last = key.split(".")
+    entries = table.get(section)
+    if not isinstance(entries, list) or not entries or not all(isinstance(each, dict) for each in entries):
+        raise BadInput(f"changes: {key}: the job has no [[{section}]]; add one")
+    if not which and len(entries) > 1:
+        raise BadInput(
+            f"changes: {key}: the job has several [[{section}]]; say which, as in {section}.NAME.{last} or "
+            f"{section}.0.{last}"
+        )
+    called = {str(place): each for place, each in enumerate(entries)}
+    called |= {each["name"]: each for each in entries if isinstance(each.get("name"), str)}
+    if which and which[0] not in called:
+        raise BadInput(f"changes: {key}: no [[{section}]] has that name; give its name, or its place from 0")
+    entry: dict[str, Any] = called[which[0] if which else "0"]
+    return entry
 
 
 def _note_attributes(table: dict[str, Any], key: str, value: Any) -> None:
@@ -153,14 +177,22 @@ def take_physics(table: dict[str, Any]) -> Physics | None:
 
 
 def write_job(
-    path: Path, table: dict[str, Any], program: str | None, columns: SeedTable | None, home: Path, seeds: Any = None
+    path: Path,
+    table: dict[str, Any],
+    program: str | None,
+    columns: SeedTable | None,
+    home: Path,
+    seeds: Any = None,
+    physics: Physics | None = None,
 ) -> None:
     """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
     _anchor_paths(table, home)
     if program:
         path.with_name("physics.json").write_text(program, encoding="utf-8")
         others = {key: value for key, value in table["physics"].items() if key not in ("name", "parameters")}
-        table["physics"] = others | {"source": "physics.json"}
+        given = {name: described(each) for name, each in (table["physics"].get("parameters") or {}).items()}
+        compiled = bound_values(physics) if physics else {}
+        table["physics"] = others | {"source": "physics.json", "parameters": given or None, "compiled": compiled}
     if columns:
         particles = table.setdefault("particles", {})
         particles.pop("count", None)
@@ -297,5 +329,5 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
         table["inputs"] = anchored(table["inputs"], str(folder))
     # A physics may open what a parameter names. The text itself is the physics' own, and stays.
     parameters = physics.get("parameters") if isinstance(physics := table.get("physics"), dict) else None
-    named = [os.path.join(folder, each) for each in names_in(parameters)]
-    note_inputs(table, filter(os.path.exists, named))
+    named = [os.path.join(base, each) for each in names_in(parameters) for base in (folder, Path.cwd())]
+    note_inputs(table, filter(os.path.exists, dict.fromkeys(named)))

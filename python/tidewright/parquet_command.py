@@ -3,8 +3,6 @@
 Its standard input is a socket, on which each message follows its length in 8 bytes. The first describes the columns.
 Then each group of rows has one for each column, an empty one ends those, and the last has the file's attributes.
 It answers "written", or why not. src/export/parquet_file.cpp is the other end.
-
-With --places FILE, it prints what src/export/earlier_export.cpp asks of a file that is about to be replaced.
 """
 
 import json
@@ -12,7 +10,7 @@ import os
 import signal
 import sys
 from collections.abc import Mapping
-from typing import Any, BinaryIO
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -63,43 +61,8 @@ def write(out: str) -> None:
         writer.add_key_value_metadata(_texts(json.loads(_message())))
 
 
-def _are_at(start: float, times: Any) -> Any:
-    """Timestamps have been rounded to microseconds."""
-    if pa.types.is_timestamp(times.type) and times.type.unit == "us":
-        return abs(np.asarray(times.cast(pa.int64()), float) - start * 1e6) <= 1
-    return np.asarray(times) == start
-
-
-def print_places(path: str, out: BinaryIO) -> None:
-    """Its kind, whether it is a selection, and the mark of its seeds.
-
-    Then each record's trajectory, x, y and z, and whether it is at the job's start.
-    """
-    with open(path, "rb") as opened, pq.ParquetFile(opened) as file:
-        said, names = file.metadata.metadata or {}, file.schema_arrow.names
-        has_records = b"tidewright_start" in said and "trajectory" in names
-        out.write(b"g" if b"tidewright_grid" in said else b"t" if has_records else b"-")
-        out.write(b"1" if said.keys() & {b"tidewright_times", b"tidewright_condition"} else b"0")
-        out.write(said.get(b"tidewright_seeds", b"").ljust(16)[:16])
-        out.flush()
-        wanted = ["trajectory", *(("lon", "lat") if {"lon", "lat"} & {*names} else "xy"), "z", "time"]
-        for batch in file.iter_batches(columns=[name for name in wanted if name in names]) if has_records else ():
-            columns = [batch[name] if name in names else np.full(len(batch), np.nan) for name in wanted]
-            if "time" in names:
-                columns[-1] = _are_at(float(said[b"tidewright_start"]), batch["time"])
-            out.write(np.column_stack(columns).astype(np.float64).tobytes())
-        out.flush()
-
-
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    if sys.argv[1] == "--places":
-        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-        try:
-            print_places(sys.argv[2], sys.stdout.buffer)
-        except (OSError, ValueError, pa.ArrowException):
-            sys.exit(1)
-        sys.exit(0)
     try:
         write(sys.argv[1])
         os.write(0, b"written")

@@ -16,6 +16,8 @@ with contextlib.chdir("/"):  # it obeys a matplotlibrc in the current folder, wh
 from . import BadInput, Cluster, Job, TidewrightError, open_dataset
 from .pictures import plot, plot_load
 
+_MARK = "Drawn by tidewright plot"  # by which src/cli/plot.cpp knows a picture that it may replace
+
 
 def _export(path: str) -> xr.Dataset:
     try:
@@ -41,7 +43,7 @@ def _figure(arguments: list[str]) -> Figure:
 def main(png: str, *arguments: str) -> int:
     warnings.filterwarnings("ignore", "invalid value encountered in cast")  # older xarrays, on padded times
     try:
-        _figure(list(arguments)).savefig(png)
+        _figure(list(arguments)).savefig(png, metadata={"Creator": _MARK})
     except (TidewrightError, OSError) as error:
         print(f"tidewright: {error}", file=sys.stderr)
         return 2 if isinstance(error, BadInput) else 1

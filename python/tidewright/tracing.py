@@ -19,7 +19,7 @@ from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import LargeInteger, load_dataset, open_dataset, write_last_records
 from .fields import field_section, holds_datasets
 from .headers import field_keys
-from .inputs import arrays_in, note_sources, refuse_to_overwrite
+from .inputs import arrays_in, check_output, note_sources
 from .job_file import changed, in_own_words, starting_values, take_physics, write_job
 from .language.edits import refuse_edited_modules
 from .language.loading import load, python_file
@@ -33,6 +33,7 @@ from .times import bare, is_duration, seconds_in
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature", "ground_height"]
 _ATMOSPHERES_VARIABLES = ("boundary_layer", "cape", "cloud_top")  # the parameters that name what it reads
 _GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
+_ONE_GRID = "grid: give one dict, since the result is that grid; for several, use Cluster.submit and Job.grid"
 _LOADED_BYTES_MAX = 2 << 30
 _SUBMIT_GRACE_S = 10
 
@@ -55,6 +56,7 @@ def trace(
     cluster: Cluster | StrPath | None = None,
     threads: int | None = None,
     out: StrPath | None = None,
+    overwrite: bool = False,  # off, since `out` may be where the arguments came from: journal/outputs-and-inputs.md
     scratch: StrPath | None = None,
     progress: bool = True,
     # Python itself runs the physics, so print and breakpoint() work. Off, since each step then goes through a pipe; by
@@ -83,7 +85,7 @@ def trace(
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
     if grid is not None and not isinstance(grid, Mapping):
-        raise BadInput("grid: give one dict, since the result is that grid; for several, use Cluster.submit and Job.grid")
+        raise BadInput(_ONE_GRID)
     if (end is None) == (runtime is None):
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
     sections, values = _sorted(more, keywords, has_seeds=seeds is not None or bool(ALIASES.keys() & more.keys()))
@@ -105,7 +107,7 @@ def trace(
     if out and Path(out).suffix == ".parquet":
         raise BadInput("out: the result is opened as a Dataset; end the name with .nc or .zarr")
     if out:
-        refuse_to_overwrite(Path(out), arrays, columns)
+        check_output(out, overwrite, arrays)
 
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()
@@ -134,13 +136,15 @@ def trace(
         }
         with _in_own_words(path):
             job = changed(job, changes)
-            note_sources(job, arrays, has_places=bool(columns or releases))
-            write_job(path, job, whole or program, columns, Path.cwd(), seeds)
+            if not cluster and isinstance(grids := job.get("grid"), list) and len(grids) > bool(grid):
+                raise BadInput(_ONE_GRID)
+            note_sources(job, arrays)
+            write_job(path, job, whole or program, columns, Path.cwd(), seeds, python)
             if cluster:
-                dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
+                dataset = _on_a_cluster(cluster, path, out, overwrite, progress, _grid_flags(grid))
             else:
                 talk = Conversation(python, parameters or {}) if plain and python else None
-                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid), flags)
+                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid), flags + _replacing(overwrite))
         if columns and not grid and job["particles"].get("outside") == "drop":
             dropped = np.array(Path(job["particles"]["dropped"]).read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
@@ -189,6 +193,10 @@ def _grid_flags(grid: Mapping[str, Any] | None) -> list[str]:
         return []
     options = [f"{flag}={str(grid[key]).replace('_', '-')}" for key, flag in _GRID_OPTIONS.items() if key in grid]
     return [f"--grid={grid.get('name', 'grid')}", *options]
+
+
+def _replacing(overwrite: bool) -> list[str]:
+    return ["--overwrite"] if overwrite else []
 
 
 def _is_negative(duration: Any) -> bool:
@@ -267,6 +275,7 @@ def _in_own_words(job: Path) -> Iterator[None]:
         for key, flag in _GRID_OPTIONS.items():
             message = re.sub(rf"{flag}\b", f"the grid's {key}", message)
         message = re.sub("^-o ", "out: ", with_pythons_remedies(message, "time"))
+        message = message.replace("give --overwrite", "give overwrite=True")
         if "is also in" in message:
             message += ". A list of files is one member; for an ensemble, give a list of lists"
         raise type(error)(message).with_traceback(error.__traceback__) from None
@@ -319,7 +328,7 @@ def _submitted(cluster: Cluster, path: Path) -> Job:
     return Job(cluster, job_id)
 
 
-def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool, grid: list[str]) -> xr.Dataset:
+def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, overwrite: bool, progress: bool, grid: list[str]) -> xr.Dataset:
     job = _submitted(cluster, path)
     try:
         job.wait(progress=progress)
@@ -329,9 +338,9 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
         raise
     if grid:
         export = out or path.with_name("grid.nc")
-        run("export", job.id, "--cluster", cluster.file, "-o", export, *grid)
+        run("export", job.id, "--cluster", cluster.file, "-o", export, *grid, *_replacing(overwrite))
         return _opened(export, in_memory=out is None).assign_attrs(tidewright_job=job.id)
-    dataset = job.dataset() if out is None else open_dataset(job.export(out))
+    dataset = job.dataset() if out is None else open_dataset(job.export(out, overwrite=overwrite))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
         try:
             recorded = {str(name): each for name, each in dataset.load().items() if each.ndim == 2 and name != "time"}

@@ -102,6 +102,12 @@ Result<> check_output_is_no_argument(const CLI::App& command) {
   const CLI::Option* output = command.get_option_no_throw("--output");
   if (!output || output->results().empty()) return {};
   const std::string& out = output->results().back();
+  // Paths drop a second slash, so s3://bucket may arrive as s3:/bucket. The rest may be a secret.
+  if (const std::string first = out.substr(0, out.find('/')); first != out && first.ends_with(':')) {
+    return bad_input(fmt::format(
+        "-o {}//...: it is a URL, and only local files can be written; give a path, and upload the result",
+        first));
+  }
   for (const CLI::Option* option : command.get_options()) {
     for (const std::string& argument : option->results()) {
       if (std::error_code ignored; option != output && std::filesystem::equivalent(argument, out, ignored))
@@ -110,6 +116,12 @@ Result<> check_output_is_no_argument(const CLI::App& command) {
     }
   }
   return {};
+}
+
+// Off, since a job that does not name all its inputs may have read the very file. Turn it on to run such a
+// job again into the same name. It gains no speed. See journal/outputs-and-inputs.md.
+void add_overwrite_option(CLI::App& command, bool& overwrite) {
+  command.add_flag("--overwrite", overwrite, "Replace the output, unless the job names it as an input");
 }
 
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings) {

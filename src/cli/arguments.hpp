@@ -24,8 +24,9 @@ Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& j
 // Makes all of a command's options refuse an empty value, and read whole numbers as decimal.
 void read_values_as_typed(CLI::App& command);
 
-// Of a command that has been parsed: its --output may not be a file that another argument names.
+// Of a command that has been parsed: its --output may not be a URL, or a file that another argument names.
 Result<> check_output_is_no_argument(const CLI::App& command);
+void add_overwrite_option(CLI::App& command, bool& overwrite);
 
 // JOB.toml and --set.
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings);

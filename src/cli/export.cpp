@@ -18,7 +18,7 @@ struct Options {
   std::string cluster_file, id, out;
   SelectionOptions selection;
   std::optional<std::string> where, grid_file;
-  bool partial = false, parallel = false;
+  bool partial = false, parallel = false, overwrite = false;
   exports::GridRequest grid;
 };
 
@@ -67,7 +67,7 @@ Result<> export_job(const Options& options) {
   TW_TRY(results);
   if (exports::GridRequest grid = options.grid; !grid.grid.empty()) {
     grid.out = options.out;
-    if (results->complete()) TW_TRY(check_spares_its_seeds(*results, options.out));
+    grid.overwrite = options.overwrite;
     return options.grid_file ? export_grid_of_records(*results, *options.grid_file, grid)
                              : export_grid(*results, grid);
   }
@@ -76,7 +76,7 @@ Result<> export_job(const Options& options) {
   Result<job::Selection> selection = selection_in(wanted, results->job());
   TW_TRY(selection);
   TW_TRY(check_done(*results, options.partial, "export"));
-  TW_TRY(check_spares_its_seeds(*results, options.out));
+  TW_TRY(exports::check_destination(options.out, results->job(), options.overwrite));
   std::optional<std::string> condition;
   if (options.where) {
     TW_TRY(keep_where(*options.where, *results, options.partial, *selection).map([&](std::string source) {
@@ -89,7 +89,7 @@ Result<> export_job(const Options& options) {
                            .partial = !results->complete() || results->has_met_prefixes(),
                            .selection = &*selection,
                            .condition = condition,
-                           .id = *id};
+                           .overwrite = options.overwrite};
   if (selection->is_all_of(results->job())) request.digest = results->status().digest;
   if (options.partial && results->complete()) {
     request.on_losses = [&](std::uint64_t prefixes) {
@@ -113,6 +113,7 @@ void add_export(CLI::App& app, Action& action) {
       "export", "Write a job's trajectories, or one of its grids, as NetCDF, Zarr or Parquet");
   command.add_option("ID", options->id, "The job")->required();
   command.add_option("-o,--output", options->out, "OUT.nc, OUT.zarr or OUT.parquet")->required();
+  add_overwrite_option(command, options->overwrite);
   std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
   selecting.push_back(add_where_option(command, options->where));
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn

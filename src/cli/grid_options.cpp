@@ -38,19 +38,23 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
   });
 }
 
-CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) {
+const std::map<std::string, exports::Quantity>& quantities_by_name() {
   using enum exports::Quantity;
   static const std::map<std::string, exports::Quantity> quantities = {{"sum", sum},
                                                                       {"concentration", concentration},
                                                                       {"mixing-ratio", mixing_ratio},
                                                                       {"footprint", footprint}};
+  return quantities;
+}
+
+CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) {
   CLI::Option* grid = command.add_option("--grid", request.grid, "Write this [[grid]], and no trajectories")
                           ->type_name("NAME");
   command
       .add_option_function<std::string>(
-          "--as", [&](const std::string& name) { request.quantity = quantities.at(name); },
+          "--as", [&](const std::string& name) { request.quantity = quantities_by_name().at(name); },
           "What to make of the grid's sums")
-      ->check(CLI::IsMember(quantities))
+      ->check(CLI::IsMember(quantities_by_name()))
       ->needs(grid);
   command.add_option("--molar-mass", request.molar_mass, "In g/mol, for a mixing ratio in ppm")
       ->check(CLI::PositiveNumber)

@@ -14,6 +14,8 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
 Result<> export_grid(const client::Results& results, const exports::GridRequest& request, const job::Job& job,
                      const sums::SheetSource& source);
 
+const std::map<std::string, exports::Quantity>& quantities_by_name();
+
 // `request.grid` stays empty unless --grid is given. `request.out` is left to the caller.
 // Returns the option --grid.
 CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request);

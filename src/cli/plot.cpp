@@ -9,6 +9,9 @@
 #include "base/c_strings.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "client/results.hpp"
+#include "export/draft.hpp"
+#include "job/toml_text.hpp"
 #include "physics/program/python.hpp"
 
 namespace tidewright::cli {
@@ -20,7 +23,7 @@ using Words = std::vector<std::string>;
 struct Options {
   std::string cluster_file, subject, png;
   std::uint32_t count = 500;
-  bool load = false;
+  bool load = false, overwrite = false;
   std::string time = "-", layer = "-";
 };
 
@@ -70,6 +73,33 @@ Result<std::string> load_history(const Options& options) {
   return json.dump();
 }
 
+// An export does not name its job's inputs, and a picture may be one, such as a mask. So only a picture with
+// the mark of plot_command.py is replaced unasked.
+Result<> check_may_replace(const Options& options) {
+  if (options.overwrite || !exports::holds_anything(options.png)) return {};
+  std::error_code ignored;
+  if (fs::is_regular_file(options.png, ignored) &&
+      job::read_text(options.png, 256 * MiB).value_or("").find("Drawn by tidewright plot") !=
+          std::string::npos)
+    return {};
+  return bad_input(
+      fmt::format("-o {}: it exists, and `plot` did not draw it, so it may be a job's own input; give "
+                  "--overwrite to replace it, or choose another name",
+                  options.png));
+}
+
+Result<> check_is_no_input(const Options& options) {
+  const std::optional<JobId> id = control::parse_job_id(options.subject);
+  if (std::error_code ignored;
+      !id || fs::exists(options.subject, ignored) || !fs::exists(options.png, ignored))
+    return {};
+  const auto client = open_client(options.cluster_file);
+  TW_TRY(client);
+  const auto results = client::Results::open(**client, *id);
+  TW_TRY(results);
+  return exports::check_is_no_input(options.png, results->job());
+}
+
 Result<> plot(const Options& options) {
   const fs::path png = options.png;
   std::error_code ignored;
@@ -79,6 +109,8 @@ Result<> plot(const Options& options) {
   if (png.has_parent_path() && !fs::is_directory(png.parent_path(), ignored)) {
     return bad_input(fmt::format("-o {}: its folder does not exist; make it first", options.png));
   }
+  TW_TRY(check_is_no_input(options));
+  TW_TRY(check_may_replace(options));
   if (options.load) {
     TW_TRY(load_history(options).and_then(put_on_standard_input));
     return become_python({options.png, "load"});
@@ -102,6 +134,7 @@ void add_plot(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand("plot", "Draw trajectories, a grid, or the load on each node");
   command.add_option("ID-or-OUT", options->subject, "A job, finished or not, or an export");
   command.add_option("-o,--output", options->png, "The picture: .png, .pdf or .svg")->required();
+  add_overwrite_option(command, options->overwrite);
   command.add_option("--count", options->count, "How many trajectories to draw at most")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

@@ -23,7 +23,7 @@ namespace {
 struct Options {
   std::string job_file, earlier_cluster_file, ids, out;
   std::vector<std::string> settings;
-  bool fast = false, progress = false, converses = false, pipes_records = false;
+  bool fast = false, progress = false, converses = false, pipes_records = false, overwrite = false;
   unsigned threads = 1;
   exports::GridRequest grid;
 };
@@ -43,6 +43,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
                                const Options& options) {
   exports::GridRequest request = options.grid;
   request.out = options.out;
+  request.overwrite = options.overwrite;
   // The sums are made as the tracks are read.
   std::optional<sums::Entries> entries;
   const auto sheets = [&](sums::Sheet sheet) {
@@ -81,7 +82,8 @@ Result<> reference(const Options& options) {
                             : exports::write(job, *source,
                                              {.out = options.out,
                                               .range = *range,
-                                              .record_pipe = options.pipes_records ? stdout : nullptr});
+                                              .record_pipe = options.pipes_records ? stdout : nullptr,
+                                              .overwrite = options.overwrite});
   TW_TRY(digest);
   fmt::print(stderr, "digest {}\n", digest->hex());
   return {};
@@ -98,6 +100,7 @@ void add_reference(CLI::App& app, Action& action) {
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   CLI::Option* out =
       command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
+  add_overwrite_option(command, options->overwrite);
   // A step costs about 23 ns and not 500. Off, since it uses the nodes' batches and kernels, which the
   // reference is there to judge. Turn it on to get results on one machine, and not to check a cluster's. See
   // journal/physics-is-a-guest.md.

@@ -11,6 +11,7 @@
 #include "cli/commands.hpp"
 #include "cli/grid_options.hpp"
 #include "cli/progress.hpp"
+#include "cli/side_grids.hpp"
 #include "client/results.hpp"
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
@@ -25,7 +26,8 @@ namespace fs = std::filesystem;
 
 struct Options {
   std::string job_file, earlier_cluster_file, out;
-  std::vector<std::string> settings;
+  std::vector<std::string> settings, quantities;
+  bool overwrite = false;
   deploy::LocalOptions cluster;
   exports::GridRequest grid;
 };
@@ -93,7 +95,26 @@ class Janitor {
   fs::path folder_;
 };
 
-Result<> trace_and_export(const fs::path& folder, job::Submission submission, const Options& options) {
+Result<> export_trajectories(const client::Results& results, const Options& options) {
+  const control::JobStatus& status = results.status();
+  const job::TrackSource source = [&](job::TrajectoryRange range, const job::TrackSink& sink) {
+    return results.source()(range, [&](std::span<const job::Track> tracks) {
+      return interrupted == 0 ? sink(tracks) : Result<>(failure("interrupted"));
+    });
+  };
+  const Result<job::Digest> digest = exports::write(results.job(), source,
+                                                    {.out = options.out,
+                                                     .range = {0, status.trajectories},
+                                                     .digest = status.digest,
+                                                     .overwrite = options.overwrite});
+  TW_TRY(digest);
+  fmt::print(stderr, "wrote {} trajectories to {}\ndigest {}\n", status.trajectories, options.out,
+             digest->hex());
+  return {};
+}
+
+Result<> trace_and_export(const fs::path& folder, job::Submission submission, const Options& options,
+                          const std::vector<exports::GridRequest>& grids) {
   const auto client = client::Client::open(deploy::cluster_file_in(folder));
   TW_TRY(client);
   const Result<JobId> id = (*client)->submit(std::move(submission));
@@ -108,17 +129,21 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
 
   const auto results = client::Results::open(**client, *id);
   TW_TRY(results);
-  if (!options.grid.grid.empty()) return export_grid(*results, options.grid);
-  const job::TrackSource source = [&](job::TrajectoryRange range, const job::TrackSink& sink) {
-    return results->source()(range, [&](std::span<const job::Track> tracks) {
-      return interrupted == 0 ? sink(tracks) : Result<>(failure("interrupted"));
-    });
-  };
-  TW_TRY(exports::write(results->job(), source,
-                        {.out = options.out, .range = {0, status->trajectories}, .digest = status->digest}));
-  fmt::print(stderr, "wrote {} trajectories to {}\ndigest {}\n", status->trajectories, options.out,
-             status->digest->hex());
-  return {};
+  // The cluster is about to go, so one output that fails costs no other.
+  Result<> outcome = options.grid.grid.empty() ? export_trajectories(*results, options)
+                                               : export_grid(*results, options.grid);
+  for (const exports::GridRequest& grid : grids) {
+    if (interrupted != 0) return failure("interrupted");
+    const Result<job::Digest> written = exports::write_grid(
+        results->job(), results->source(), [&](sums::Sheet sheet) { return results->sheet(sheet); }, grid);
+    if (written) {
+      fmt::print(stderr, "wrote the grid {} to {}\n", grid.grid, grid.out.string());
+    } else {
+      fmt::print(stderr, "tidewright: the grid {}: {}\n", grid.grid, written.error().message);
+      if (outcome) outcome = failure(fmt::format("the grid {} was not written", grid.grid));
+    }
+  }
+  return outcome;
 }
 
 Result<> run(Options options) {
@@ -126,9 +151,12 @@ Result<> run(Options options) {
   auto submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.earlier_cluster_file));
   TW_TRY(submission);
-  TW_TRY(exports::check_destination(options.out, submission->job));
+  TW_TRY(exports::check_destination(options.out, submission->job, options.overwrite));
   options.grid.out = options.out;
+  options.grid.overwrite = options.overwrite;
   if (!options.grid.grid.empty()) TW_TRY(exports::check(submission->job, options.grid));
+  const auto grids = side_grids(submission->job, options.grid, options.quantities);
+  TW_TRY(grids);
   if (!options.cluster.nodes) {
     options.cluster.nodes =
         std::clamp<std::uint32_t>(deploy::usable_cores() / options.cluster.threads.value_or(1), 2, 32);
@@ -144,8 +172,9 @@ Result<> run(Options options) {
   TW_TRY(janitor);
   catch_interruptions();
   Result<> outcome = deploy::up(folder, options.cluster);
-  if (outcome) outcome = trace_and_export(folder, std::move(*submission), options);
-  return !outcome && interrupted != 0 ? failure("interrupted; nothing was written") : outcome;
+  if (outcome) outcome = trace_and_export(folder, std::move(*submission), options, *grids);
+  if (outcome || interrupted == 0) return outcome;
+  return failure(grids->empty() ? "interrupted; nothing was written" : "interrupted; not all was written");
 }
 
 }  // namespace
@@ -156,14 +185,19 @@ void add_run(CLI::App& app, Action& action) {
   add_job_options(command, options->job_file, options->settings);
   add_earlier_cluster_option(command, options->earlier_cluster_file);
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
+  add_overwrite_option(command, options->overwrite);
   add_grid_options(command, options->grid);
+  command
+      .add_option("--grid-as", options->quantities, "What to make of another grid's sums; may be repeated")
+      ->type_name("NAME=QUANTITY[,MOLAR_MASS]")
+      ->allow_extra_args(false);
   command.add_option("--nodes", options->cluster.nodes, "How many: at least 2");
   add_resource_options(command, options->cluster,
                        "Stepping threads in each node (default: its share of the cores)");
   add_trust_option(command);
   command.footer(
       "Without --nodes there is one for each core. Their data goes in a folder under TMPDIR, which is "
-      "removed.\n\n"
+      "removed.\nEvery other grid of the job is written beside the output, as OUT.grid-NAME.nc.\n\n"
       "Example:\n"
       "  tidewright run gyre.toml --nodes 4 --set particles.count=10000 -o gyre.nc");
   when_chosen(command, action, [options] { return run(*options); });

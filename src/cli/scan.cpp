@@ -24,7 +24,7 @@ using store::query::Condition;
 struct Options {
   std::string cluster_file, id, condition, out;
   SelectionOptions selection;
-  bool partial = false;
+  bool partial = false, overwrite = false;
 };
 
 struct Compiled {
@@ -119,7 +119,7 @@ Result<> scan(const Options& options) {
   const Result<job::Selection> selection = selection_in(options.selection, job);
   TW_TRY(selection);
   TW_TRY(check_done(*results, options.partial, "scan"));
-  if (!options.out.empty()) TW_TRY(check_spares_its_seeds(*results, options.out));
+  if (!options.out.empty()) TW_TRY(exports::check_destination(options.out, job, options.overwrite));
   const Result<Compiled> test = compiled(options.condition, *results);
   TW_TRY(test);
   const job::TrackSource matches = results->matching(
@@ -128,7 +128,7 @@ Result<> scan(const Options& options) {
     TW_TRY(exports::print_selection(job, matches, *selection, stdout));
   } else {
     TW_TRY(write_matches(*results, matches, *selection,
-                         {.out = options.out, .condition = test->source, .id = *id}));
+                         {.out = options.out, .condition = test->source, .overwrite = options.overwrite}));
   }
   if (results->has_met_prefixes())
     fmt::print(stderr, "tidewright: warning: only prefixes of some trajectories were scanned\n");
@@ -167,6 +167,7 @@ void add_scan(CLI::App& app, Action& action) {
       .add_option("CONDITION", options->condition, "A Python expression of the record p, or FILE.py[:NAME]")
       ->required();
   command.add_option("-o,--output", options->out, "Write OUT.nc, OUT.zarr or OUT.parquet instead");
+  add_overwrite_option(command, options->overwrite);
   add_selection_options(command, options->selection);
   // As for `export`, whose option says more.
   command.add_flag("--partial", options->partial, "Accept a job that is unfinished or has lost results");

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "export/layout.hpp"
-#include "export/starts_among_records.hpp"
 #include "job/table.hpp"
 #include "job/times.hpp"
 #include "physics/calls/complaint.hpp"
@@ -195,13 +194,6 @@ Result<> check_done(const client::Results& results, bool partial, std::string_vi
   if (results.complete() || partial) return {};
   return failure(fmt::format("job {} is {}, not done; use --partial to {} what is stored so far", id,
                              control::name_of(results.status().state), verb));
-}
-
-Result<> check_spares_its_seeds(const client::Results& results, const std::string& out) {
-  const client::Results aside = results.apart();
-  return exports::check_gave_no_start(out, results.job(), results.status().id, [&](job::Selection selection) {
-    return aside.selected(std::move(selection), {});
-  });
 }
 
 }  // namespace tidewright::cli

@@ -16,7 +16,5 @@ std::vector<CLI::Option*> add_selection_options(CLI::App& command, SelectionOpti
 Result<job::Selection> selection_in(const SelectionOptions& options, const job::Job& job);
 // Refuses a job that is not done, unless --partial was given. `verb` is the command.
 Result<> check_done(const client::Results& results, bool partial, std::string_view verb);
-// Refuses to replace an earlier result from which the job's particles go on.
-Result<> check_spares_its_seeds(const client::Results& results, const std::string& out);
 
 }  // namespace tidewright::cli

@@ -47,12 +47,6 @@ class Results {
                const std::function<Result<>(const Answers&)>& take) const;
   // Whether any answer so far was of less than whole trajectories.
   bool has_met_prefixes() const { return *has_met_prefixes_; }
-  // A copy whose answers do not count for that.
-  Results apart() const {
-    Results copy = *this;
-    copy.has_met_prefixes_ = std::make_shared<bool>();
-    return copy;
-  }
   bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;

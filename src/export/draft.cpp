@@ -13,11 +13,9 @@
 #include <optional>
 #include <random>
 
-#include "export/unnamed_inputs.hpp"
+#include "export/parquet_file.hpp"
 #include "export/zarr_store.hpp"
 #include "job/inputs.hpp"
-
-#include "export/parquet_file.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -106,7 +104,22 @@ class Understudy {
   pid_t child_ = -1;
 };
 
+Result<> check_may_replace(const fs::path& out, const job::Job& job, bool overwrite) {
+  if (overwrite || job::names_all_inputs(job) || !holds_anything(plain(out))) return {};
+  return bad_input(
+      fmt::format("-o {}: it exists, and may be the job's own input, since a job with values or a physics "
+                  "from Python, or "
+                  "from before 0.13.0, does not name all that it read; give --overwrite to replace it, or "
+                  "choose another name",
+                  out.string()));
+}
+
 }  // namespace
+
+bool holds_anything(const fs::path& path) {
+  std::error_code ignored;
+  return fs::status(path, ignored).type() != fs::file_type::not_found && !fs::is_empty(path, ignored);
+}
 
 Result<Format> format_of_destination(const fs::path& out) {
   const fs::path path = plain(out);
@@ -137,7 +150,7 @@ Result<Format> format_of_destination(const fs::path& out) {
   return format;
 }
 
-Result<Format> format_of_destination(const fs::path& out, const job::Job& job) {
+Result<> check_is_no_input(const fs::path& out, const job::Job& job) {
   const Result<std::optional<std::string>> input = job::input_at(job, plain(out));
   if (!input)
     return unavailable(fmt::format("-o {}: {}; choose another name", out.string(), input.error().message));
@@ -145,11 +158,14 @@ Result<Format> format_of_destination(const fs::path& out, const job::Job& job) {
     return bad_input(fmt::format("-o {}: that would overwrite the job's own input {}; choose another name",
                                  out.string(), **input));
   }
+  return {};
+}
+
+Result<Format> format_of_destination(const fs::path& out, const job::Job& job, bool overwrite) {
+  TW_TRY(check_is_no_input(out, job));
   Result<Format> format = format_of_destination(out);
   TW_TRY(format);
-  if (const Result<> spared = check_is_no_unnamed_input(plain(out), job); !spared)
-    return bad_input(
-        fmt::format("-o {}: {}; remove it, or choose another name", out.string(), spared.error().message));
+  TW_TRY(check_may_replace(out, job, overwrite));
   return format;
 }
 
@@ -178,8 +194,9 @@ Draft::~Draft() {
   fs::remove_all(error ? folder_ : doomed, error);
 }
 
-Result<> Draft::publish() {
+Result<> Draft::publish(const job::Job& job, bool overwrite) {
   TW_TRY(format_of_destination(out_));  // something else may have taken the name meanwhile
+  TW_TRY(check_may_replace(out_, job, overwrite));
   std::error_code ignored;
   std::optional<Understudy> puts_back;
   // A rename cannot replace a folder, and not every shared file system can exchange two.

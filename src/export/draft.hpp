@@ -14,8 +14,13 @@ enum class Format { netcdf, zarr, parquet };
 
 // Fails unless an export may be put there.
 Result<Format> format_of_destination(const std::filesystem::path& out);
-// Nor may it replace one of its job's inputs.
-Result<Format> format_of_destination(const std::filesystem::path& out, const job::Job& job);
+// Nor may it replace one of its job's inputs. Unless the job names them all, any file may be one, so it
+// replaces none without `overwrite`.
+Result<Format> format_of_destination(const std::filesystem::path& out, const job::Job& job, bool overwrite);
+// Fails if the job names it, whatever its format.
+Result<> check_is_no_input(const std::filesystem::path& out, const job::Job& job);
+// Whether replacing it would lose anything.
+bool holds_anything(const std::filesystem::path& path);
 
 class Draft {
  public:
@@ -29,7 +34,7 @@ class Draft {
   // The file or folder to be made, as an absolute path. Scratch files may lie beside it.
   std::filesystem::path content() const { return folder_ / "content"; }
   // Gives the content, which must be synced, the destination's name.
-  Result<> publish();
+  Result<> publish(const job::Job& job, bool overwrite);
 
  private:
   Draft(std::filesystem::path out, std::filesystem::path folder);

@@ -6,7 +6,6 @@
 #include "export/draft.hpp"
 #include "export/netcdf_file.hpp"
 #include "export/parquet_file.hpp"
-#include "export/unnamed_inputs.hpp"
 #include "export/zarr_store.hpp"
 
 namespace tidewright::exports {
@@ -16,14 +15,14 @@ namespace fs = std::filesystem;
 
 Result<Format> check(const job::Job& job, const Request& request) {
   const job::TrajectoryRange range = request.range;
-  if (request.condition) return format_of_destination(request.out, job);
+  if (request.condition) return format_of_destination(request.out, job, request.overwrite);
   if (request.selection != nullptr && range.size() == 0)
     return bad_input("--ids: the selection must name at least one trajectory, and has none");
   if (range.first >= range.end || range.end > job.trajectories()) {
     return bad_input(fmt::format("--ids {}:{} must name at least one trajectory, within 0:{}", range.first,
                                  range.end, job.trajectories()));
   }
-  return format_of_destination(request.out, job);
+  return format_of_destination(request.out, job, request.overwrite);
 }
 
 // By this a job that goes on knows when a copy has lost values.
@@ -58,9 +57,8 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
                                                    : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
   if (request.condition) global.emplace_back("tidewright_condition", *request.condition);
-  if (request.id && is_older(job)) global.emplace_back("tidewright_seeds", mark_of_older_job(*request.id));
   TW_TRY(writer.finish(global));
-  TW_TRY((*draft)->publish());
+  TW_TRY((*draft)->publish(job, request.overwrite));
   if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);
   return digest;
 }
@@ -72,8 +70,8 @@ Result<> check_destination(const fs::path& out) {
   return {};
 }
 
-Result<> check_destination(const fs::path& out, const job::Job& job) {
-  TW_TRY(format_of_destination(out, job));
+Result<> check_destination(const fs::path& out, const job::Job& job, bool overwrite) {
+  TW_TRY(format_of_destination(out, job, overwrite));
   return {};
 }
 

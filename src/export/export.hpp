@@ -29,14 +29,14 @@ struct Request {
   std::function<void(std::uint64_t prefixes)> on_losses;
   // If given, the source gives only this, and the range has all the places of its trajectories.
   const job::Selection* selection = nullptr;
-  std::optional<std::string>
-      condition;            // the source of one that chose the trajectories, which may then be none
-  std::optional<JobId> id;  // of a cluster's job; see is_older()
+  // The source of one that chose the trajectories, which may then be none.
+  std::optional<std::string> condition;
+  bool overwrite = false;  // see format_of_destination()
 };
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.
 Result<> check_destination(const std::filesystem::path& out);
-Result<> check_destination(const std::filesystem::path& out, const job::Job& job);
+Result<> check_destination(const std::filesystem::path& out, const job::Job& job, bool overwrite);
 
 // Calls the source once. Returns the digest of the records written: for the whole of a finished
 // job, that is the job's digest.

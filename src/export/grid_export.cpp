@@ -174,9 +174,8 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input(fmt::format("--class must be from 0 to {}", grid.classes - 1));
   if (request.only_member && request.summary)
     return bad_input("--summary is of all members; leave out --member");
-  const Result<Format> format = format_of_destination(request.out, job);
+  const Result<Format> format = format_of_destination(request.out, job, request.overwrite);
   TW_TRY(format);
-  constexpr std::uint64_t dense_cells_max = 1 << 26;  // of one time bin, which are held in memory
   if (format != Format::parquet && !request.only_class && grid.cells() > dense_cells_max)
     return bad_input(fmt::format(
         "the grid \"{}\" is too large to write with its zeros; export it as .parquet, or one --class",
@@ -201,7 +200,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   TW_TRY(weights);
   const Scaling scaling =
       *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass, *weights);
-  const Result<Format> format = format_of_destination(request.out, job);
+  const Result<Format> format = format_of_destination(request.out, job, request.overwrite);
   TW_TRY(format);
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
@@ -218,7 +217,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
           ? GridWriter<NetcdfFile>(job, grid, scaling, request, losses, path).write(watched)
           : GridWriter<ZarrStore>(job, grid, scaling, request, losses, path).write(watched);
   TW_TRY(digest);
-  TW_TRY((*draft)->publish());
+  TW_TRY((*draft)->publish(job, request.overwrite));
   losses.tell_the_user();
   if (is_empty && losses.total(job::Ending::missing_data) == 0) {
     fmt::print(

@@ -12,8 +12,11 @@
 
 namespace tidewright::exports {
 
+constexpr std::uint64_t dense_cells_max = 1 << 26;  // of one time bin, which are held in memory
+
 struct GridRequest {
   std::filesystem::path out;  // ends in .nc or .zarr
+  bool overwrite = false;     // see format_of_destination()
   std::string grid;
   Quantity quantity = Quantity::sum;
   double molar_mass = 0;

@@ -7,9 +7,9 @@
 #include <limits>
 #include <set>
 
-#include "export/unnamed_inputs.hpp"
 #include "job/grids.hpp"
 #include "job/times.hpp"
+#include "job/toml_text.hpp"
 #include "platform/url.hpp"
 
 namespace tidewright::exports {
@@ -201,6 +201,7 @@ job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) co
 
 Attributes provenance(const job::Job& job, const job::Digest& digest, bool partial) {
   const std::string& builtin = job.physics.builtin;
+  const std::string text = platform::without_secrets(job::without_comments(job.text));
   Attributes attributes = {
       {"Conventions", "CF-1.11"},
       {"title", job.name.empty() ? "trajectories" : job.name},
@@ -208,7 +209,7 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
       {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
                               TIDEWRIGHT_VERSION)},
       {"tidewright_version", job.engine},
-      {"tidewright_job", platform::without_secrets(job.text)},
+      {"tidewright_job", text},
       {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
       {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
       {"tidewright_start", job.timeline.start},
@@ -218,7 +219,8 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
   std::string names;  // in the order of their numbers
   for (const std::string& name : job.seeding.sources()) names += (names.empty() ? "" : "\n") + name;
   if (!names.empty()) attributes.emplace_back("tidewright_releases", names);
-  if (!job.sampled_seeds.empty()) attributes.emplace_back("tidewright_seeds", mark_of_seeds(job));
+  if (const std::string parameters = job::parameters_in(text); !parameters.empty())
+    attributes.emplace_back("tidewright_parameters", parameters);
   return attributes;
 }
 

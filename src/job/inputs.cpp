@@ -1,9 +1,8 @@
 #include "job/inputs.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
-#include <cmath>
+#include <cstring>
 #include <set>
 
 #include "job/section.hpp"
@@ -16,7 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds patience{2}, patience_if_alike{20};
 constexpr std::size_t hung_folders_max = 3;
-constexpr std::uint64_t sampled_max = 64;
 
 std::vector<platform::Object> all_inputs_of(const Job& job) {
   std::vector<platform::Object> inputs = {{.path = job.physics.file()}};
@@ -51,56 +49,31 @@ std::optional<bool> are_one(platform::DiskCalls& calls, const fs::path& one, con
 }  // namespace
 
 std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file) {
-  const fs::path file = fs::absolute(job_file);
+  const fs::path home = fs::absolute(job_file).parent_path();
   std::vector<std::string> paths;
-  const auto add = [&](const Section& section, std::string_view key) {
+  const auto add = [&](const Section& section, std::string_view key, const fs::path& folder) {
     const auto name = section.has(key) ? section.value(key, "").value<std::string>() : std::nullopt;
-    if (std::error_code ignored; name && !name->empty() && fs::exists(file.parent_path() / *name, ignored))
-      paths.push_back(file.parent_path() / *name);
+    if (std::error_code ignored; name && !name->empty() && fs::exists(folder / *name, ignored))
+      paths.push_back(folder / *name);
   };
-  for (const char* key : {"mesh", "half_levels"}) add(root.section("field"), key);
-  for (const char* key : {"file", "from"}) add(root.section("particles"), key);
-  for (const Section& release : root.sections("release")) add(release, "file");
+  for (const char* key : {"mesh", "half_levels"}) add(root.section("field"), key, home);
+  for (const char* key : {"file", "from"}) add(root.section("particles"), key, home);
+  for (const Section& release : root.sections("release")) add(release, "file", home);
   const Section parameters = root.section("physics").section("parameters");
-  for (const std::string& key : parameters.keys()) add(parameters, key);  // a physics may open them
+  for (const std::string& key : parameters.keys()) {  // a physics may open them, from either folder
+    add(parameters, key, home);
+    if (std::error_code ignored; fs::current_path(ignored) != home)
+      add(parameters, key, fs::current_path(ignored));
+  }
   if (root.has("inputs")) {
-    for (const std::string& name : root.texts("inputs", R"(["table.nc"])"))
-      paths.push_back(file.parent_path() / name);
+    for (const std::string& name : root.texts("inputs", R"(["table.nc"])")) paths.push_back(home / name);
   }
   return paths;
 }
 
-std::uint64_t sampled_row(std::uint64_t rows, std::uint64_t nth) {
-  return rows <= sampled_max ? nth : nth * (rows - 1) / (sampled_max - 1);
-}
-
-std::vector<field::Vec> sample_of_seeds(const Submission& submission) {
-  const Seeding& seeding = submission.job.seeding;
-  std::vector<field::Vec> places;
-  const std::uint64_t rows = seeding.continued > 0 ? seeding.continued : submission.seeds.size();
-  for (std::uint64_t nth = 0; nth < std::min(rows, sampled_max); ++nth) {
-    const std::uint64_t row = sampled_row(rows, nth);
-    for (const Seed& seed : submission.rows_of({row, row + 1}))
-      if (!seed.has_ended() && std::isfinite(seed.position[0])) places.push_back(seed.position);
-  }
-  for (std::uint64_t nth = 0; nth < std::min(seeding.releases.size(), sampled_max); ++nth) {
-    const auto& [x, y, z] = seeding.releases[sampled_row(seeding.releases.size(), nth)].region;
-    if (x[0] == x[1] && y[0] == y[1]) places.push_back({x[0], y[0], z[0]});
-  }
-  return places;
-}
-
-std::uint64_t hash_of_seeds(const Submission& submission) {
-  constexpr std::uint64_t rows_at_once = 4096;
-  const Seeding& seeding = submission.job.seeding;
-  std::uint64_t hash = 0;
-  const auto add = [&](const auto& place) { hash = XXH3_64bits_withSeed(&place, sizeof place, hash); };
-  const std::uint64_t rows = seeding.continued > 0 ? seeding.continued : submission.seeds.size();
-  for (std::uint64_t first = 0; first < rows; first += rows_at_once)
-    for (const Seed& seed : submission.rows_of({first, std::min(first + rows_at_once, rows)}))
-      add(seed.position);
-  for (const Release& release : seeding.releases) add(release.region);
-  return hash;
+bool names_all_inputs(const Job& job) {
+  const bool is_older = !job.engine.empty() && strverscmp(job.engine.c_str(), "0.13.0") < 0;
+  return !is_older && !job.has_unnamed_inputs && job.physics.program.empty();
 }
 
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {

@@ -211,10 +211,8 @@ struct Job {
   bool overcommit = false;    // it is taken though its results cannot fit on the disks
   // The room that later jobs should leave for one copy of its results; 0 if that is too little to matter.
   std::uint64_t result_bytes = 0;
-  std::vector<std::string> inputs;        // the local files that it names, beside its wind and physics
-  bool has_unnamed_inputs = false;        // arrays or numbers, which may have come from any file
-  std::vector<field::Vec> sampled_seeds;  // if so, a few of its seeds: see export/unnamed_inputs.hpp
-  std::uint64_t seeds_hash = 0;           // and a hash of where they all are
+  std::vector<std::string> inputs;  // the local files that it names, beside its wind and physics
+  bool has_unnamed_inputs = false;  // arrays or numbers, which may have come from any file
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
@@ -281,8 +279,8 @@ struct Job {
     visit(123, result_bytes);
     visit(124, inputs);
     visit(140, has_unnamed_inputs);
-    visit(141, sampled_seeds);
-    visit(142, seeds_hash);
+    visit.retired(141);
+    visit.retired(142);
   }
 };
 

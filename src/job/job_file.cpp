@@ -16,6 +16,7 @@
 #include "job/ocean.hpp"
 #include "job/seeds.hpp"
 #include "job/series.hpp"
+#include "job/settings.hpp"
 #include "job/starting_units.hpp"
 #include "job/times.hpp"
 #include "job/toml_text.hpp"
@@ -31,65 +32,6 @@ constexpr std::size_t program_bytes_max = 256 * MiB;  // with its tables; a clus
 constexpr std::int64_t members_max = 65'536;
 constexpr std::int64_t cells_in_all_max = std::int64_t{1} << 36;  // so that 32 bits count even small bricks
 constexpr double snapshots_max = 50'000;  // of a synthetic field; the job carries each one's time
-
-// Dotted keys make tables that are merged. A table in braces is a value, and replaces the old one.
-void overrule(toml::table& old, const toml::table& changes) {
-  for (const auto& [key, change] : changes) {
-    toml::table* inner = old.get_as<toml::table>(key);
-    if (inner && change.is_table() && !change.as_table()->is_inline()) {
-      overrule(*inner, *change.as_table());
-    } else {
-      old.insert_or_assign(key, change);
-    }
-  }
-}
-
-// A file overrules a name, so naming a built-in physics must also take the file away.
-void apply(const toml::table& setting, toml::table& job) {
-  toml::table* physics = job.get_as<toml::table>("physics");
-  if (physics && setting["physics"]["name"]) physics->erase("source");
-  overrule(job, setting);
-}
-
-// The file or the name; empty for a physics that takes no parameters.
-std::string taker_of_parameters(const toml::table& job) {
-  const std::string name = job["physics"]["name"].value_or("");
-  return job["physics"]["source"].value_or(name == "atmosphere" ? name : "");
-}
-
-// Naming another physics takes away the parameters that the job file gave its own.
-void apply_all(const std::vector<toml::table>& settings, toml::table& job) {
-  if (std::ranges::any_of(settings, [](const toml::table& each) { return !!each["physics"]["name"]; })) {
-    toml::table changed = job;
-    for (const toml::table& setting : settings) apply(setting, changed);
-    const std::string own = taker_of_parameters(job);
-    if (!own.empty() && own != taker_of_parameters(changed)) job["physics"].as_table()->erase("parameters");
-  }
-  for (bool source_was_set = false; const toml::table& setting : settings) {
-    apply(setting, job);
-    // A file that was set, and is then replaced by a physics without parameters, takes its own with it too.
-    if (source_was_set && setting["physics"]["name"] && taker_of_parameters(job).empty())
-      job["physics"].as_table()->erase("parameters");
-    source_was_set |= !!setting["physics"]["source"];
-  }
-}
-
-toml::table parse_setting(const std::string& setting) {
-  try {
-    if (toml::table change = parse_toml(setting); !change.empty()) return change;
-  } catch (const toml::parse_error&) {
-  }
-  // A shell eats the quotes of --set physics.name="euler", so what is not TOML is taken as text.
-  const std::size_t equals = setting.find('=');
-  try {
-    if (equals != std::string::npos && setting.find_first_of("[{\"'", equals) == std::string::npos) {
-      return parse_toml(fmt::format("{}='{}'", setting.substr(0, equals), setting.substr(equals + 1)));
-    }
-  } catch (const toml::parse_error&) {
-  }
-  throw Mistake{
-      fmt::format("--set {:.200}: write it as section.key=TOML_VALUE, such as time.end=2.0", setting)};
-}
 
 void read_synthetic(const Section& field, const Section& time, field::Flow flow, Job& job) {
   field.allow_only({"source", "cells", "interval", "members", "top_and_bottom"});
@@ -251,7 +193,13 @@ Physics::Parameter parameter_in(const Section& parameters, const std::string& na
 Physics physics_in(const Section& section, const fs::path& folder) {
   Physics physics;
   const Section parameters = section.section("parameters");
-  for (const std::string& name : parameters.keys()) physics.parameters[name] = parameter_in(parameters, name);
+  // Python has built the parameters into a compiled physics, so the job only records them.
+  if (!section.has("compiled")) {
+    for (const std::string& name : parameters.keys())
+      physics.parameters[name] = parameter_in(parameters, name);
+  } else if (!section.text("source", "\"physics.json\"").ends_with(".json")) {
+    section.refuse("compiled", "is only for a physics that Python has compiled; remove it");
+  }
   if (section.has("step_seconds_max")) physics.step_seconds_max = section.positive("step_seconds_max", "10");
   // A file overrules a name, so that --set physics.source=... works on any job.
   if (section.has("source")) {
@@ -316,7 +264,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
                         "outside", "dropped", "packed", "columns", "units", "attributes", "offered"});
-  physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
+  physics.allow_only({"name", "source", "parameters", "step_seconds_max", "compiled"});
   tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "sum_parts"});
 
   Submission submission;
@@ -337,10 +285,6 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.plan = plan_in(tuning, job.field);
   job.inputs = inputs_in(root, file);
   job.has_unnamed_inputs = root.flag("unnamed_inputs");
-  if (job.has_unnamed_inputs) {
-    job.sampled_seeds = sample_of_seeds(submission);
-    job.seeds_hash = hash_of_seeds(submission);
-  }
   return submission;
 }
 
@@ -350,9 +294,7 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
                                                        const std::vector<std::string>& settings, Read read) {
   try {
     toml::table table = parse_toml(text);
-    std::vector<toml::table> changes;
-    std::ranges::transform(settings, std::back_inserter(changes), parse_setting);
-    apply_all(changes, table);
+    apply_settings(settings, table);
     return read(table);
   } catch (const toml::parse_error& error) {
     return bad_input(fmt::format("{}, line {}: {}; correct the TOML there", file.string(),
@@ -408,7 +350,7 @@ Result<Submission> parse_job(std::string_view text, const fs::path& file,
   return parsed(text, file, settings, [&](const toml::table& table) {
     Submission submission = submission_in(table, file, on_physics, read_job);
     submission.job.text =
-        settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
+        settings.empty() ? without_comments(text) : (std::ostringstream() << table << '\n').str();
     return submission;
   });
 }

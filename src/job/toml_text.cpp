@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 namespace tidewright::job {
 namespace {
@@ -15,6 +16,7 @@ std::size_t end_of_string(std::string_view text, std::size_t at) {
   const char quote = text[at];
   const std::string closing(text.substr(at).starts_with(std::string(3, quote)) ? 3 : 1, quote);
   for (at += closing.size(); at < text.size(); at += quote == '"' && text[at] == '\\' ? 2 : 1) {
+    if (closing.size() == 1 && text[at] == '\n') return at;  // it was never closed
     if (text.substr(at).starts_with(closing))
       return closing.size() == 1 ? at : std::min(text.find_first_not_of(quote, at), text.size()) - 1;
   }
@@ -52,6 +54,29 @@ toml::table parse_toml(std::string_view text) {
     throw toml::parse_error("a key has too many dots", toml::source_position{line, 1});
   }
   return toml::parse(text);
+}
+
+std::string without_comments(std::string_view text) {
+  std::string kept;
+  for (std::size_t at = 0, end = 0; at < text.size(); at = end) {
+    if (text[at] == '#') {
+      kept.erase(kept.find_last_not_of(" \t") + 1);
+      end = std::min(text.find('\n', at), text.size());
+      if (kept.empty() || kept.back() == '\n') ++end;
+    } else {
+      end = (text[at] == '"' || text[at] == '\'' ? end_of_string(text, at) : at) + 1;
+      kept += text.substr(at, end - at);
+    }
+  }
+  return kept;
+}
+
+std::string parameters_in(std::string_view text) try {
+  const toml::table job = parse_toml(text);
+  const toml::table* parameters = job["physics"]["parameters"].as_table();
+  return parameters && !parameters->empty() ? (std::ostringstream() << *parameters).str() : "";
+} catch (const toml::parse_error&) {
+  return "";
 }
 
 }  // namespace tidewright::job

@@ -18,4 +18,10 @@ Result<std::string> read_text(const std::filesystem::path& path, std::size_t byt
 // key with too many parts, this throws toml::parse_error too.
 toml::table parse_toml(std::string_view text);
 
+// A comment may hold anything, such as a password, so no job keeps one. A line with nothing else goes too.
+std::string without_comments(std::string_view text);
+
+// The lines of a job file's [physics.parameters]. Empty if it has none, or is not TOML.
+std::string parameters_in(std::string_view text);
+
 }  // namespace tidewright::job

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "job/toml_text.hpp"
 #include "platform/url.hpp"
 
 namespace tidewright::job {
@@ -26,6 +27,7 @@ void hide_parameters(Job& job, const std::function<std::string(const std::string
     if (mesh->source.mask) in_file(mesh->source.mask->file);
     in_text(mesh->origin);
   }
+  job.text = without_comments(job.text);  // versions before 0.14.0 stored them
   in_text(job.text);
   for (field::Decision& decision : job.field.decisions) {
     in_text(decision.choice);

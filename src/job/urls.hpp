@@ -7,7 +7,7 @@
 
 namespace tidewright::job {
 
-// Its texts lose them, and the path of each of its files becomes what `hidden` makes of it.
+// Its texts lose them and any comments, and the path of each of its files becomes what `hidden` makes of it.
 void hide_parameters(Job& job, const std::function<std::string(const std::string&)>& hidden);
 
 }  // namespace tidewright::job

@@ -121,49 +121,6 @@ std::size_t closing_quote(std::string_view text, std::size_t start) {
   return text.npos;
 }
 
-// A password in a comment may have any sign. If it could as well be a port and a path, or parameters, then
-// nothing shows where the host begins.
-std::string without_logins(std::string comment) {
-  const std::size_t last = comment.rfind('@');
-  for (std::size_t at = comment.find("://"); last != comment.npos && at < last;
-       at = comment.find("://", at + 1)) {
-    const std::size_t start = at + 3;
-    if (comment.find_first_of(":@", start) > comment.find_first_of("/ ", start)) continue;
-    if (comment.find_first_of("/?#;", start) < last) return comment.replace(start, comment.npos, "...");
-    return comment.erase(start, last + 1 - start);
-  }
-  return comment;
-}
-
-// Nothing shows where a URL ends in a comment, so its parameters may reach to the end of the line.
-std::string without_secrets_to_its_end(std::string comment) {
-  const std::size_t sign = comment.find_first_of("?#;", comment.find("://"));
-  if (sign != comment.npos &&
-      (comment.find('=', sign) != comment.npos || comment.find("...", sign) != comment.npos))
-    comment.replace(sign + 1, comment.npos, "...");
-  return without_logins(std::move(comment));
-}
-
-// Those of TOML.
-std::string with_comments_changed(std::string text, std::string (*change)(std::string)) {
-  for (std::size_t at = 0; (at = text.find_first_of("#\"'", at)) != text.npos;) {
-    const std::size_t line_end = std::min(text.find_first_of("\r\n", at), text.size());
-    if (text[at] == '#') {
-      const std::string comment = change(text.substr(at, line_end - at));
-      text.replace(at, line_end - at, comment);
-      at += comment.size();
-      continue;
-    }
-    const char mark = text[at];
-    const std::string quote(text.compare(at, 3, std::string(3, mark)) == 0 ? 3 : 1, mark);
-    const std::size_t limit = quote.size() > 1 ? text.size() : line_end;
-    for (at += quote.size(); at < limit && text.compare(at, quote.size(), quote) != 0; ++at)
-      if (text[at] == '\\' && mark == '"') ++at;
-    at = quote.size() > 1 ? text.find_first_not_of(mark, at) : at + 1;
-  }
-  return text;
-}
-
 }  // namespace
 
 Url::Url(std::string_view text) {
@@ -210,8 +167,6 @@ Result<> check_pattern(const std::string& pattern) {
 
 std::string without_secrets(std::string text) {
   if (text.find("://") == text.npos) return text;
-  // First, since the "@" may go with what seems to be parameters.
-  text = with_comments_changed(std::move(text), without_logins);
   std::size_t quote = text.npos;  // braces may hold several URLs before it
   for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
     const std::string_view before = std::string_view(text).substr(0, at);
@@ -228,7 +183,7 @@ std::string without_secrets(std::string text) {
     text.replace(start, end - start, url);
     if (is_quoted) quote = start + url.size();
   }
-  return with_comments_changed(std::move(text), without_secrets_to_its_end);
+  return text;
 }
 
 std::string as_one_word(std::string url) {

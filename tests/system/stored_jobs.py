@@ -58,7 +58,7 @@ def raw(path):
 
 
 def exported(cluster, job_id, out, *options):
-    cluster("export", job_id, "-o", out, *options)
+    cluster("export", job_id, "-o", out, "--overwrite", *options)
     return raw(out)
 
 

@@ -4,7 +4,6 @@ import base64
 import ssl
 import subprocess
 import time
-import tomllib
 
 import archives
 import pytest
@@ -289,26 +288,24 @@ def test_a_url_that_is_wrapped_in_triple_quotes_is_hidden(job, server, tmp_path,
     assert WORD not in str(xr.load_dataset(tmp_path / "out.nc").attrs)
 
 
-def test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line(job, server, tmp_path):
+def test_no_comment_is_stored_or_exported(job, server, start_cluster, tmp_path):
     path = job(url := f"{server.url}/wind/w.nc?run=a")
     others = [f"{url} b&k={WORD}", f"{url}&k=my {WORD}", f"'{url}'b'&k={WORD}'", f"http://host/a b.nc?k={WORD}"]
     others.append(f"HTTPS://me:my {WORD}@host/w.nc")
     others += [f"https://me:12/{WORD}@host/w.nc", f"https://me:{WORD}#1@host/w.nc?run=1", f"s3://ID:{WORD}@bucket/w.nc"]
     others += [f"{url} or ftp://me:{WORD}@host/w.nc", f"http://host:80/w.nc?user=me@home&k={WORD}"]
-    path.write_text("".join(f"# It's from {each}\n" for each in others) + path.read_text() + f"#{others[0]}")
-    tidewright("reference", path, "-o", tmp_path / "out.nc")
-    text = xr.load_dataset(tmp_path / "out.nc").tidewright_job
-    assert WORD not in text
-    assert tomllib.loads(text)["time"] == tomllib.loads(path.read_text())["time"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="twentieth-05: nothing shows that it is a login")
-@pytest.mark.parametrize("login", [f"Jo Bloggs:{WORD}", f"tok/{WORD}"])
-def test_so_is_a_login_whose_name_has_a_space_or_a_slash(job, server, tmp_path, login):
-    path = job(f"{server.url}/wind/w.nc")
-    path.write_text(f"# https://{login}@host/w.nc\n" + path.read_text())
-    tidewright("reference", path, "-o", tmp_path / "out.nc")
-    assert WORD not in xr.load_dataset(tmp_path / "out.nc").tidewright_job
+    others += [f"https://Jo Bloggs:{WORD}@host/w.nc", f"https://tok/{WORD}@host/w.nc", f"the password {WORD}"]
+    others.append(f'"""https://me:{WORD}@host/w.nc"""  # ask bob@host')
+    plain = 'inputs = ["a # b", \'c\\\', "\\"#", """\n# d\n"""]\n' + path.read_text()
+    commented = plain.replace("[time]", f"[time]  # {others[-1]}")
+    path.write_text("".join(f"# It's from {each}\n" for each in others) + commented + f"#{others[0]}")
+    cluster = start_cluster(2)
+    cluster("export", cluster.trace(path), "-o", tmp_path / "there.nc")
+    tidewright("reference", path, "-o", tmp_path / "here.nc")
+    for name in ("here.nc", "there.nc"):
+        assert xr.load_dataset(tmp_path / name).tidewright_job == plain.replace("?run=a", "?...")
+    cluster.down()
+    assert not [file for file in cluster.folder.rglob("*") if file.is_file() and WORD.encode() in file.read_bytes()]
 
 
 @pytest.mark.parametrize("first", ["run='a'", "run=my run"])

@@ -26,14 +26,15 @@ def test_an_old_jobs_export_spares_what_its_arrays_may_have_come_from(start_clus
     cluster.wait(job_id)
     xr.Dataset({"lon": ("seed", [1.5, 2.5])}).to_netcdf(seeds := tmp_path / "seeds.nc")
     assert "own input" in cluster("export", job_id, "-o", seeds, expect=2).stderr
-    for _ in range(2):
-        cluster("export", job_id, "-o", tmp_path / "out.nc")
 
 
 @pytest.mark.parametrize("ending", [".nc", ".parquet"])
-def test_an_old_job_knows_its_own_selection(start_cluster, tmp_path, ending):
+def test_an_old_job_replaces_its_own_selection_only_if_told_to(start_cluster, tmp_path, ending):
     cluster = start_cluster(2)
     for job_id in golden.restore(golden.ARCHIVES / "0.7.0.tar.xz", cluster, tmp_path):
         cluster.wait(job_id)
-        for _ in range(2):
-            cluster("scan", job_id, "p.id >= 0", "-o", tmp_path / f"{job_id}{ending}")
+        for command in (["scan", job_id, "p.id >= 0"], ["export", job_id]):
+            command += ["-o", tmp_path / f"{command[0]}-{job_id}{ending}"]
+            cluster(*command)
+            assert "--overwrite" in cluster(*command, expect=2).stderr
+            cluster(*command, "--overwrite")

@@ -1,9 +1,12 @@
 """No command writes over one of its job's inputs."""
 
+from pathlib import Path
+
 import numpy as np
 import pandas as pd
 import pytest
 import tidewright as tw
+import tomli_w
 import wind_files
 import xarray as xr
 from harness import tidewright
@@ -29,7 +32,8 @@ def refused(victim, *command):
 @pytest.mark.parametrize("command", ["run", "reference"])
 def test_an_output_does_not_replace_the_wind(job, command, name):
     wind = job.with_name(name)
-    assert "own input" in refused(wind, command, job, "-o", wind)
+    for flags in ([], ["--overwrite"]):
+        assert "own input" in refused(wind, command, job, "-o", wind, *flags)
 
 
 def test_nor_by_another_path(job):
@@ -65,7 +69,7 @@ def test_nor_does_python_replace_the_wind(job, opened):
     wind = job.with_name("wind0.nc")
     before = wind.read_bytes()
     with pytest.raises(tw.BadInput, match="own input"):
-        tw.trace(tw.rk4, opened(wind), count=3, runtime="1h", step="10min", out=wind)
+        tw.trace(tw.rk4, opened(wind), count=3, runtime="1h", step="10min", out=wind, overwrite=True)
     assert wind.read_bytes() == before
 
 
@@ -112,25 +116,18 @@ def test_nor_the_second_of_two_results_that_go_on_together(job):
     assert is_kept(paths[1], wind, both.isel(obs=-1).dropna("trajectory")[["x", "y", "z"]])
 
 
-def test_but_python_replaces_an_empty_file_and_its_earlier_result(job, seeds):
+def test_but_python_replaces_an_empty_file_and_if_told_to_its_earlier_result(job, seeds):
     (out := job.with_name("out.nc")).touch()
     for minutes in (10, 20):
-        run = RUN | {"runtime": 60 * minutes, "record_every": 600, "out": out}
+        run = RUN | {"runtime": 60 * minutes, "record_every": 600, "out": out, "overwrite": minutes > 10}
         with tw.trace(tw.rk4, job.with_name("wind0.nc"), xr.load_dataset(seeds), **run) as result:
             assert result.sizes["obs"] == minutes // 10 + 1
-
-
-@pytest.mark.parametrize("ending", [".nc", ".zarr"])
-def test_and_its_result_from_other_seeds(tmp_path, ending):
-    for seeds in (places(9), places(9), places(20), places(9, seed=1), places(9).round(3), places(9).round(3)):
-        with tw.trace(tw.rk4, GYRE, seeds, out=tmp_path / f"a{ending}", **LEG) as result:
-            assert (result.x[:, 0] == seeds[:, 0]).all()
 
 
 def test_a_later_export_spares_the_seeds_and_its_own_arguments(job, seeds, cluster):
     done = tw.Cluster(cluster.file).submit(job, seeds=xr.load_dataset(seeds)).wait(progress=False)
     export = ["export", done.id, "--cluster", cluster.file]
-    assert "own input" in refused(seeds, *export, "-o", seeds)
+    assert "own input" in refused(seeds, *export, "-o", seeds, "--overwrite")
     (ids := job.with_name("ids.nc")).write_text("0\n")
     assert "own input" in refused(ids, *export, "--ids-from", ids, "-o", ids)
 
@@ -161,6 +158,8 @@ def places(count, seed=0):
         lambda records: np.vstack([places(500, seed=1), records[:1, -1], places(500, seed=2)]),
         lambda records: records[:, -1] * [1, 0.5],
         lambda records: records[1:, -1].round(4),
+        lambda records: np.vstack([places(501, seed=1), records[:5, -1].astype(np.float32), places(494, seed=2)]),
+        lambda records: places(100, seed=1),
     ],
 )
 def test_nor_the_result_that_gave_bare_numbers(tmp_path, taken):
@@ -168,40 +167,93 @@ def test_nor_the_result_that_gave_bare_numbers(tmp_path, taken):
     assert is_kept(tmp_path / "a.nc", GYRE, taken(np.dstack([first.x, first.y])), **LEG)
 
 
-@pytest.mark.parametrize("ending", [".nc", ".zarr", ".parquet"])
-def test_a_result_is_replaced_by_any_run_but_one_that_starts_from_it(tmp_path, cluster, ending):
-    def traced(seeds, end=1):
-        time = {"start": 0, "end": end, "step": 0.25, "record_every": 0.5}
-        job = {"field": GYRE, "time": time, "physics": {"name": "rk4"}}
-        return tw.Cluster(cluster.file).submit(job, seeds=seeds).wait(progress=False)
-
-    first, whole, last = traced(places(100)), tmp_path / f"whole{ending}", tmp_path / f"last{ending}"
-    for job in (first, traced(places(100), end=2), traced(places(100, seed=1)), first, traced(places(10)), first):
-        job.export(whole)
-        job.export(last, time=1)
-    ends = first.dataset().isel(obs=-1)
-    onward = traced(np.column_stack([ends.x, ends.y]))
-    for victim in (whole, last):
-        with pytest.raises(tw.BadInput, match="own input"):
-            onward.export(victim)
+SMALL = {
+    "field": GYRE,
+    "time": {"start": 0, "end": 1, "step": 0.25},
+    "particles": {"count": 3},
+    "physics": {"name": "rk4"},
+}
+A_GRID = {"grid": [{"name": "g", "x": [0, 2, 2], "y": [0, 1, 1]}]}
+STILL = "import tidewright as tw\n@tw.physics\ndef still(p, field, dt):\n    pass\n"
 
 
-@pytest.mark.parametrize("ending", [".nc", ".parquet"])
-def test_a_later_export_seeks_all_the_seeds(tmp_path, cluster, ending):
-    def traced(seeds, **particles):
-        time = {"start": 0, "end": 1, "step": 0.25, "record_every": 0.5}
-        job = {"field": GYRE, "time": time, "physics": {"name": "rk4"}, "particles": particles}
-        return tw.Cluster(cluster.file).submit(job, seeds=seeds).wait(progress=False)
+def stamps(path):
+    return {each: each.stat().st_mtime_ns for each in [path, *path.rglob("*")]}
 
-    seeds = places(1000)
-    first, out = traced(seeds), tmp_path / f"a{ending}"
-    first.export(out)
-    last = first.dataset().isel(obs=-1)
-    ends = np.column_stack([last.x, last.y])
-    seeds[500] = ends[500]  # no sampled row has changed
-    for onward in (traced(seeds), traced(seeds, release=[0, 0.5]), traced(ends[1:].round(4))):
-        assert "lead to this job's seeds" in refused(out, "export", onward.id, "--cluster", cluster.file, "-o", out)
-    traced(places(1000, seed=1), release=[0, 0.5]).export(out)
+
+@pytest.mark.parametrize("kind", ["names all", "arrays", "Python physics"])
+def test_every_output_is_replaced_if_the_job_names_all_its_inputs_or_if_told_to(tmp_path, cluster, kind):
+    (tmp_path / "still.py").write_text(STILL)
+    more = {"arrays": {"unnamed_inputs": True}, "Python physics": {"physics": {"source": "still.py"}}}.get(kind, {})
+    (job := tmp_path / "job.toml").write_text(tomli_w.dumps(SMALL | A_GRID | more))
+    there = [cluster.trace(job), "--cluster", cluster.file]
+    outputs = [(ending, ["export", *there]) for ending in ("nc", "zarr", "parquet")]
+    outputs += [("zarr", ["export", *there, "--parallel"]), ("nc", ["scan", *there, "p.x > 0"])]
+    outputs += [("parquet", ["export", *there, "--grid", "g"]), ("zarr", ["reference", job, "--grid", "g"])]
+    outputs += [("nc", ["reference", job]), ("nc", ["run", job, "--nodes", 2, "--threads", 1])]
+    for ending in ("nc", "zarr", "parquet"):
+        cluster("export", there[0], "-o", tmp_path / f"out.{ending}")
+    for ending, command in outputs:
+        before = stamps(out := tmp_path / f"out.{ending}")
+        if more:
+            assert "--overwrite" in tidewright(*command, "-o", out, expect=2).stderr
+            assert stamps(out) == before
+        tidewright(*command, "-o", out, *["--overwrite"] * bool(more))
+        assert stamps(out) != before
+
+
+def test_so_is_each_of_pythons(tmp_path, cluster):
+    out, done = tmp_path / "out.nc", tw.Cluster(cluster.file).submit(SMALL | A_GRID).wait(progress=False)
+    done.export(out)
+    for write in (
+        lambda **how: done.export(out, **how),
+        lambda **how: done.export_grid(out, "g", **how),
+        lambda **how: tw.trace(tw.rk4, GYRE, count=3, out=out, **LEG, **how).close(),
+        lambda **how: tw.trace(tw.rk4, GYRE, count=3, out=out, cluster=cluster.file, **LEG, **how).close(),
+        lambda **how: tw.trace(
+            tw.rk4, GYRE, count=3, grid=A_GRID["grid"][0], out=out, cluster=cluster.file, **LEG, **how
+        ).close(),
+    ):
+        before = stamps(out)
+        with pytest.raises(tw.BadInput, match="overwrite=True"):
+            write()
+        assert stamps(out) == before
+        write(overwrite=True)
+        assert stamps(out) != before
+
+
+@pytest.mark.parametrize("ending", ["png", "pdf", "svg"])
+def test_plot_replaces_its_own_picture_and_no_input(tmp_path, cluster, ending):
+    (mask := tmp_path / f"mask.{ending}").write_text("land")
+    (job := tmp_path / "job.toml").write_text(tomli_w.dumps(SMALL | {"inputs": [mask.name]}))
+    cluster("export", job_id := cluster.trace(job), "-o", out := tmp_path / "out.nc")
+    assert "own input" in refused(mask, "plot", job_id, "--cluster", cluster.file, "-o", mask, "--overwrite")
+    assert "--overwrite" in refused(mask, "plot", out, "-o", mask)
+    tidewright("plot", out, "-o", mask, "--overwrite")
+    tidewright("plot", out, "-o", mask)
+
+
+@pytest.mark.parametrize("url", ["s3://lab/a.zarr", "gs://lab/a.zarr", "https://me:MadeUp@lab/a.zarr"])
+def test_no_output_takes_a_url_for_a_folder(tmp_path, cluster, monkeypatch, url):
+    monkeypatch.chdir(tmp_path)
+    Path(url).parent.mkdir(parents=True)
+    Path("job.toml").write_text(tomli_w.dumps(SMALL))
+    done = tw.Cluster(cluster.file).submit("job.toml").wait(progress=False)
+    there = [done.id, "--cluster", cluster.file]
+    for command in (
+        ["run", "job.toml"],
+        ["reference", "job.toml"],
+        ["export", *there],
+        ["scan", *there, "p.x > 0"],
+        ["plot", *there],
+    ):
+        said = tidewright(*command, "-o", url, expect=2).stderr
+        assert "URL" in said and "MadeUp" not in said
+    for out in (url, Path(url)):
+        for write in (done.export, lambda out: tw.trace(tw.rk4, GYRE, count=3, out=out, cluster=cluster.file, **LEG)):
+            with pytest.raises(tw.BadInput, match="URL"):
+                write(out)
+    assert not any(Path(url).parent.iterdir())
 
 
 @tw.physics
@@ -217,20 +269,21 @@ def test_python_keeps_the_folder_of_further_inputs(job, monkeypatch, guard):
     victim = job.with_name("wind3.nc")
     before = victim.read_bytes()
     with pytest.raises(tw.BadInput, match="own input"):
-        tw.trace(with_a_table, xr.load_dataset("wind0.nc"), count=3, changes=guard, out=victim, **RUN)
+        tw.trace(with_a_table, xr.load_dataset("wind0.nc"), count=3, changes=guard, out=victim, overwrite=True, **RUN)
     monkeypatch.chdir("/")
     with job_file(job, guard | {"physics.source": with_a_table, "field.files": ["wind0.nc"]}) as written:
-        assert "own input" in refused(victim, "reference", written, "-o", victim)
+        assert "own input" in refused(victim, "reference", written, "-o", victim, "--overwrite")
     assert victim.read_bytes() == before
 
 
-def test_nor_a_file_that_a_list_among_the_parameters_names(tmp_path):
+@pytest.mark.parametrize("kind", [list, set, np.array, pd.Series, lambda names: np.array([names], object)])
+def test_nor_a_file_that_a_list_among_the_parameters_names(tmp_path, kind):
     (table := tmp_path / "table.nc").write_text("1.5")
 
     @tw.physics(a=0.0)
     def physics(p, field, dt, tables=()):
-        p.a = len(tables)
+        p.a = 1.0
 
     job = {"field": GYRE, "time": {"start": 0, "end": 1, "step": 0.25}, "particles": {"count": 1}}
-    with job_file(job | {"physics": {"source": physics, "parameters": {"tables": [str(table)]}}}) as path:
-        assert "own input" in refused(table, "reference", path, "-o", table)
+    with job_file(job | {"physics": {"source": physics, "parameters": {"tables": kind([str(table)])}}}) as path:
+        assert "own input" in refused(table, "reference", path, "-o", table, "--overwrite")

@@ -22,10 +22,10 @@ def test_a_result_never_takes_the_values_of_the_next_run(tmp_path, name):
     for each in (first, other, *copies):
         each.close()
 
-    traced(tw.rk4, out=tmp_path / name).close()  # the same records
+    traced(tw.rk4, out=tmp_path / name, overwrite=True).close()  # the same records
     np.testing.assert_array_equal(other.x, expected)
 
-    traced(tw.euler, out=tmp_path / name).close()
+    traced(tw.euler, out=tmp_path / name, overwrite=True).close()
     for each in (first, *copies):
         with pytest.raises(tw.TidewrightError, match="has been replaced"):
             each.x.load()
@@ -33,7 +33,7 @@ def test_a_result_never_takes_the_values_of_the_next_run(tmp_path, name):
 
 def test_a_file_that_is_still_open_keeps_its_values(tmp_path):
     with traced(tw.rk4, out=tmp_path / "run.nc") as first:
-        traced(tw.euler, out=tmp_path / "run.nc").close()
+        traced(tw.euler, out=tmp_path / "run.nc", overwrite=True).close()
         np.testing.assert_array_equal(first.x, traced(tw.rk4).x)
 
 

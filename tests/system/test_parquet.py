@@ -80,7 +80,7 @@ def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
     }
     job = tw.Cluster(cluster.file).submit(spec).wait(progress=False)
     for options in ({}, {"member": 1}, {"from_records": grid}):
-        cells = job.grid("stay", "footprint", **options).footprint.to_series()
+        cells = job.grid("stay", "footprint", overwrite=True, **options).footprint.to_series()
         found = table_in(job.export_grid(tmp_path / "a.parquet", "stay", "footprint", **options))
         assert 100 < len(found) < len(cells) / 10
         expected = cells[cells != 0].reset_index().astype(found.dtypes)
@@ -104,7 +104,7 @@ def test_memory_does_not_grow_with_the_records(cluster, tmp_path):
 
 def test_a_failed_export_says_why_and_leaves_the_old_file(cluster, job_id, tmp_path):
     (out := tmp_path / "a.parquet").write_text("old")
-    command = ["export", job_id, "-o", out, "--cluster", cluster.file]
+    command = ["export", job_id, "-o", out, "--overwrite", "--cluster", cluster.file]
     assert "pip install numpy pyarrow" in tidewright(*command, env={"TIDEWRIGHT_PYTHON": "false"}, expect=1).stderr
     cut = subprocess.run(["prlimit", "--fsize=9999", BINARY, *command], capture_output=True, text=True, check=False)
     assert cut.returncode == 1 and "File too large" in cut.stderr and "Traceback" not in cut.stderr

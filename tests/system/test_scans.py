@@ -123,7 +123,7 @@ def test_results_of_an_older_release_are_scanned(start_cluster, tmp_path):
         cluster.wait(job_id)
         table = records(exported(cluster, job_id, tmp_path / "whole.nc"))
         expected = first_matches(table, lambda _, by: by.z.diff() < 0)
-        cluster("scan", job_id, "p.z < p.previous.z", "-o", tmp_path / "found.nc")
+        cluster("scan", job_id, "p.z < p.previous.z", "-o", tmp_path / "found.nc", "--overwrite")
         assert len(expected) > 0
         assert_same(records(raw(tmp_path / "found.nc")), expected)
 

@@ -338,3 +338,21 @@ def test_a_state_of_another_user_is_refused(tmp_path, part):
     line = ["bash", ROOT / "deploy/trace.sbatch", tmp_path, "job.toml", "out.nc"]
     ended = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     assert ended.returncode == 2 and "belongs to another user" in ended.stderr, ended.stderr
+
+
+def test_a_python_physics_job_replaces_the_scripts_own_output_and_no_other_file(slurm, tmp_path):
+    (tmp_path / "still.py").write_text("import tidewright as tw\n@tw.physics\ndef still(p, field, dt):\n    pass\n")
+    state, out = tmp_path / "state", tmp_path / "out.nc"
+
+    def is_written(count):
+        job = write_job(tmp_path, particles={"count": count}, physics={"source": "still.py"})
+        before = out.exists() and out.stat().st_mtime_ns
+        options = ["--nodes=2", f"--output={tmp_path}/told"]
+        slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", state, job, out, "--threads", "1")
+        until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+        return out.stat().st_mtime_ns != before
+
+    assert is_written(5) and is_written(7)
+    out.write_text("a table")
+    assert not is_written(7) and "own input" in (tmp_path / "told").read_text()
+    shutil.rmtree(state)

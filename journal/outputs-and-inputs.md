@@ -1,0 +1,26 @@
+# An output replaces nothing on a guess
+
+**The problem.** `tw.trace(seeds=ds.x.values, out="run.nc")` may replace the very file that `ds` came from, and numbers do not say where they came from.
+Up to 0.13.0 an export searched the file that it was about to replace for the job's seeds. Each fix of that search left a twin: seeds that were rounded (exports-01), a selection in a zonal wind (nineteenth-05), a name inside a numpy array (filer-01). It also refused sound repeats (filer-08). No search can be complete, since seeds may be any function of a file.
+
+| Option | Verdict |
+|---|---|
+| Search with a tolerance | No. It moves the error: sound repeats are refused, and shifted seeds pass. |
+| No job ever replaces a file | No. A job file with built-in or C++ physics names all its inputs, and running it again is the usual case. |
+| **A job that cannot name all its inputs replaces nothing without `--overwrite`** | One word in a notebook's cell, as xarray's `to_zarr` asks. |
+
+That is any job with values or a physics from Python, and any from before 0.13.0. The check is made before tracing, and again as the file takes its name. `--overwrite` never permits an input that the job does name.
+`plot` knows its own pictures by a mark. The Slurm script notes which output it wrote, so that it can be run again.
+
+`starts_among_records`, `earlier_export`, `unnamed_inputs` and the sample of seeds are gone, with the attribute `tidewright_seeds`: about 600 lines.
+
+## Comments
+
+A password in a job file's comment was hidden by guessing where a URL's login begins and ends. That left odd names in the clear (twentieth-05), and cut lines from the file (twentieth-04). Comments are no longer stored at all, and are stripped from older jobs as they are served.
+
+## What else an output lost
+
+- `-o s3://…` made a local folder called `s3:`. A URL is now refused as one.
+- `run` summed every grid, and kept one at most. Refusing such a job would have left no way to get them without a cluster. It now writes each beside the output, and `--grid-as` chooses their quantities. `tw.trace` refuses a grid that it would not return.
+- Python built the parameters into the compiled physics, and dropped them from the job. They are now recorded, with the other numbers that a function is bound to.
+- `--set` could not reach into a `[[release]]` or a `[[grid]]`.

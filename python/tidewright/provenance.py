@@ -1,0 +1,71 @@
+"""The values that were compiled into a physics, as a job file can hold them. Its source shows only their names."""
+
+import contextlib
+import functools
+import hashlib
+import inspect
+import numbers
+import os
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import numpy as np
+
+from .language.physics import Physics
+
+_LISTED_MAX = 1000  # elements of one value; a job file has 1 MiB at most
+_TEXT_MAX = 2000
+_DEPTH_MAX = 4
+
+
+def described(value: Any, depth: int = _DEPTH_MAX, room: int = _LISTED_MAX) -> Any:
+    """In TOML's types. A large array is given by its shape and checksum."""
+    if isinstance(value, np.generic) and value.dtype.kind in "biuf":
+        value = float(value) if value.dtype.kind == "f" else value.item()
+    if isinstance(value, float) or isinstance(value, int) and abs(value) < 2**63:
+        return value if isinstance(value, bool) else float(value) if isinstance(value, float) else int(value)
+    if isinstance(value, Mapping | list | tuple) and depth and len(value) <= room:
+        room //= max(len(value), 1)
+        if isinstance(value, Mapping):
+            return {_text(key): described(each, depth - 1, room) for key, each in value.items()}
+        return [described(each, depth - 1, room) for each in value]
+    if isinstance(value, list | tuple) or hasattr(type(value), "__array__"):
+        with contextlib.suppress(ValueError, TypeError):  # it is ragged, or a Dataset
+            if (array := np.asarray(value)).dtype.kind in "biufU" and array.size <= room and depth:
+                return described(array.tolist(), depth, room)
+            if array.dtype.kind in "biuf":
+                return (
+                    f"{array.dtype} array of shape {array.shape}, sha256 {hashlib.sha256(array.tobytes()).hexdigest()}"
+                )
+    return _text(value)
+
+
+def _text(value: Any) -> str:
+    text = os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+    return text[:_TEXT_MAX].encode(errors="backslashreplace").decode() + "..." * (len(text) > _TEXT_MAX)
+
+
+def bound_values(physics: Physics) -> dict[str, Any]:
+    """The keywords' defaults, and by function the numbers that it has from elsewhere than the job's parameters."""
+    bound: dict[str, Any] = {"keywords": physics.keywords()}
+    for function in [*physics.steps(), *physics.seeds(), *physics.records()]:
+        if callable(function) and (values := _numbers_bound_in(function)):
+            name = getattr(getattr(function, "func", function), "__name__", type(function).__name__)
+            while name in bound:
+                name += "_"
+            bound[name] = values
+    return {name: described(values, room=100 * len(values)) for name, values in bound.items() if values}
+
+
+def _numbers_bound_in(function: Callable[..., Any]) -> dict[str, Any]:
+    """By a partial, an object, a closure or its module. No text, which might be a secret."""
+    if isinstance(function, functools.partial):
+        values = _numbers_bound_in(function.func) | function.keywords
+    elif inspect.isfunction(function) and function.__module__.partition(".")[0] != __package__:
+        values = {name: function.__globals__.get(name) for name in function.__code__.co_names}
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):  # it has no value yet
+                values[name] = cell.cell_contents
+    else:
+        values = getattr(getattr(function, "__self__", function), "__dict__", {})
+    return {name: each for name, each in values.items() if isinstance(each, numbers.Real | np.number | np.bool_)}
