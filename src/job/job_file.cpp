@@ -193,12 +193,14 @@ Physics::Parameter parameter_in(const Section& parameters, const std::string& na
 Physics physics_in(const Section& section, const fs::path& folder) {
   Physics physics;
   const Section parameters = section.section("parameters");
-  // Python has built the parameters into a compiled physics, so the job only records them.
-  if (!section.has("compiled")) {
-    for (const std::string& name : parameters.keys())
-      physics.parameters[name] = parameter_in(parameters, name);
-  } else if (!section.text("source", "\"physics.json\"").ends_with(".json")) {
+  const bool is_compiled = section.has("compiled");
+  if (is_compiled && !section.text("source", "\"physics.json\"").ends_with(".json"))
     section.refuse("compiled", "is only for a physics that Python has compiled; remove it");
+  // Python has built the parameters, of any type, into a compiled physics. Its numbers still tell what it
+  // does.
+  for (const std::string& name : parameters.keys()) {
+    if (!is_compiled || finite_number(parameters.value(name, "")))
+      physics.parameters[name] = parameter_in(parameters, name);
   }
   if (section.has("step_seconds_max")) physics.step_seconds_max = section.positive("step_seconds_max", "10");
   // A file overrules a name, so that --set physics.source=... works on any job.

@@ -340,7 +340,6 @@ def decay(p, field, dt, half_life_days=1.0):
     p.mass *= 0.5 ** (abs(dt) / DAY / half_life_days)
 
 
-@pytest.mark.xfail(reason="a physics that Python has compiled leaves Physics::parameters empty")
 def test_a_footprint_does_not_pass_over_a_half_life_in_python():
     grid = GRID | {"vertical": "height", "z": [0, 1000], "quantity": "footprint"}
     keys = {"releases": [SOURCE], "runtime": "-1d", "parameters": {"half_life_days": 1}}

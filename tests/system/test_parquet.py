@@ -80,8 +80,8 @@ def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
     }
     job = tw.Cluster(cluster.file).submit(spec).wait(progress=False)
     for options in ({}, {"member": 1}, {"from_records": grid}):
-        cells = job.grid("stay", "footprint", overwrite=True, **options).footprint.to_series()
-        found = table_in(job.export_grid(tmp_path / "a.parquet", "stay", "footprint", **options))
+        cells = job.grid("stay", "footprint", **options).footprint.to_series()
+        found = table_in(job.export_grid(tmp_path / "a.parquet", "stay", "footprint", overwrite=True, **options))
         assert 100 < len(found) < len(cells) / 10
         expected = cells[cells != 0].reset_index().astype(found.dtypes)
         assert_same(found.sort_values(list(found.columns), ignore_index=True), expected)
