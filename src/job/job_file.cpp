@@ -206,6 +206,8 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   // A file overrules a name, so that --set physics.source=... works on any job.
   if (section.has("source")) {
     physics.path = folder / section.text("source", "\"physics.cpp\"");
+    if (physics.path.ends_with(".json") && !is_compiled && !physics.parameters.empty())
+      section.refuse("parameters", "that physics is compiled already; remove them");
     Result<std::string> source =
         read_text(physics.file(), physics.path.ends_with(".json") ? program_bytes_max : text_bytes_max);
     if (!source) section.refuse("source", source.error().message);

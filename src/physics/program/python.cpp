@@ -120,7 +120,6 @@ Result<> compile_python(job::Physics& physics) {
     for (std::string* line : {&step.choice, &step.evidence, &physics.program}) std::getline(lines, *line);
     field::add(physics.decisions, std::move(step));
   } else {
-    if (!physics.parameters.empty()) return bad_input("it is compiled already; remove physics.parameters");
     physics.program = std::exchange(physics.source, {});
   }
   return check(physics.program).map([&](const Program& program) {
