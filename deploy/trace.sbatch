@@ -88,6 +88,7 @@ fi
 
 count=$(wc -l <"$TURN.nodes")
 etcd=$(awk -v most=$((SLURM_JOB_NUM_NODES < 3 ? 1 : 3)) '!seen[$1]++ && found++ < most { print $2 }' "$TURN.nodes" | paste -sd,)
+moved_disks=
 if [[ ! -e $STATE/cluster.toml ]]; then
   touch "$STATE/new" # until `begin`
   "$TIDEWRIGHT" init --cluster "$STATE/cluster.toml" --etcd "$etcd"
@@ -100,6 +101,7 @@ elif [[ -z ${TIDEWRIGHT_DATA:-} ]]; then
     ((status == 1 && SECONDS < 180)) || exit $status
     sleep 5
   done
+  moved_disks=$(printf '%s\n' "$STATE"/data/*/*.disk)
 fi
 # With a copy, a node that outlasts this allocation cannot get the next one's keys.
 export TIDEWRIGHT_CLUSTER=$TURN.toml
@@ -194,11 +196,18 @@ if [[ -e $STATE/new ]]; then
   rm "$STATE/new"
 fi
 
-# The new etcd of a move awaits every folder. The move has told each of every end and deletion, so late ones can be
-# done without. That does not hold for the machines' own disks.
+# The new etcd of a move awaits every folder. A late one may have all that there is of a job, so only those that were
+# removed from STATE/data are forgotten.
+tell_at=30
 until told=$("$TIDEWRIGHT" status --json 2>&1) && ! grep -Eq '"trouble": *"(etcd (is new|has lost jobs)|no )' <<<"$told"; do
-  ((SECONDS < 600)) || { "$TIDEWRIGHT" status >&2; exit 1; }
-  if ((SECONDS > 60)) && [[ -z ${TIDEWRIGHT_DATA:-} ]]; then "$TIDEWRIGHT" forget --absent || true; fi
+  if ((SECONDS > tell_at)); then
+    "$TIDEWRIGHT" status >&2 || true
+    ((SECONDS < 600)) || { echo "The cluster has not formed in ten minutes. Submit the same command again." >&2; exit 1; }
+    tell_at=600
+  fi
+  for disk in $(grep -o '"trouble": *"etcd is new[^"]*' <<<"$told" | grep -owE '[0-9a-f]{16}'); do
+    if [[ -n $moved_disks && $moved_disks != *"/$disk."* ]]; then "$TIDEWRIGHT" forget "$disk" || true; fi
+  done
   sleep 1
 done
 

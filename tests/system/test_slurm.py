@@ -220,13 +220,15 @@ def test_a_job_that_goes_on_from_another_waits_for_a_late_machine(slurm, tmp_pat
     job = write_job(tmp_path, time={"start": 2.0, "end": 3.0}, particles={"from": earlier, "count": None, "seed": None})
     _, program = wrapped(
         tmp_path,
-        f'[ "$1 $SLURMD_NODENAME" = "node n4" ] && until [ -e {tmp_path}/asked ]; do sleep 1; done\n'
-        f'[ "$1" = fingerprint ] && {{ $real "$@"; status=$?; touch {tmp_path}/asked; exit $status; }}',
+        f'[ "$1 $SLURMD_NODENAME" = "node n4" ] && sleep 66 && touch {tmp_path}/came\n'
+        f'[ "$1" = forget -o "$1" = fingerprint ] && [ ! -e {tmp_path}/came ] && touch {tmp_path}/went_on',
     )
     out = tmp_path / "later.nc"
     slurm("sbatch", "--nodes=4", program, f"--output={tmp_path}/told", ROOT / "deploy/trace.sbatch", state, job, out, "--threads", "1")
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
-    assert out.exists(), (tmp_path / "told").read_text()
+    told = (tmp_path / "told").read_text()
+    assert out.exists() and "disks have reported" in told, told
+    assert not (tmp_path / "went_on").exists(), "a late folder may have all that there is of a job"
     shutil.rmtree(state)
 
 
