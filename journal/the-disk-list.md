@@ -61,3 +61,30 @@ A second write of the key for each change, to record that newcomers count, prove
 About 1,090 lines of source were added, and 290 removed. The review had guessed 350 and 300.
 
 `begin` adds one write to etcd to a first `up`. From the last node's report to its return took 42 ms, against 36, in one run each. etcd's own start varies by far more. A refused command takes 12 s, since the disks may be about to come. Only a `submit` before `begin` fails sooner.
+
+## An independent test
+
+**The Slurm script's timer gave a wrong answer, and is gone.** It ran `forget --absent` after a minute, on the ground that a move merges the folders. But a move gives a job's deed only to the first three folders and its holders, and one machine may have all of those. With five folders, of which those three were late and forgotten, a done job was denied with exit 2. The script now says whom it awaits, and exits 1 after ten minutes. It forgets, by id, only a listed disk that the move did not find in `STATE/data`. A node that stands in for a late one was not chosen: on a file system without locks, two nodes would share a folder.
+
+Nothing else was found, in about 15 minutes:
+
+- `begin` before any node, without a quorum, three at once, and by mistake, with a job on either side.
+- Kills while jobs are restored. `move --data` killed at about 45 points, and run again with the same or another count.
+- Upgrades from 0.13.0 with a node away: in place, with no job, after its `move`, and before a new one.
+- A power cut of all with one disk dead or wiped, which needed no person. A node replaced every second, and then a move.
+- 4,194 fresh seeds, from every range of the simulator.
+
+The unit for systemd and the benchmarks were only read.
+
+| Changed test | Verdict |
+|---|---|
+| `test_etcds_record_proves...` | **Was weaker.** A new etcd now has no record while it waits, so the test no longer reached its subject. etcd now goes back to a record of the running job, and the coordinator is paused four times again. |
+| `forget_lost_disks`, in `Disaster`, `Moves` and the unit tests | **Was weaker.** It also let a cluster go on with no list at all, which would hide a list that was never synced. It now forgets only named disks. The tracker forgets none that is present, and each trial fails if a sound etcd waits. |
+| The Slurm test of a late machine | It passed only by the timer. The machine is now 66 s late, and nothing may be forgotten or asked meanwhile. |
+| `begin` in the rigs and the promise check; `forget` in `test_deeds`, `test_lost_jobs`, `test_moving_safely` and `test_moves` | As strict. Each `forget` follows the loss of etcd and of a listed disk. |
+| `arrivals_test.cpp` | Stricter. Its denials and refusals are kept, and only the minute's wait is gone. |
+| `test_a_move_keeps_the_deletions_of_both_files` | Rightly deleted with the file that it pinned. `test_disk_list.py` deletes through a copy of the cluster file, and then moves. |
+| `Deeds.AListThatLacks...` | As strict. A delayed fetch holds the state that restarts used to hold. |
+| `Rereading.VerifyFails...`, `IndexFilesTest` | As strict. The same damage and assertions, without an unintended power cut. |
+| `fastest` in `Blocked` and the sample jobs | As strict. Those winds are their own indices. |
+| `--keep` in the promise check's back-up | As strict. That was the default. |

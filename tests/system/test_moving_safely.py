@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 import wind_files
@@ -260,20 +262,35 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
 
 
 def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):
-    cluster = nodes(3).init().start()
-    job = GatedJob(tmp_path).start(cluster)
-    cluster.kill()
-    cluster.move()
+    cluster, gated = nodes(3).init().start(), GatedJob(tmp_path)
+    job, etcd = gated.start(cluster), cluster.root / "0/etcd"
+
+    def stop():
+        member = Path("/proc", (etcd / "pid").read_text().strip(), "cwd")
+        cluster.kill()
+        until(lambda: not member.exists(), "etcd has ended")
+
+    stop()
+    shutil.copytree(etcd, tmp_path / "running")
+    gated.let_through()
+    cluster.start().wait(job)
+    stop()
+    shutil.rmtree(etcd)
+    shutil.copytree(tmp_path / "running", etcd)  # a new etcd would have no record while it waits
     cluster.start(0, 1)
     assert "cannot tell what became of any job" in cluster("read", job, expect=1).stderr
 
     def coordinator():
         status = json.loads(cluster("status", "--json", expect=None).stdout or "{}")
-        if status.get("coordinator") is not None and all(node["ready"] for node in status["nodes"]):
+        if status.get("coordinator") is not None and sum(node["ready"] for node in status["nodes"]) == 2:
             return cluster.running[cluster.addresses.index(status["nodes"][status["coordinator"]]["address"])]
 
-    until(coordinator, "a node leads").send_signal(signal.SIGSTOP)
-    assert cluster("read", job, expect=1).stdout == ""
+    for _ in range(4):  # a successor may answer before the client turns to etcd
+        time.sleep(3)
+        paused = until(coordinator, "a node leads")
+        paused.send_signal(signal.SIGSTOP)
+        assert cluster("read", job, expect=1).stdout == ""
+        paused.send_signal(signal.SIGCONT)
 
 
 def test_a_backup_keeps_a_job_that_was_deleted_while_it_was_copied(tmp_path, nodes):

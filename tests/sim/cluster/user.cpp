@@ -65,7 +65,7 @@ void forget_lost_disks(client::Client& client, std::size_t nodes) {
     if (!status || status->view.coordinator == no_node) continue;
     if (status->knows_jobs) return;
     if (std::cmp_equal(std::ranges::count(status->nodes, true, &control::NodeStatus::ready), nodes))
-      std::ignore = client.forget_disks(status->awaited, true);
+      std::ignore = client.forget_disks(status->awaited, false);
   }
 }
 

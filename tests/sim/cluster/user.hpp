@@ -27,7 +27,7 @@ class User {
   bool finished_ = false;
 };
 
-// As `forget --absent` does for a new registry, once so many nodes are ready.
+// Forgets the disks that a new registry awaits, once so many nodes are ready. Some disk must have a list.
 void forget_lost_disks(client::Client& client, std::size_t nodes);
 
 // From a script.

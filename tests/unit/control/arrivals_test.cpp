@@ -156,7 +156,7 @@ TEST(Arrivals, FoldersWithJobsAndDamagedListsAreNotFoundedOver) {
   }
   lose_registry(cluster, {0, 1, 2});
   EXPECT_TRUE(says(refusal_of(cluster, ask::Begin{}), "forget --absent"));
-  forget_lost_disks(cluster);
+  ask_all(cluster, ask::ForgetDisks{.unlisted = true});
   expect_done(cluster, 1, digest);
 }
 

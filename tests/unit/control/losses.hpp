@@ -39,7 +39,8 @@ inline Answer ask_all(Cluster& cluster, const Question& question) {
   return Error{Error::Kind::unavailable, "no answer"};
 }
 
-// As `forget --absent` does, once the running nodes are ready, but for those that are `cut_off`.
+// Forgets the awaited disks, once the running nodes are ready but for those that are `cut_off`. Some disk
+// must have a list.
 inline void forget_lost_disks(Cluster& cluster, int cut_off = 0) {
   const auto runs = [](const Cluster::Node& node) { return node.machine->running() != nullptr; };
   EXPECT_TRUE(cluster.await(
@@ -49,7 +50,7 @@ inline void forget_lost_disks(Cluster& cluster, int cut_off = 0) {
         if (status == nullptr || std::ranges::count(status->nodes, true, &NodeStatus::ready) <
                                      std::ranges::count_if(cluster.nodes, runs) - cut_off)
           return false;
-        ask::ForgetDisks request{.unlisted = true};
+        ask::ForgetDisks request;
         for (const auto& [disk, address] : status->awaited) request.disks.push_back(disk);
         if (!status->knows_jobs) ask_all(cluster, request);
         return status->knows_jobs;
