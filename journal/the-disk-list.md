@@ -66,13 +66,15 @@ About 1,090 lines of source were added, and 290 removed. The review had guessed 
 
 **The Slurm script's timer gave a wrong answer, and is gone.** It ran `forget --absent` after a minute, on the ground that a move merges the folders. But a move gives a job's deed only to the first three folders and its holders, and one machine may have all of those. With five folders, of which those three were late and forgotten, a done job was denied with exit 2. The script now says whom it awaits, and exits 1 after ten minutes. It forgets, by id, only a listed disk that the move did not find in `STATE/data`. A node that stands in for a late one was not chosen: on a file system without locks, two nodes would share a folder.
 
-Nothing else was found, in about 15 minutes:
+Nothing else was found in the disk list, in about 15 minutes:
 
 - `begin` before any node, without a quorum, three at once, and by mistake, with a job on either side.
 - Kills while jobs are restored. `move --data` killed at about 45 points, and run again with the same or another count.
 - Upgrades from 0.13.0 with a node away: in place, with no job, after its `move`, and before a new one.
 - A power cut of all with one disk dead or wiped, which needed no person. A node replaced every second, and then a move.
-- 4,194 fresh seeds, from every range of the simulator.
+- 4,194 fresh seeds, from every range of the simulator. Three minutes of the promise check (seed 77), which drew `blackout`, `moved` and `retired`.
+
+Of the 4,660 seeds of `make test-sim`, 7000000000231 fails at 0d29d174. It is [sim-11](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md), which stays open: four nodes keep the lead, and the seeds are with three others. It passed at 63814c36, from which its run departs by a microsecond before the faults end. The seed and the trial are unchanged.
 
 The unit for systemd and the benchmarks were only read.
 

@@ -3,7 +3,7 @@
 - Class: other promise
 - State: open
 - Test: `system/test_stalling_seeds.py`, expected to fail, with a story in `tests/sim/stories/submission_test.cpp`
-- Found by: the simulator, seeds 7000000003975, 7000000005701 and 310860062
+- Found by: the simulator, seeds 7000000003975, 7000000005701, 310860062 and 7000000000231
 
 **How it showed.** Three nodes of ten confirmed a job beyond a partition. They were a majority, since five of the others were draining. Then the drain was undone, and the others took the lead for good. The job pauses, and says that no living node has its seeds. Nothing is lost.
 
