@@ -31,7 +31,7 @@ struct Needed {
   int dimension = -1;  // or none, for all
   std::uint64_t first = 0, last = 0;
   std::size_t pin_bytes_max = 0;
-  bool wants_samples = false;  // it is read long after it is pinned
+  bool wants_samples = false;               // it is read long after it is pinned
   std::uint64_t checksummed_bytes_max = 0;  // an array that costs no more to read gets checksums instead
   std::uint64_t checksums_max = 0;          // beyond one for each object
 };

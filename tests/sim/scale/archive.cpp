@@ -32,6 +32,9 @@ using dataset::Dataset, dataset::Pages, platform::Objects;
 
 SlabsRead shipped_read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__real_" READ_SLABS);
 SlabsRead read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_SLABS);
+Result<dataset::JudgedSlabs> shipped_read_each(const Dataset&, Objects&, Keys,
+                                               Pages&) asm("__real_" READ_EACH);
+Result<dataset::JudgedSlabs> read_each(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_EACH);
 
 // Each slab is an object, known by its stamp, and a read of no bytes takes the time of reading it all.
 // As in platform::DiskCache, a scan that does not fit keeps its beginning.
@@ -166,6 +169,12 @@ std::vector<field::SharedSlab> Archive::read(const field::Description& files, pl
 SlabsRead read_slabs(const Dataset& dataset, Objects& objects, Keys keys, Pages& pages) {
   if (open_archive == nullptr) return shipped_read_slabs(dataset, objects, keys, pages);
   return open_archive->read(dataset.field(), objects, keys);
+}
+
+Result<dataset::JudgedSlabs> read_each(const Dataset& dataset, Objects& objects, Keys keys, Pages& pages) {
+  if (open_archive == nullptr) return shipped_read_each(dataset, objects, keys, pages);
+  const std::vector<field::SharedSlab> slabs = open_archive->read(dataset.field(), objects, keys);
+  return dataset::JudgedSlabs(slabs.begin(), slabs.end());
 }
 
 }  // namespace tidewright::sim
