@@ -5,6 +5,7 @@
 #include "control/election.hpp"
 #include "control/relay.hpp"
 #include "control/route.hpp"
+#include "control/seed_ferry.hpp"
 #include "control/seed_intake.hpp"
 #include "control/worker.hpp"
 
@@ -29,6 +30,7 @@ class Control::Parts final : public platform::Network::Receiver {
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
         worker_(platform.log, bulletin_, store, tracer),
         intake_(platform.clock, store, vault),
+        ferry_(platform, watch_, store, intake_),
         tick_alarm_(platform.clock.alarm([this] { tick(); })),
         report_alarm_(platform.clock.alarm([this] { report(true); })) {
     self_.incarnation = platform.random() | 1;
@@ -122,6 +124,7 @@ class Control::Parts final : public platform::Network::Receiver {
 
     const bool unheard = now - acknowledged_at_ > pace.detour();
     if (!unheard) route_.straighten(now);
+    if (unheard && introduced_) ferry_.offer(now - acknowledged_at_, view().members.size());
     election_->check_roster(bulletin_.view(), acknowledged_at_);
     if ((unheard && now - rerouted_at_ > pace.detour()) || relay_refuses()) {
       fail_over();
@@ -261,6 +264,7 @@ class Control::Parts final : public platform::Network::Receiver {
       for (const Traced& traced : beat_.traced) bulletin_.refresh(traced.status);
       worker_.obey(pulse, *own);
       intake_.recall(own->orders.reseed);
+      ferry_.ask_for(own->orders.reseed);
     }
     if (vault_ != nullptr) clear_vault(pulse.news, own->orders);
     report(false);
@@ -438,6 +442,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Bulletin bulletin_;
   Worker worker_;
   SeedIntake intake_;
+  SeedFerry ferry_;
   std::optional<Election> election_;  // once the disk's id is known
   std::unique_ptr<Coordinator> coordinator_;
 

@@ -1,5 +1,5 @@
-// What control keeps in the registry. Only the coordinator writes anything but a join, the lead or a
-// namesake.
+// What control keeps in the registry. Only the coordinator writes anything but a join, the lead, a
+// namesake or ferried seeds.
 #pragma once
 
 #include <cereal/types/set.hpp>
@@ -114,6 +114,8 @@ inline const std::string services = "roster/services";  // by address, of nodes 
 inline const std::string disks = "roster/list";         // a DiskRecord
 inline const std::string joins = "join/";               // a Member for each process that waits to be let in
 inline const std::string jobs = "jobs/";                // a JobRecord each
+inline const std::string ferry = "ferry/";              // see SeedFerry
+inline const std::string seeds_wanted = "ferry/wanted", seeds_sent = "ferry/sent";
 
 inline std::string join(const std::string& address) { return joins + address + "/"; }
 inline std::string record(JobId id) { return jobs + job_id_text(id); }

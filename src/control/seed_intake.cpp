@@ -43,6 +43,10 @@ void SeedIntake::recall(const std::vector<std::pair<JobId, std::uint32_t>>& piec
   recall_next();
 }
 
+void SeedIntake::restore(const ask::UploadSeeds& piece) {
+  if (!uploads_.contains(piece.job)) take(piece, [](const Answer&) {});
+}
+
 void SeedIntake::recall_next() {
   if (recalled_.empty()) return;
   vault_->fetch(recalled_.back().first, recalled_.back().second, [this](const Bytes& rows) {

@@ -19,6 +19,8 @@ class SeedIntake {
   void take(const ask::UploadSeeds& piece, Done done);
   // Stores these pieces again from the vault, unless it is still busy with others.
   void recall(const std::vector<std::pair<JobId, std::uint32_t>>& pieces);
+  // Stores a piece again that came by the ferry, unless it is busy with that job's.
+  void restore(const ask::UploadSeeds& piece);
   // Takes the uploads' own troubles out of the store's, and gives up on those that have lasted.
   void take_troubles(std::map<JobId, Error>& troubles);
 

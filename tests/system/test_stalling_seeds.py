@@ -17,16 +17,6 @@ def test_the_cluster_recovers(seed):
     assert ran.returncode == 0, ran.stdout + ran.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="sim-11")
-def test_seeds_cross_a_lasting_partition(monkeypatch):
-    monkeypatch.setenv("TIDEWRIGHT_SHOW_LOGS", "1")
-    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*SeedsThatAreCutOffLater*"]
-    ran = subprocess.run([Path(BINARY).with_name("sim_stories"), *options], capture_output=True, text=True, check=False)
-    if "waited in vain for every job" in ran.stdout and "no living node has part of the job's seed file" in ran.stderr:
-        raise TimeoutError("the job stayed paused")
-    assert ran.returncode == 0, ran.stdout
-
-
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="sim-10")
 def test_a_majority_that_cannot_store_gives_way():
     options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AMajorityThatCannotStoreGivesWay"]

@@ -135,8 +135,7 @@ TEST(Submission, AJobThatIsDoneAlreadyStillAwaitsItsSeeds) {
   }));
 }
 
-// An open bug: tests/system/test_stalling_seeds.py expects this to fail.
-TEST(Submission, DISABLED_SeedsThatAreCutOffLaterReachTheSideThatLeads) {
+TEST(Submission, SeedsThatAreCutOffLaterReachTheSideThatLeads) {
   Scenario scenario = with_a_seed_file_on(7);
   for (std::size_t node = 2; node < 7; ++node) scenario.nodes[node].starts_at = 3s;
   EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
