@@ -82,3 +82,4 @@ Nine of these repeated, and are [filer-01 to filer-09](bugs/README.md). This is 
 - Not tried: an export over an older version's selection that shows later releases. The script of filer-08 has particles at rest.
 - Seen, with no test: any value in `1e-3` passes for `1`, as a salinity may (see final-01), and `1.0` is refused for `psu`.
 - By reading: `move` overwrites the only file of a stopped back-up, if that is `FILE.before`. If a back-up is opened with `FILE` while the original keeps `FILE.before`, the original's next move may take the back-up's opening. A move from `FILE.before` may give an opened back-up the original's deletions.
+- Seen, with no test: `long_name` alone may choose the wrong `fastest`. "U velocity over water" is refused at 25 m/s until the key is raised, and "wind-driven ocean current" lets an undeclared -30 pass.

@@ -223,8 +223,21 @@ def test_a_mask_excuses_only_what_is_on_its_land(bench, mark):
 
 
 @pytest.mark.parametrize("kind", ["NETCDF3_64BIT", "NETCDF4"])
-@pytest.mark.parametrize("depths", [[5.0], [5.0, 15.0]])
+@pytest.mark.parametrize(
+    "depths",
+    [
+        [5.0],
+        [5.0, 15.0],
+        pytest.param([-5.0, -15.0], marks=pytest.mark.xfail(strict=True, reason="depths that point up pass for air")),
+    ],
+)
 def test_a_flow_on_depths_is_a_current_in_every_format(bench, kind, depths):
-    levels = ("depth", depths, {"units": "m", "positive": "down"})
+    levels = ("depth", depths, {"units": "m", "positive": "down" if depths[0] > 0 else "up"})
     data = box(levels=levels, u=lambda d: xr.where(d.lon > 12, -30, 0.5), v=0)
-    bench.refusal("no current flows", bench.save(data, format=kind), (10, 20, 5))
+    bench.refusal("no current flows", bench.save(data, format=kind), (10, 20, depths[0]))
+
+
+def test_fastest_closes_the_doubt_about_depths_that_point_up(bench):
+    levels = ("depth", [-5.0, -15.0], {"units": "m", "positive": "up"})
+    data = box(levels=levels, u=lambda d: xr.where(d.lon > 12, -30, 0.5), v=0)
+    bench.refusal("raise .field. fastest from 15", data, (10, 20, -5), fastest=15)
