@@ -66,4 +66,10 @@ It tried ordered and mixed inventories, losses with classes and on meshes, grids
 The changed tests are as strict as before. `meaning_test.cpp` no longer has a backward period, which `test_honest_maps.py` covers.
 The hourly burden is now tested with two and four particles to a row, and each row's mean time with one, two and three.
 
-Still open: the `half_life_days` of a physics that Python has compiled is not seen (an expected failure in the tests). Layers above the top level stay zero after a particle has left that way, and a `height` that a physics itself records as NaN drops out of its job's own grid.
+Still open: the `half_life_days` of a physics that Python has compiled is not seen (an expected failure in the tests).
+
+A second test, of ten minutes shared with winds and units, mended two more:
+
+- Under `"leave"`, layers past the levels stayed zero after a particle had left. They are unknown, unless they are under a ground. An ending does not say by which wall, so any departure counts.
+  A stored job does not have the ground either, so by height the upper half of the field is unknown. Over a mountain higher than that, lower layers may still be falsely zero.
+- A `height` that a physics itself recorded as NaN dropped out of its job's grid. That fails the job, unless the ground has a gap there.

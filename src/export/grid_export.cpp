@@ -70,7 +70,7 @@ class GridWriter {
           means[at] += excess / (nth + 1);
           add_product(excess, values[i] - means[at], squares[at], scales[at]);
         }
-        losses_.mark_unknown(sheet.member, bin, values);
+        losses_.mark_unknown(sheet.member, bin, layer, values);
         if (layout_.each) TW_TRY(write_layer(*layout_.each, nth, bin, layer, values));
       }
     }
@@ -81,7 +81,7 @@ class GridWriter {
     for (std::size_t layer = 0; layout_.mean && layer < layers; ++layer) {
       const std::span mean = std::span(means).subspan(layer * size, size),
                       spread = std::span(squares).subspan(layer * size, size);
-      for (std::uint32_t nth = 0; nth < members; ++nth) losses_.mark_unknown(first + nth, bin, mean);
+      for (std::uint32_t nth = 0; nth < members; ++nth) losses_.mark_unknown(first + nth, bin, layer, mean);
       for (std::size_t i = 0; i < size; ++i) spread[i] = std::isnan(mean[i]) ? NAN : spread[i];
       TW_TRY(write_layer(*layout_.mean, 0, bin, layer, mean));
       TW_TRY(write_layer(*layout_.spread, 0, bin, layer, spread));

@@ -12,7 +12,21 @@ namespace tidewright::exports {
 
 using enum job::Ending;
 
+namespace {
+
 constexpr double overhang_max = 0.01;  // of a cell that counts as within the field, since axes are rounded
+
+bool overhangs(const job::Job& job, const job::Grid& grid, int axis, std::size_t cell) {
+  if (grid.edges[axis].empty()) return false;
+  const double from = grid.edges[axis][cell], to = grid.edges[axis][cell + 1],
+               rim = overhang_max * (to - from);
+  if (axis == 2) return job::is_past_an_open_wall(job, grid, {from + rim, to - rim});
+  // A stored job does not have a mesh's points, so any cell may lie beyond them.
+  return job.field.mesh || !job::reaches(job.field, axis, {from, from + rim}) ||
+         !job::reaches(job.field, axis, {to - rim, to});
+}
+
+}  // namespace
 
 Losses::Losses(const job::Job& job, const job::Grid& grid)
     : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)) {}
@@ -30,12 +44,9 @@ void Losses::add(std::span<const job::Track> tracks) {
 
 void Losses::finish() {
   for (auto& [key, counts] : counts_) std::partial_sum(counts.begin(), counts.end(), counts.begin());
-  for (int a = 0; a < 2 && total(left_domain) > 0; ++a) {
+  for (int a = 0; a < 3 && total(left_domain) > 0; ++a) {
     for (std::size_t i = 0; i < grid_.cells(a); ++i) {
-      // A stored job does not have a mesh's points, so any cell may lie beyond them.
-      const double from = grid_.edges[a][i], to = grid_.edges[a][i + 1], rim = overhang_max * (to - from);
-      is_beyond_[a].push_back(job_.field.mesh || !job::reaches(job_.field, a, {from, from + rim}) ||
-                              !job::reaches(job_.field, a, {to - rim, to}));
+      is_beyond_[a].push_back(overhangs(job_, grid_, a, i));
       has_cells_beyond_ |= is_beyond_[a].back();
     }
   }
@@ -56,11 +67,12 @@ bool Losses::has_unknown_cells(std::uint32_t member, std::uint32_t bin) const {
   return count(missing_data, member, bin) > 0 || (has_cells_beyond_ && count(left_domain, member, bin) > 0);
 }
 
-void Losses::mark_unknown(std::uint32_t member, std::uint32_t bin, std::span<double> layer) const {
+void Losses::mark_unknown(std::uint32_t member, std::uint32_t bin, std::size_t layer,
+                          std::span<double> cells) const {
   if (!has_unknown_cells(member, bin)) return;
-  const bool anywhere = count(missing_data, member, bin) > 0;
-  for (std::size_t i = 0, width = grid_.cells(0); i < layer.size(); ++i)
-    if (layer[i] == 0 && (anywhere || is_beyond_[0][i % width] || is_beyond_[1][i / width])) layer[i] = NAN;
+  const bool anywhere = count(missing_data, member, bin) > 0 || is_beyond_[2][layer % grid_.cells(2)];
+  for (std::size_t i = 0, width = grid_.cells(0); i < cells.size(); ++i)
+    if (cells[i] == 0 && (anywhere || is_beyond_[0][i % width] || is_beyond_[1][i / width])) cells[i] = NAN;
 }
 
 Attributes Losses::attributes() const {

@@ -21,8 +21,9 @@ class Losses {
   double total(job::Ending kind) const;
   // Whether some of that member's empty cells are unknown in that bin.
   bool has_unknown_cells(std::uint32_t member, std::uint32_t bin) const;
-  // Makes those NaN, in one layer.
-  void mark_unknown(std::uint32_t member, std::uint32_t bin, std::span<double> layer) const;
+  // Makes those NaN, in one layer. Layers are counted through all classes.
+  void mark_unknown(std::uint32_t member, std::uint32_t bin, std::size_t layer,
+                    std::span<double> cells) const;
 
   Attributes attributes() const;  // none, if there are no losses
   void tell_the_user() const;
@@ -31,7 +32,7 @@ class Losses {
   const job::Job& job_;
   const job::Grid& grid_;
   const std::uint32_t bins_;
-  std::array<std::vector<bool>, 2> is_beyond_;  // the field, by column and by row
+  std::array<std::vector<bool>, 3> is_beyond_;  // the field, by column, row and layer
   bool has_cells_beyond_ = false;
   std::map<std::pair<job::Ending, std::uint32_t>, std::vector<double>>
       counts_;  // by kind and member, and bin

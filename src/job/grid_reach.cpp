@@ -80,6 +80,21 @@ Result<> check_reach(const Job& job, const Grid& grid) {
   return {};
 }
 
+bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer) {
+  const field::Vertical& vertical = job.field.vertical;
+  if (vertical.top_and_bottom != field::Boundary::leave || !has_walls(job.field)) return false;
+  const double low = job.field.axes[2].points.front(), high = job.field.axes[2].points.back();
+  if (is_layered_by_z(job, grid)) {
+    const bool is_ground_low = vertical.heights.has_value(),
+               is_ground_high = vertical.surface_pressure.has_value();
+    return (layer[0] < low && !is_ground_low) || (layer[1] > high && !is_ground_high);
+  }
+  if (grid.vertical != "height" || !vertical.has_ground()) return false;
+  // A stored job does not have the ground, so mountains are allowed half of the field's depth.
+  if (vertical.heights) return layer[1] > (high - low) / 2;
+  return low > 0 && layer[1] > field::standard::altitude(low * vertical.pascals_per_unit) / 2;
+}
+
 std::vector<double> counting_edges(const Job& job, const Grid& grid) {
   std::vector<double> edges = grid.edges[2];
   const field::Description& field = job.field;

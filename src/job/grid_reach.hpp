@@ -15,6 +15,9 @@ Result<> check_reach(const Job& job, const Grid& grid);
 // Whether the layers are of the particles' own z.
 bool is_layered_by_z(const Job& job, const Grid& grid);
 
+// Whether a particle that has left by the top, or by a bottom that is no ground, may be in that layer.
+bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer);
+
 // The layers' edges by which steps are counted. An outer layer that reaches the ground, the top or the bottom
 // also holds what lies on that wall, or has ended its last step beyond it.
 std::vector<double> counting_edges(const Job& job, const Grid& grid);

@@ -182,6 +182,42 @@ def test_cells_beyond_the_field_are_unknown_once_a_particle_has_left():
     np.testing.assert_equal(astride.g.squeeze().values[-1], [0, np.nan])
 
 
+@tw.physics
+def drift(p, field, dt, speed=0.0):
+    p.z += speed * dt
+
+
+@pytest.mark.parametrize(
+    ("file", "speed", "layers", "unknown"),
+    [
+        ("air.nc", -1, {"z": [0, 20000, 50000, 110000]}, [1, 0, 0]),
+        ("air.nc", -1, {"z": [0, 100, 5000, 15000], "vertical": "height"}, [0, 0, 1]),
+        ("flat.nc", 1, {"z": [20000, 100000, 105000]}, [0, 1]),
+    ],
+)
+def test_layers_beyond_the_levels_are_unknown_once_a_particle_has_left(file, speed, layers, unknown):
+    keys = {"lon": [5], "lat": 0, "z": 6e4, "runtime": "2d", "grid": GRID | {"every": "1d"} | layers}
+    field = {"files": [file], "top_and_bottom": "leave"}
+    with pytest.warns(UserWarning, match="left the field"):
+        last = trace(drift, field, parameters={"speed": speed}, **keys).g.isel(time=1, x=0).squeeze()
+    np.testing.assert_equal(last.values, np.where(unknown, np.nan, 0))
+    assert trace(drift, field, **keys).g.notnull().all()
+
+
+@pytest.mark.parametrize("plain", [False, True])
+@pytest.mark.parametrize("file", ["air.nc", "flat.nc"])
+def test_a_physics_own_height_must_be_a_number(file, plain):
+    @tw.physics(height=(10.0, "m"))
+    def lose(p, field, dt):
+        p.height = np.nan if p.x < 10 else 10.0
+
+    keys = {"field": {"files": [file]}, "lon": [5, 15], "lat": 0, "z": 9e4, "plain": plain}
+    layer = GRID | {"vertical": "height", "z": [0, 3000]}
+    assert trace(lose, **keys, grid=layer | {"x": [10, 20, 1]}).g.sum() == DAY
+    with pytest.raises(tw.TidewrightError, match="`height` must be finite"):
+        trace(lose, **keys, grid=layer)
+
+
 def test_a_map_on_a_mesh_is_exported_after_particles_have_left(tmp_path, cluster):
     sea = ocean_files.a_grid(ocean_files.patch, 30, 20, along_grid=False)
     seeds = np.stack([sea[name].values[1:-1:3, 1:-1:3].ravel() for name in ("lon", "lat")], axis=1)

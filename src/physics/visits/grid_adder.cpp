@@ -115,28 +115,31 @@ Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left
   return {};
 }
 
-// A gap in the ground ends a particle, and exports tell of that. One in the temperature alone would hide it
-// from the grid while it goes on.
+// A gap in the ground ends a particle, and exports tell of that. One in the temperature alone, or in a
+// height of the physics' own making, would hide it from the grid while it goes on.
 Result<> GridAdder::check_heightless(const Plan& plan, const Bunch& bunch, LaneMask lanes) {
   alignas(64) Lanes<double> in_a_layer;
   in_a_layer.fill(plan.layers.front());
   const sums::Terms terms{bunch.position[0], bunch.position[1], in_a_layer, bunch.step};
-  for (; lanes != 0 && job_.field.vertical.has_altitudes(); lanes &= lanes - 1) {
+  const field::Vertical& vertical = job_.field.vertical;
+  const bool is_own = plan.verticals && job_.physics.builtin.empty();
+  for (; lanes != 0 && (is_own || vertical.has_altitudes()); lanes &= lanes - 1) {
     const int lane = std::countr_zero(lanes);
     if (!plan.binner.has_cell_for(lane, terms) || (plan.weights && (*plan.weights)[lane] == 0)) continue;
-    bool is_hidden = false;
+    bool lacks_height = false, lacks_ground = false;
     TW_TRY(runner_.read([&](field::Sampler& sampler) {
       const field::Air air(job_.field, sampler);
       const field::Vec at = lane_of(bunch.position, lane);
-      is_hidden =
-          std::isnan(air.height(at, bunch.time[lane])) && !std::isnan(air.ground(at, bunch.time[lane]));
+      lacks_height = vertical.has_ground() && std::isnan(air.height(at, bunch.time[lane]));
+      lacks_ground =
+          lacks_height && (!vertical.has_altitudes() || std::isnan(air.ground(at, bunch.time[lane])));
     }));
-    if (is_hidden) {
-      return tl::unexpected(runner_.blame(
-          bunch, lane, Function::record,
-          fmt::format(
-              "gave a place without a height for the grid \"{}\"; look for fill values in field.temperature",
-              plan.grid.name)));
+    if (lacks_height ? !lacks_ground : is_own) {
+      return tl::unexpected(
+          runner_.blame(bunch, lane, Function::record,
+                        fmt::format("gave a place without a height for the grid \"{}\"; {}", plan.grid.name,
+                                    lacks_height ? "look for fill values in field.temperature"
+                                                 : "its `height` must be finite")));
     }
   }
   return {};
