@@ -32,4 +32,6 @@ No wrong answer was found. These stay, and each fails the job aloud. Declaring t
 - In plain Python, a custom record of such a keyword changes its type from record to record. 0.13.0 did so too, unless `seed` gave it a float.
 - An int keyword that only its seeds made fractional cannot go on, as in 0.13.0.
 
+A second look left the last two. Plain Python must type a column before it knows whether the keyword is ever given a float, and compiled code must type a keyword before it has seen the seeds.
+
 The changed tests are as strict, and 23 cases of `test_keyword_types.py` fail on 0.13.0.

@@ -46,6 +46,6 @@ About twenty minutes, shared with keywords and States. Some 280 spellings on axe
 | "As when its seed converts it" invited a seed that converts from kilograms to declare grams. | It names the units that are converted from. |
 
 A physics that converts in `seed` cannot take both a release's kilograms and its own earlier grams, and the two refusals advise opposite keys. Converting the earlier result works.
-`ppmv` passes for `mg/kg`, as in UDUNITS.
+`ppmv` passed for `mg/kg`, as in UDUNITS. A second test, of ten minutes shared with maps and winds, made `ppmv` and `ppbv` differ from fractions of mass.
 
 The changed tests are as strict as the rule allows, and all of `test_starting_units.py` fails on 0.13.0. Its table would fail there by the remedy's words alone.

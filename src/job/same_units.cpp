@@ -134,6 +134,11 @@ bool mean_the_same(const std::string& one, const std::string& other) {
   };
   if (!is_identity(first, second)) return is_salinity(first, other) || is_salinity(second, one);
   const Unit of_first = numerator_of(one, first), of_second = numerator_of(other, second);
+  const auto is_volume_for_mass = [](const std::string& text, const Unit& of_other) {
+    return (text == "ppmv" || text == "ppbv") && of_other &&
+           ut_are_convertible(of_other.get(), parse("g").get());
+  };
+  if (is_volume_for_mass(one, of_second) || is_volume_for_mass(other, of_first)) return false;
   return !of_first || !of_second || ut_are_convertible(of_first.get(), of_second.get());
 }
 

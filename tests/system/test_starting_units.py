@@ -55,6 +55,8 @@ def recording(units, factor=1.0):
         ),
         ("g/kg", ["1e-3"], ["1", "mmol/mol", "psu"]),
         ("ppm", ["umol/mol", "1e-6"], ["ppb", "mol/mol"]),
+        ("ppmv", ["ppm", "umol/mol", "uL/L"], ["mg/kg", "ug g-1"]),
+        ("ug/kg", ["ppb"], ["ppbv"]),
         ("psu", ["PSU", "1", "1e-3", "PSS-78"], ["percent"]),
         ("degrees", ["degrees_east", "decimal degrees east", "deg. N"], ["degrees_west", "deg. S", "degrees (west)"]),
         ("degrees_east", ["°E", "Degrees East", "Decimal Degrees", "degrees_true"], ["°W", "°C"]),
