@@ -70,4 +70,15 @@ instantaneous winds, notes on omega, u and z, stray poles, and other pressures b
 
 These rare, sound inputs are refused, each with a remedy: a 3-D thickness of layers that is over a quarter of every level's pressure; a remark on "westward" drift in u's comment;
 an instantaneous GRIB wind in a file of its own before the means; and a job without `start` whose mean scalar begins half a period after its wind. `cdo ydaymean`, `settime`, CDO's copy of GRIB's means and `ds[["u", "v"]]` leave no bounds, so their labels stay on trust.
-A ground with an invented standard name, such as `ground_level`, or with units that are no length, is still passed over.
+
+A second test, of ten minutes shared with maps and units, tried some 30 arrangements of ICON's GRIB and of packed downloads, one of them also on a cluster and from Python. cfgrib was not at hand.
+
+| Found | Now |
+|---|---|
+| A ground with an invented standard name, or with units such as `masl` or `-`, was passed over | Only a standard name of another quantity rules a length out. A 2-D array whose words speak of heights may be the ground in any units. |
+| ICON's GRIB without its lowest levels took the lowest half level for the ground, though `HSURF` was there, so a release was 575 m too high. `ground_height = "HSURF"` was refused. | `HSURF` is the ground, and holds at all times. |
+| A gzip whose header names a `.GRIB` file was called damaged | It is called packed. |
+
+Levels of `HHL` beyond those of the wind are refused. So is `HHL` or `HSURF` in files of its own for several times.
+A mean that has lost its bounds stays on trust: it is identical to a mean of other periods that is labelled by their middles, and bounds close it. `test_on_trust_a_mean_without_bounds_is_labelled_by_its_middle` shows the pair.
+Monthly means labelled on the first are the weakest case, since few average from mid-month to mid-month.

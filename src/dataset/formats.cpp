@@ -29,10 +29,10 @@ Result<Signature> signature_of(platform::Objects& objects, const platform::Objec
     head.resize(std::min(object.bytes, grib::filler_bytes_max));
     TW_TRY(objects.read(object, 0, std::as_writable_bytes(std::span(head))));
   }
-  if (head.find("GRIB") != head.npos) return Signature::grib;
-  for (const char* magic : {"PK\3\4", "\x1f\x8b\b", "BZh", "\3757zXZ"})  // zip, gzip, bzip2 and xz
+  for (const char* magic : {"\x1f\x8b\b", "BZh", "\3757zXZ"})  // gzip, bzip2 and xz
     if (head.starts_with(magic)) return Signature::archive;
-  return Signature::none;
+  if (head.find("GRIB") != head.npos) return Signature::grib;  // a zip may store its messages as they are
+  return head.starts_with("PK\3\4") ? Signature::archive : Signature::none;
 }
 
 auto wrong_format(const std::string& path, const char* what, const char* source) {

@@ -289,6 +289,33 @@ def test_any_field_of_heights_may_be_the_ground(bench, said):
     assert bench.end(data, seed) == blown_east(10, (10, 0, 1364))
 
 
+@pytest.mark.parametrize(
+    ("said", "may_slope"),
+    [
+        ({"units": "m", "standard_name": "ground_level"}, True),
+        ({"units": "m", "standard_name": "model_dem"}, True),
+        ({"units": "masl"}, True),
+        ({"units": "-", "long_name": "Surface height"}, True),
+        ({"units": "K", "long_name": "Ground temperature"}, False),
+        ({"standard_name": "soil_type"}, False),
+        ({"units": "m", "standard_name": "surface_roughness_length"}, False),
+    ],
+)
+def test_a_ground_needs_no_proper_name_or_units(bench, said, may_slope):
+    data, seed = over_hills("zs"), (10, 0, 500)
+    data.zs.attrs = said
+    [key] = bench.refusal('may slope by "zs"', data, seed) if may_slope else [{}]
+    assert bench.end(data, seed, **key) == blown_east(10, (10, 0, 1364))
+
+
+def test_on_trust_a_mean_without_bounds_is_labelled_by_its_middle(bench):
+    by_ends = means(1)
+    sound = by_ends.assign(time_bnds=by_ends.time_bnds + 12)  # other periods, with the labels at their middles
+    xr.testing.assert_identical(by_ends[["U", "V"]], sound[["U", "V"]])
+    assert bench.end(sound[["U", "V"]], **START) == bench.end(sound, **START) == blown_east(4)
+    assert bench.end(by_ends, **START) == blown_east(5)
+
+
 @pytest.mark.parametrize("earth", ["+ellps=GRS80", "+R=6371229"])
 def test_a_map_that_proj_does_not_know_keeps_its_figure(bench, earth):
     laea = pyproj.Proj(f"+proj=laea +lat_0=52 +lon_0=10 {earth}")

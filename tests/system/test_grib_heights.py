@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import tidewright as tw
 from plain_winds import end_of, grib_message, job_for, refusal, write_grib
 
 DEGREE = np.radians(6_371_229)
@@ -50,3 +51,15 @@ def test_it_needs_no_key(tmp_path, first):
 @pytest.mark.parametrize(("lacking", "said"), [("HHL", "add the file that has HHL"), ("HHL_4", "half levels")])
 def test_every_height_is_needed(tmp_path, lacking, said):
     assert said in refusal(published(tmp_path, lacking=lacking))
+
+
+@pytest.mark.parametrize(
+    "lacking", ["HSURF", ("HHL_7", *(f"{n}_{h}_{6 + (n == 'W')}" for n in "UVW" for h in range(3)))]
+)
+def test_the_ground_is_hsurf_or_else_the_lowest_half_level(tmp_path, lacking):
+    published(tmp_path, lacking=lacking)
+    field = {"files": [str(tmp_path / "*.grib2")]}
+    path = tw.trace(
+        "rk4", field, count=1, region=[[2, 2], [5, 5]], height=1500, runtime="1h", step="1h", progress=False
+    )
+    assert path.z.values.flat[0] == pytest.approx(2000, abs=0.1)

@@ -292,3 +292,10 @@ def test_an_index_may_spell_its_links_otherwise(server, tmp_path, link):
 def test_a_download_that_is_still_packed_is_called_so(tmp_path, kind):
     flat().to_netcdf(tmp_path / "w.nc")
     assert "unpack it" in refusal(job_for(tmp_path, shutil.make_archive(tmp_path / "cds", kind, tmp_path, "w.nc")))
+
+
+def test_gzip_is_not_taken_for_the_grib_that_it_names(tmp_path):
+    flat().to_netcdf(tmp_path / "w.nc")
+    assert "unpack it" in refusal(
+        job_for(tmp_path, shutil.make_archive(tmp_path / "A.GRIB", "gztar", tmp_path, "w.nc"))
+    )

@@ -440,11 +440,22 @@ std::string name_as_ground(const Array& array) {
 bool may_be_ground(const Array& array) {
   if (array.type == Type::other || !array.refusal.empty()) return false;
   const std::string units = cf::units_in_file(array), meaning = array.text("standard_name");
-  if (meaning.find('_') != meaning.npos && meaning != array.text("long_name") &&
-      !cf::has_any_of(meaning, {"altitude", "height", "elevation", "geopotential"}))
+  const bool has_meaning = meaning.find('_') != meaning.npos && meaning != array.text("long_name");
+  // A standard name may be invented, so only one that names another quantity rules the ground out.
+  if (has_meaning && !cf::has_any_of(meaning, {"altitude", "height", "elevation", "geopotential"}) &&
+      cf::has_any_of(meaning, {"thickness",    "depth",         "length",      "width",      "distance",
+                               "displacement", "radius",        "diameter",    "visibility", "coordinate",
+                               "amount",       "precipitation", "evaporation", "snow",       "runoff",
+                               "water",        "energy",        "inhibition",  "helicity",   "square"}))
     return false;
+  const bool is_sheet = array.dimensions.size() == 2;
+  if (is_sheet &&
+      cf::has_any_of(fmt::format("{} {} {} {}", array.name, array.text("long_name"), meaning, units),
+                     {"altitude", "height", "elevation", "geopotential", "terrain", "orograph", "topograph",
+                      "ground_level", "ground level", "masl", "a.s.l", "amsl"}))
+    return true;
   if (units.empty())
-    return array.dimensions.size() == 2 && !cf::has_any_of(array.name, {"bnds", "bounds", "lon", "lat"});
+    return is_sheet && !has_meaning && !cf::has_any_of(array.name, {"bnds", "bounds", "lon", "lat"});
   const std::string unit = units.substr(0, units.find(' '));  // as in "m asl"
   const bool is_length =
       cf::conversion(units, "m") || (!cf::is_known_unit(units) && cf::conversion(unit, "m"));

@@ -316,6 +316,8 @@ bool gives_steady_heights(const Variable& variable, const Coordinate& axis) {
   if (std::ranges::none_of(known_producers(), writes_it) || (times && times->length > 1)) return false;
   if (levels && levels->length > 1 && !producer_of_levels(variable, axis))
     return false;  // on others, they change
+  // A message at the surface has no mark of the model levels above it.
+  if (variable.request().format == field::Format::grib && variable.array().name == "HSURF") return true;
   return std::ranges::any_of(producers_of(variable.container(), variable.array()),
                              [&](const Recognised& one) { return writes_it(*one.producer); });
 }

@@ -92,11 +92,11 @@ std::vector<Producer> make_table() {
                    .of_terrain = {"topography_c", "HSURF"},
                    .are_steady = true},
        .labels_level_numbers_as_heights = true},
-      // GRIB's level type 150, which ICON and COSMO write. The lowest half level is the ground.
+      // GRIB's level type 150, which ICON and COSMO write.
       {.name = "GRIB 2",
        .marks = {attribute("GRIB_typeOfLevel", "generalVertical")},
        .upward = {"wz"},
-       .heights = {.of_faces = {"HHL"}, .are_steady = true}},
+       .heights = {.of_faces = {"HHL"}, .of_terrain = {"HSURF"}, .are_steady = true}},
       {.name = "WRF",
        .marks = {attribute("TITLE", "OUTPUT FROM WRF"), attribute("MemoryOrder")},
        .winds = {{"U", "V", grid}, {"U10", "V10", grid}, {"ua", "va", grid}},
