@@ -40,6 +40,7 @@ Shelf::Shelf(platform::Platform platform, std::size_t unsynced_bytes_max, std::f
       })) {
   log_.open([this](const Log::Listing& listing) {
     listed_(listing);
+    write_check_.note_listing(listing);
     for (const auto& [name, file] : log_.files()) unscanned_.push_back(name);
     indexes_.load(listing, std::bind_front(&Shelf::offer, this), [this] { begin_scans(); });
   });
@@ -241,17 +242,12 @@ void Shelf::write(ChunkKey key, const SharedView& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
     if (!place) return answer_waiters(key, {Kind::refused, place.error().message});
     Entry entry = Entry::of(chunk.view(), std::move(*place));
-    if (write_check_.is_on_probation()) {
+    if (write_check_.has_seen_damage()) {
       return write_check_.check(key, entry, [this, key, entry](WriteCheck::Finding finding) {
         if (finding == WriteCheck::Finding::intact) return admit(key, entry, {});
         log_.leave(entry.place.file);
         changed_();
         answer_waiters(key, {Kind::refused, "its disk did not give back what was written"});
-      });
-    }
-    if (write_check_.wants_sample()) {
-      write_check_.check(key, entry, [this, key, place = entry.place](WriteCheck::Finding finding) {
-        if (finding == WriteCheck::Finding::damaged) lose(key, place, "it is damaged");
       });
     }
     admit(key, std::move(entry), chunk);

@@ -7,16 +7,20 @@ using namespace std::chrono_literals;
 
 constexpr auto read_after = 250ms;  // a device's own cache may serve a read that follows the write at once
 constexpr auto fault_lasts = 10s;
-constexpr std::uint32_t passes_to_end_probation = 256;  // in a row
+constexpr const char* mark_name = "garbles";
 constexpr std::size_t checks_max = 1024;
 
 }  // namespace
 
-WriteCheck::WriteCheck(platform::Platform platform, const Log& log, std::function<void()> on_probation)
+WriteCheck::WriteCheck(platform::Platform platform, const Log& log, std::function<void()> on_garbling)
     : platform_(platform),
       log_(log),
-      on_probation_(std::move(on_probation)),
+      on_garbling_(std::move(on_garbling)),
       alarm_(platform.clock.alarm([this] { read_first(); })) {}
+
+void WriteCheck::note_listing(const Log::Listing& listing) {
+  for (const auto& [name, size, edition] : listing) has_seen_damage_ |= name == mark_name;
+}
 
 bool WriteCheck::is_full() const { return checks_.size() >= checks_max; }
 
@@ -49,14 +53,11 @@ void WriteCheck::finish_first(Finding finding) {
   checks_.pop_front();
   if (!checks_.empty())
     alarm_->set(std::max<platform::Duration>(0s, checks_.front().due - platform_.clock.now()));
-  if (finding == Finding::intact && is_on_probation()) --passes_owed_;
-  if (finding == Finding::damaged) {
-    if (std::exchange(passes_owed_, passes_to_end_probation) > 0) {
-      failed_at_ = platform_.clock.now();
-    } else {
-      platform_.log.warn("store: its disk damaged a new chunk, so each is now read back before it counts");
-      on_probation_();
-    }
+  if (finding == Finding::damaged && !std::exchange(failed_at_, platform_.clock.now())) {
+    platform_.log.warn("store: its disk damaged a new chunk");
+    platform_.disk.append(mark_name, SharedView(Bytes(1, std::byte{'\n'})), [](const Result<>&) {});
+    platform_.disk.sync(mark_name, [](const Result<>&) {});
+    on_garbling_();
   }
   done(finding);
 }

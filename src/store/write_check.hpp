@@ -1,6 +1,6 @@
-// Finds out whether a disk keeps what it is given. A sync does not tell, so once any damage has been found, a
-// sample of the new chunks is read back from the device. If one of those is damaged the disk is on probation:
-// every chunk is read back before it counts, and each that fails gives the disk a fault for a while.
+// Finds out whether a disk keeps what it is given. A sync does not tell, so once any damage has been found,
+// every new chunk is read back from the device before it counts. Each that fails gives the disk a fault for a
+// while. Old damage is found again at each start; a failed chunk may be gone, so it leaves a mark.
 #pragma once
 
 #include <deque>
@@ -14,12 +14,12 @@ class WriteCheck {
  public:
   enum class Finding : std::uint8_t { intact, damaged, unknown };
 
-  // `on_probation` is called as that begins.
-  WriteCheck(platform::Platform platform, const Log& log, std::function<void()> on_probation);
+  // `on_garbling` is called when a new chunk first fails.
+  WriteCheck(platform::Platform platform, const Log& log, std::function<void()> on_garbling);
 
   void note_damage() { has_seen_damage_ = true; }
-  bool is_on_probation() const { return passes_owed_ > 0; }
-  bool wants_sample() const { return has_seen_damage_ && checks_.empty(); }
+  void note_listing(const Log::Listing& listing);
+  bool has_seen_damage() const { return has_seen_damage_; }
   bool is_full() const;
   std::string fault() const;  // empty if there is none
 
@@ -39,12 +39,11 @@ class WriteCheck {
 
   platform::Platform platform_;
   const Log& log_;
-  std::function<void()> on_probation_;
+  std::function<void()> on_garbling_;
   std::unique_ptr<platform::Alarm> alarm_;
   std::deque<Check> checks_;  // the first is being read, or awaits the alarm
   bool has_seen_damage_ = false;
-  std::uint32_t passes_owed_ = 0;
-  std::optional<platform::Instant> failed_at_;  // on probation
+  std::optional<platform::Instant> failed_at_;
 };
 
 }  // namespace tidewright::store

@@ -60,6 +60,8 @@ class Cluster {
   bool await(ChunkKey key, sim::Duration limit) {
     return world.run_until([&] { return kept.contains(key); }, limit);
   }
+  // The usual limit, and the pause before a disk on which damage was found is read back.
+  static constexpr sim::Duration with_read_back = 100ms + 250ms;
   bool keep(NodeId home, ChunkKey key, sim::Duration limit = 100ms) {
     begin_keep(home, key);
     return await(key, limit);

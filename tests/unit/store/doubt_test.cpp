@@ -95,7 +95,7 @@ TEST_F(Doubt, ADiskThatIsKnownToGarbleNewChunksHoldsNoCopyUntilItKeepsThem) {
   };
   cluster.damage(1, leg(0));
   read(cluster, leg(0));
-  keeps(0, true);  // it may get away with one
+  EXPECT_FALSE(keeps(0, true));
   cluster.world.run_for(1s);
   EXPECT_FALSE(keeps(1, true));
   EXPECT_EQ(cluster.holders(leg(1)), Nodes{0});
@@ -105,11 +105,39 @@ TEST_F(Doubt, ADiskThatIsKnownToGarbleNewChunksHoldsNoCopyUntilItKeepsThem) {
   EXPECT_EQ(cluster[1].health().fault, "");
 }
 
-TEST_F(Doubt, OldDamageSlowsNoNewChunk) {
+TEST_F(Doubt, AfterAnyDamageNoChunkCountsUnreadEvenAfterARestart) {
+  const auto garble = [&](std::uint32_t number) {
+    cluster.begin_keep(0, leg(number));
+    for (int looks = 0; looks < 30; ++looks) {
+      cluster.world.run_for(100ms);
+      cluster.damage(1, leg(number));
+    }
+    EXPECT_FALSE(cluster.kept.contains(leg(number))) << number;
+    ASSERT_TRUE(cluster.await(leg(number), 1min));
+    EXPECT_EQ(cluster.durable_on(leg(number)), (Nodes{0, 1}));
+  };
+  cluster.damage(1, leg(0));
+  read(cluster, leg(0));
+  for (std::uint32_t number = 1; number <= 5; ++number) {
+    cluster.tamper(1, [](Bytes& bytes) { bytes.clear(); });
+    cluster.world.run_for(20s);
+    if (number == 5) {  // with no damaged file left to tell of it
+      cluster.machine(1).kill();
+      cluster.start(1);
+      cluster.world.run_for(5s);
+    }
+    if (number % 2 == 1)
+      garble(number);
+    else
+      EXPECT_TRUE(cluster.keep(0, leg(number), Cluster::with_read_back));
+  }
+}
+
+TEST_F(Doubt, OldDamageCostsANewChunkOnlyItsReading) {
   cluster.damage(1, leg(0));
   read(cluster, leg(0));
   cluster.world.run_for(10s);
-  EXPECT_TRUE(cluster.keep(0, leg(0)));
+  EXPECT_TRUE(cluster.keep(0, leg(0), Cluster::with_read_back));
   cluster.world.run_for(1s);
   EXPECT_EQ(cluster[1].health().fault, "");
 }

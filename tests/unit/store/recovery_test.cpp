@@ -56,7 +56,7 @@ TEST(Recovery, ATornTailIsLeftBehind) {
   cluster.tamper(1, [](Bytes& bytes) { bytes.resize(bytes.size() - 100); });
   cluster.start(1);
   EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2}));
-  ASSERT_TRUE(cluster.keep(0, leg(3)));
+  ASSERT_TRUE(cluster.keep(0, leg(3), Cluster::with_read_back));
   cluster.machine(1).lose_power();
   cluster.start(1);
   EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
@@ -127,7 +127,7 @@ TEST(Scrub, FindsDamageAndMissingFilesThatNobodyReads) {
   cluster.world.run_for(6s);
   EXPECT_TRUE(told);
   EXPECT_EQ(legs_on(cluster, 0), Legs{});
-  ASSERT_TRUE(cluster.keep(0, leg(2)));
+  ASSERT_TRUE(cluster.keep(0, leg(2), Cluster::with_read_back));
   EXPECT_EQ(cluster.durable_on(leg(2)), (Nodes{0, 1}));
 }
 
@@ -160,7 +160,8 @@ TEST(Scrub, AFileWithALostChunkTakesNoMore) {
   cluster.damage(1, {sample::id, 0, 1});
   cluster[1].fetch_checkpoint({sample::id, 0, 1}, {}, [](const auto&) {});
   cluster.world.run_for(1s);
-  cluster.keep_shard(0, 1);
+  for (std::uint32_t leg = 0; leg < cluster.job.legs(); ++leg)
+    EXPECT_TRUE(cluster.keep(0, {sample::id, 1, leg}, Cluster::with_read_back));
   EXPECT_EQ(cluster.drive(1).files().size(), files + 1);
 }
 
