@@ -30,6 +30,22 @@ void merge_editions(std::vector<field::File>& files) {
   }
 }
 
+// Checksums vouch only for the bytes that were described, and an edit may keep a file's size and time.
+Result<> add_checksums_as_described(platform::Objects& objects, std::span<Object* const> all) {
+  std::vector<std::uint32_t> editions;
+  for (const Object* object : all) editions.push_back(object->edition);
+  TW_TRY(add_checksums(objects, all, checksums_max));
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const std::string& path = all[i]->path;
+    if (platform::is_url(path)) continue;
+    const auto now = objects.stat(path);
+    TW_TRY(now);
+    if (*now && (*now)->edition == editions[i]) continue;
+    return failure(path + " has changed while it was read; try again once the files are final");
+  }
+  return {};
+}
+
 }  // namespace
 
 std::uint64_t cost_of_reading(const Object& object) {
@@ -98,7 +114,7 @@ Result<> pin_files(platform::Objects& objects, const Request& request, std::int6
     for (const Object* object : all) cost += cost_of_reading(*object);
     std::vector<Object*> to_sample;
     std::ranges::copy_if(all, std::back_inserter(to_sample), &Object::needs_sample);
-    TW_TRY(request.pins_bytes || cost <= small_wind_bytes_max ? add_checksums(objects, all, checksums_max)
+    TW_TRY(request.pins_bytes || cost <= small_wind_bytes_max ? add_checksums_as_described(objects, all)
                                                               : add_samples(objects, to_sample));
   }
   for (field::File& file : files) {

@@ -9,7 +9,7 @@ import subprocess
 import numpy as np
 import pytest
 import stores
-from harness import BINARY, Cluster, Reference, until, write_job
+from harness import BINARY, ROOT, Cluster, Reference, until, write_job
 from other_formats import write_zarr
 from plain_winds import flat, grib_message, job_for, refusal, write_grib
 from test_kept_wind import replace_keeping_time
@@ -325,6 +325,20 @@ def test_a_large_wind_keeps_its_fingerprint(cluster, tmp_path):
     write_wind(tmp_path / "wind", "netcdf", is_large=True)
     job = job_on(tmp_path, "wind", "netcdf")
     assert cluster("fingerprint", job).stdout == cluster("fingerprint", job).stdout
+
+
+def test_an_edit_between_describing_and_summing_is_refused(cluster, tmp_path):
+    """The job would have the old coordinates and the new values."""
+    for name, winds in ("w.nc", flat(10, points=64)), ("new.nc", flat(30, points=64)):
+        winds.to_netcdf(tmp_path / name, format="NETCDF3_64BIT")
+        os.truncate(tmp_path / name, 3 << 20)
+        os.utime(tmp_path / name, (1e9, 1e9))
+    library, source = tmp_path / "edits.so", ROOT / "tests/system/edits_meanwhile.c"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    env = {"LD_PRELOAD": str(library), "EDIT_COMMAND": "LD_PRELOAD= cp -p new.nc w.nc"}
+    job = job_for(tmp_path, "w.nc")
+    assert "has changed while it was read" in cluster("submit", job, env=env, cwd=tmp_path, expect=2).stderr
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
 
 
 def test_pin_has_one_value(tmp_path):
