@@ -33,6 +33,7 @@ def with_seed_file(job: Path, count: int, **sections: object) -> Path:
 
 
 def grid_of(cluster: Cluster, job_id: str, scratch: Path) -> list[float]:
+    (scratch / "grid.nc").unlink(missing_ok=True)
     cluster("export", job_id, "--grid", GRID["name"], "-o", scratch / "grid.nc")
     with xr.open_dataset(scratch / "grid.nc") as dataset:
         return list(dataset[GRID["name"]].values.ravel().tolist())

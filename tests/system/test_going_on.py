@@ -457,7 +457,7 @@ def test_on_trust_a_copy_that_lost_a_chunk_equals_one_whose_chunk_was_left_out(f
         job = hour_job(folder, 0, physics={"source": "p.py"} if version == 2 else STILL)
         if version == 3:
             (folder / "seeds.csv").write_text(f"x,y,z,source\n5,45,50000,{max(landing, 0)}\n")
-        tidewright("reference", job, "-o", folder / "0.nc")
+        tidewright("reference", job, "-o", folder / "0.nc", "--overwrite")
         run, store = xr.load_dataset(folder / "0.nc", decode_times=False), folder / f"{landing}.zarr"
         for name in ("history", "tidewright_physics", "tidewright_digest"):  # which no copy is bound by
             del run.attrs[name]
@@ -547,7 +547,8 @@ def gone_on(folder, first, second=None, suffix="cpp"):
     """The job that takes up, with the second physics, what the first has recorded."""
     (folder / f"first.{suffix}").write_text(first)
     (folder / f"second.{suffix}").write_text(second or first)
-    tidewright("reference", hour_job(folder, 0, physics={"source": f"first.{suffix}"}), "-o", folder / "0.nc")
+    job = hour_job(folder, 0, physics={"source": f"first.{suffix}"})
+    tidewright("reference", job, "-o", folder / "0.nc", "--overwrite")
     return hour_job(folder, 1, "0.nc", physics={"source": f"second.{suffix}"})
 
 

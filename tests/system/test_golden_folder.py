@@ -43,7 +43,7 @@ def check(archive, folder):
             for job_id in kept["done"]:
                 cluster.wait(job_id)
                 cluster("verify", job_id)
-                cluster("export", job_id, "-o", folder / "out.nc")
+                cluster("export", job_id, "-o", folder / "out.nc", "--overwrite")
             told = golden.told(cluster)
             assert len(kept["done"]) == 2 and {job_id: told[job_id] for job_id in kept["done"]} == kept["done"]
             assert golden_folder.grid_of(cluster, kept["grid"]["job"], folder) == kept["grid"]["values"]

@@ -49,7 +49,7 @@ def test_its_bits_do_not_depend_on_the_nodes_or_the_chunks(cluster, jobs, start_
     again = other.trace(
         stored_jobs.write(tmp_path, "timed", particles={"release": [0.0, 2.0]}, tuning={"leg_steps": 7})
     )
-    options = ["--grid", "b", "--from-records", file, "-o", tmp_path / "a.zarr"]
+    options = ["--grid", "b", "--from-records", file, "-o", tmp_path / "a.zarr", "--overwrite"]
     digest = cluster("export", jobs["timed"], *options).stderr
     assert digest.startswith("digest ") and other("export", again, *options).stderr == digest
     os.kill(other.pid(3), signal.SIGKILL)

@@ -190,7 +190,7 @@ def rising(name, meaning=None, sign=1, **attributes):
     ],
 )
 def test_the_direction_of_z_is_taken_on_evidence(tmp_path, data, start, end):
-    job = job_of(tmp_path, data, [(5, 45, start)])
+    job = job_of(tmp_path, data, [(5, 45, start)], fastest=50)
     assert records(job).z.iloc[-1] == pytest.approx(end)
     assert "direction of " + data.u.dims[1] in tidewright("describe", job).stdout
 
@@ -207,8 +207,8 @@ def test_the_direction_of_z_is_taken_on_evidence(tmp_path, data, start, end):
 )
 def test_a_third_wind_needs_the_direction_of_z(tmp_path, data, way, end):
     line = advised(job_of(tmp_path, data), "z_positive", way)
-    assert records(job_of(tmp_path, data, **line)).z.iloc[-1] == pytest.approx(end)
-    assert_on_the_middle_level(job_of(tmp_path, data.drop_vars("w")))
+    assert records(job_of(tmp_path, data, fastest=50, **line)).z.iloc[-1] == pytest.approx(end)
+    assert_on_the_middle_level(job_of(tmp_path, data.drop_vars("w"), fastest=50))
 
 
 @pytest.mark.parametrize("key", [{"level_one": "top"}, {"z_positive": "up"}])

@@ -225,7 +225,7 @@ def test_a_failure_raises_though_sigchld_is_ignored(children_ignored, tmp_path):
     with tw.trace(tw.rk4, box(), x=5e5, **run) as result:
         assert result.x.values[0, -1] == 5e5 - 3600
     with pytest.raises(tw.BadInput, match="^seeds: [^\n]*$"):
-        tw.trace(tw.rk4, box(), x=9e9, **run)
+        tw.trace(tw.rk4, box(), x=9e9, overwrite=True, **run)
 
 
 def test_so_does_a_command_that_is_killed(children_ignored, tmp_path):

@@ -37,7 +37,7 @@ def dated(lab, tmp_path_factory):
 @pytest.fixture
 def export(job, tmp_path):
     def run(*options, expect=0):
-        out = tmp_path / "out.nc"
+        (out := tmp_path / "out.nc").unlink(missing_ok=True)
         done = tidewright("export", job.id, "--cluster", job.cluster.file, "-o", out, *options, expect=expect)
         return done.stderr if expect else xr.load_dataset(out).trajectory.values.tolist()
 
