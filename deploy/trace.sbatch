@@ -3,7 +3,7 @@
 #SBATCH --no-kill
 #SBATCH --exclusive
 #
-# Usage: sbatch --nodes=N trace.sbatch STATE JOB.toml OUT [OPTIONS OF `tidewright node`]
+# Usage: sbatch --nodes=N trace.sbatch STATE JOB.toml OUT [--overwrite] [OPTIONS OF `tidewright node`]
 #
 # Fills the machines of the allocation with nodes, traces the job, and exports it to OUT.
 # If the allocation ends first, submit it again, on any number of any machines: it goes on from what was stored.
@@ -19,6 +19,11 @@
 set -euo pipefail
 STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
+replacing=()
+for option; do
+  shift
+  if [[ $option == --overwrite ]]; then replacing=(--overwrite); else set -- "$@" "$option"; fi
+done
 if [[ $out == */* && ${out%%/*} == *: ]]; then
   echo "OUT is a URL, and only local files can be written. Give a path, and upload the result." >&2
   exit 2
@@ -277,10 +282,10 @@ until "$TIDEWRIGHT" wait "$id" & wait $!; do
   if ((status != 1)) || is_gone; then leave $status; fi
   sleep 1
 done
-# A job with a Python physics replaces no file unasked. So $STATE/exported vouches for the OUT that this script
-# wrote: by its stamp, or by the job's id if the name was free when that job's export began.
-stamp() { echo "$(realpath -m "$out") $(stat -c '%s %y' "$out" 2>/dev/null)"; }
-claim="$id $(realpath -m "$out")" replacing=()
+# A job with a Python physics replaces no file unasked, and may have read an earlier job's OUT. So $STATE/exported
+# vouches only for its own: by its stamp, or by its id alone if the name was free when its export began.
+claim="$id $(realpath -m "$out")"
+stamp() { echo "$claim $(stat -c '%s %y' "$out" 2>/dev/null)"; }
 if [[ ! -e $out || $(cat "$STATE/exported" 2>/dev/null) == @("$claim"|"$(stamp)") ]]; then
   echo "$claim" >"$STATE/exported"
   replacing=(--overwrite)

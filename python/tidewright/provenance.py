@@ -1,11 +1,13 @@
 """The values that were compiled into a physics, as a job file can hold them. Its source shows only their names."""
 
 import contextlib
+import dataclasses
 import functools
 import hashlib
 import inspect
 import numbers
 import os
+import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -42,6 +44,7 @@ def described(value: Any, depth: int = _DEPTH_MAX, room: int = _LISTED_MAX) -> A
 
 def _text(value: Any) -> str:
     text = os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+    text = re.sub(r"://[^/\s]*@", "://", text)  # a login, under any scheme
     return text[:_TEXT_MAX].encode(errors="backslashreplace").decode() + "..." * (len(text) > _TEXT_MAX)
 
 
@@ -60,12 +63,21 @@ def bound_values(physics: Physics) -> dict[str, Any]:
 def _numbers_bound_in(function: Callable[..., Any]) -> dict[str, Any]:
     """By a partial, an object, a closure or its module. No text, which might be a secret."""
     if isinstance(function, functools.partial):
-        values = _numbers_bound_in(function.func) | function.keywords
+        given = inspect.signature(function.func).bind_partial(*function.args).arguments
+        values = _numbers_bound_in(function.func) | given | function.keywords
     elif inspect.isfunction(function) and function.__module__.partition(".")[0] != __package__:
         values = {name: function.__globals__.get(name) for name in function.__code__.co_names}
         for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
             with contextlib.suppress(ValueError):  # it has no value yet
                 values[name] = cell.cell_contents
     else:
-        values = getattr(getattr(function, "__self__", function), "__dict__", {})
+        values = _attributes_of(getattr(function, "__self__", function))
+    for name, holder in list(values.items()):
+        if dataclasses.is_dataclass(holder):
+            values |= {f"{name}.{key}": each for key, each in _attributes_of(holder).items()}
     return {name: each for name, each in values.items() if isinstance(each, numbers.Real | np.number | np.bool_)}
+
+
+def _attributes_of(holder: Any) -> dict[str, Any]:
+    fields = dataclasses.fields(holder) if dataclasses.is_dataclass(holder) else ()  # which may be slots
+    return {each.name: getattr(holder, each.name, None) for each in fields} | dict(getattr(holder, "__dict__", {}))

@@ -79,6 +79,7 @@ Result<> export_job(const Options& options) {
   TW_TRY(exports::check_destination(options.out, results->job(), options.overwrite));
   std::optional<std::string> condition;
   if (options.where) {
+    TW_TRY(check_condition_spares(*options.where, options.out, options.overwrite));
     TW_TRY(keep_where(*options.where, *results, options.partial, *selection).map([&](std::string source) {
       condition = std::move(source);
     }));

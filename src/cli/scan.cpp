@@ -119,7 +119,10 @@ Result<> scan(const Options& options) {
   const Result<job::Selection> selection = selection_in(options.selection, job);
   TW_TRY(selection);
   TW_TRY(check_done(*results, options.partial, "scan"));
-  if (!options.out.empty()) TW_TRY(exports::check_destination(options.out, job, options.overwrite));
+  if (!options.out.empty()) {
+    TW_TRY(exports::check_destination(options.out, job, options.overwrite));
+    TW_TRY(check_condition_spares(options.condition, options.out, options.overwrite));
+  }
   const Result<Compiled> test = compiled(options.condition, *results);
   TW_TRY(test);
   const job::TrackSource matches = results->matching(
@@ -140,6 +143,15 @@ Result<> scan(const Options& options) {
 CLI::Option* add_where_option(CLI::App& command, std::optional<std::string>& where) {
   return command.add_option("--where", where, "Only the trajectories that ever meet this; see `scan`")
       ->type_name("CONDITION");
+}
+
+Result<> check_condition_spares(const std::string& condition, const std::string& out, bool overwrite) {
+  const bool is_file = condition.ends_with(".py") || condition.find(".py:") != std::string::npos;
+  if (overwrite || !is_file || !exports::holds_anything(out)) return {};
+  return bad_input(fmt::format(
+      "-o {}: it exists, and the condition's Python file may read it; give --overwrite to replace "
+      "it, or choose another name",
+      out));
 }
 
 Result<std::string> keep_where(const std::string& where, const client::Results& results, bool survivors,

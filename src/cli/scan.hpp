@@ -11,5 +11,7 @@ CLI::Option* add_where_option(CLI::App& command, std::optional<std::string>& whe
 // Keeps those of the selection's trajectories that meet the condition, at any time. Returns its source.
 Result<std::string> keep_where(const std::string& where, const client::Results& results, bool survivors,
                                job::Selection& selection);
+// A condition in a Python file may read any other, so `out` is not replaced without --overwrite.
+Result<> check_condition_spares(const std::string& condition, const std::string& out, bool overwrite);
 
 }  // namespace tidewright::cli

@@ -199,8 +199,11 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   // Python has built the parameters, of any type, into a compiled physics. Its numbers still tell what it
   // does.
   for (const std::string& name : parameters.keys()) {
-    if (!is_compiled || finite_number(parameters.value(name, "")))
+    if (!is_compiled) {
       physics.parameters[name] = parameter_in(parameters, name);
+    } else if (const auto number = finite_number(parameters.value(name, ""))) {
+      physics.parameters[name] = *number;
+    }
   }
   if (section.has("step_seconds_max")) physics.step_seconds_max = section.positive("step_seconds_max", "10");
   // A file overrules a name, so that --set physics.source=... works on any job.

@@ -72,9 +72,11 @@ std::string without_comments(std::string_view text) {
 }
 
 std::string parameters_in(std::string_view text) try {
-  const toml::table job = parse_toml(text);
-  const toml::table* parameters = job["physics"]["parameters"].as_table();
-  return parameters && !parameters->empty() ? (std::ostringstream() << *parameters).str() : "";
+  toml::table job = parse_toml(text);
+  toml::table* parameters = job["physics"]["parameters"].as_table();
+  if (!parameters || parameters->empty()) return "";
+  parameters->is_inline(false);  // a table in braces is no document
+  return (std::ostringstream() << *parameters).str();
 } catch (const toml::parse_error&) {
   return "";
 }

@@ -202,6 +202,18 @@ def test_every_output_is_replaced_if_the_job_names_all_its_inputs_or_if_told_to(
         assert stamps(out) != before
 
 
+@pytest.mark.parametrize("name", ["", ":east"])
+def test_nor_what_a_conditions_file_may_read(tmp_path, cluster, name):
+    mask, file = tmp_path / "mask.nc", tmp_path / "east.py"
+    file.write_text(f"EDGE = float(open({str(mask)!r}).read())\ndef east(p):\n    return p.x > EDGE\n")
+    (job := tmp_path / "job.toml").write_text(tomli_w.dumps(SMALL))
+    there = [cluster.trace(job), "--cluster", cluster.file]
+    for command in (["scan", *there], ["export", *there, "--where"]):
+        mask.write_text("0.5")
+        assert "condition" in refused(mask, *command, f"{file}{name}", "-o", mask)
+        tidewright(*command, f"{file}{name}", "-o", mask, "--overwrite")
+
+
 def test_so_is_each_of_pythons(tmp_path, cluster):
     out, done = tmp_path / "out.nc", tw.Cluster(cluster.file).submit(SMALL | A_GRID).wait(progress=False)
     done.export(out)

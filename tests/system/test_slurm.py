@@ -342,19 +342,21 @@ def test_a_state_of_another_user_is_refused(tmp_path, part):
     assert ended.returncode == 2 and "belongs to another user" in ended.stderr, ended.stderr
 
 
-def test_a_python_physics_job_replaces_the_scripts_own_output_and_no_other_file(slurm, tmp_path):
+def test_a_python_physics_job_replaces_its_own_output_and_no_other_file_unasked(slurm, tmp_path):
     (tmp_path / "still.py").write_text("import tidewright as tw\n@tw.physics\ndef still(p, field, dt):\n    pass\n")
     state, out = tmp_path / "state", tmp_path / "out.nc"
 
-    def is_written(count):
+    def is_written(count, *flags):
         job = write_job(tmp_path, particles={"count": count}, physics={"source": "still.py"})
         before = out.exists() and out.stat().st_mtime_ns
         options = ["--nodes=2", f"--output={tmp_path}/told"]
-        slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", state, job, out, "--threads", "1")
+        slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", state, job, out, *flags, "--threads", "1")
         until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
         return out.stat().st_mtime_ns != before
 
-    assert is_written(5) and is_written(7)
+    assert is_written(5) and is_written(5)
+    assert not is_written(7) and "--overwrite" in (tmp_path / "told").read_text()
+    assert is_written(7, "--overwrite")
     out.write_text("a table")
     assert not is_written(7) and "own input" in (tmp_path / "told").read_text()
     shutil.rmtree(state)

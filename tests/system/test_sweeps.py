@@ -1,5 +1,6 @@
 """A sweep can change any key, its exports say what each run had, and a run keeps every grid that it sums."""
 
+import dataclasses
 import functools
 import tomllib
 
@@ -49,6 +50,15 @@ def test_an_export_has_the_parameters_of_a_python_physics(tmp_path, cluster):
         assert "(1000000,)" in told["table"]["large"]
 
 
+def test_also_those_that_a_job_file_has_in_braces(tmp_path):
+    (tmp_path / "still.py").write_text(
+        "import tidewright as tw\n@tw.physics\ndef still(p, field, dt, a=1, b=1):\n    pass\n"
+    )
+    job = written(tmp_path, JOB | {"physics": {"source": "still.py"}})
+    job.write_text(job.read_text() + "parameters = { a = 0.5, b = [1, 2] }\n")
+    assert tomllib.loads(tw.reference(job).tidewright_parameters) == {"a": 0.5, "b": [1, 2]}
+
+
 def test_and_the_numbers_that_were_bound_to_it():
     def step(p, field, dt, rate):
         p.mass *= np.exp(-rate * scale * dt)
@@ -57,6 +67,35 @@ def test_and_the_numbers_that_were_bound_to_it():
     result = tw.trace(tw.physics(functools.partial(step, rate=0.25), mass=2.0), GYRE, **LEG)
     compiled = tomllib.loads(result.tidewright_job)["physics"]["compiled"]
     assert compiled == {"keywords": {"mass": 2.0}, "step": {"rate": 0.25, "scale": 3}}
+
+
+@dataclasses.dataclass(slots=True)
+class Growth:
+    rate: float
+
+    def __call__(self, p, field, dt):
+        p.mass += self.rate * dt
+
+
+def test_also_by_position_or_in_a_dataclass():
+    def step(scale, p, field, dt):
+        p.mass += scale * growth.rate * dt
+
+    growth = Growth(0.5)
+    for function, bound in (
+        (growth, {"Growth": {"rate": 0.5}}),
+        (functools.partial(step, 3), {"step": {"scale": 3, "growth.rate": 0.5}}),
+    ):
+        result = tw.trace(tw.physics(function, mass=2.0), GYRE, **LEG)
+        assert tomllib.loads(result.tidewright_job)["physics"]["compiled"] == {"keywords": {"mass": 2.0}} | bound
+
+
+@pytest.mark.parametrize(
+    ("given", "told"), [(2**62 + 1, 2**62 + 1), ("postgresql://me:MadeUp@lab/rates", "postgresql://lab/rates")]
+)
+def test_recording_a_parameter_refuses_no_number_and_shows_no_login(given, told):
+    result = tw.trace(decay, GYRE, parameters={"table": given}, **LEG)
+    assert tomllib.loads(result.tidewright_parameters) == {"table": told} and "MadeUp" not in str(result.attrs)
 
 
 @pytest.mark.parametrize(
