@@ -67,10 +67,11 @@ The changed tests are as strict as before: each `fastest` that was added admits 
 
 ## A second independent test
 
-9 more minutes, on the first test's two commits and on what it had left. Both changed tests are as strict, given their rules: the changed file still fails with the same message once a step reads it, and the sea floor's values are asserted as before.
+11 more minutes, on the first test's two commits and on what it had left. Both changed tests are as strict, given their rules: the changed file still fails with the same message once a step reads it, and the sea floor's values are asserted as before.
 
 - **Given-up fetches.** 1,280 random jobs ran on three nodes, forward and backward, some with small bricks, little memory, or a paused or killed node. None hung. All 763 with a gap had `reference`'s verdict, and its records if they passed.
 - **A marker's verdict depends on what is read.** Of 517 jobs with a small patch of -999, `reference` failed 19 that the cluster finished. The ten that were compared had the records of the wind without the patch.
 - **Large Zarr stores without `start`** gave NetCDF's digests or refusals: backward, with descending times, with means, and with a longer ground. `field.at` outside the run fails, as it does with a `start`.
+- **782 random runs** beside and across a gap, in six forms of NetCDF and Zarr, failed just where they needed it, and otherwise met the closed form.
 - **Right as well:** GRIB 1 and 2 with bitmaps, HEALPix, shards, one member of three, a gap in the last snapshot, and a run that ends on the snapshot before a gap. A packed Zarr 3 store that starts from rest needs `calm` if its offset is 0.
 - **Open.** On depths that point up, a flow that no name shows as a current has the air's bound, so an undeclared -30 passes. A test is expected to fail for it, and `fastest = 15` closes it. Readers lack the axis's name, and a rule by the levels' signs would be one more guess.
