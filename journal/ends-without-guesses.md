@@ -28,9 +28,10 @@ Damage was dropped and copied to the same disk again, and a new job was done on 
 | Read every chunk back, on every disk | It doubles the traffic of sound disks. |
 | A fault after so many bad chunks | Old rot says nothing of new writes. And only a timer could clear it, after which a job is done there again. |
 | Probe with a file of its own | A disk may keep a small file, and damage large ones. |
-| Sample new chunks after any damage; after a bad sample, read back each before it counts | Chosen. The disk earns trust by the very thing that is asked of it. |
+| Sample new chunks after any damage; after a bad sample, read back each before it counts | Built first. A disk that garbled three writes in ten passed most samples. |
+| After any damage, read back each new chunk before it counts | Chosen. Each then counts 250 ms later, also on a node that starts with a torn file. |
 
-Left: a disk on which nothing has yet been found damaged is trusted, and a restart begins with sampling again.
+Left: a disk on which nothing has yet been found damaged is trusted. A new chunk that fails leaves the file `garbles`, which outlasts a restart. Other damage is known after a restart only once the scan has found it again.
 
 ## A cancellation on etcd's disks alone (left-09)
 
@@ -72,6 +73,9 @@ About 20 minutes, shared with two other groups.
 - **`cancel`** was tried with eleven mixes of dead nodes. It exited 1 only with one node left, or when the only node outside etcd was dead.
 - **Periods** in the years 1 and 2020 were selected rightly or refused.
 - **Fixed:** after `from math import *`, a local variable such as `gamma` counted as a second condition. Only the module's own names count now.
-- **Open:** a disk that damaged three writes in ten left three of eight tiny jobs, all within seconds, with one sound copy of a chunk, though `verify` had found damage on it. Such a job is done before its sample is read, and most samples pass. Every read was right. Probation after any damage would close it, but would slow every node that starts with a torn file.
+- **Fixed since:** a disk that damaged three writes in ten left three of eight tiny jobs, all within seconds, with one sound copy of a chunk, though `verify` had found damage on it. Such a job is done before its sample is read, and most samples pass. Every read was right. Probation after any damage would close it, but would slow every node that starts with a torn file.
 
 The changed test lost no strictness: its helper is the very case that must now be refused, and new tests assert that.
+
+A second test had about 10 minutes, shared with three other groups, and replaced sampling as told above. Four unit tests that write after damage now allow for the 250 ms.
+`drain` waited for unmounted holders of a failed and of a cancelled job. Keys held beside an old copy of a folder. With two holders of a cancelled job on old copies, `drain` called both safe; the third node had all prefixes in that run, so the case that is left above stays open.

@@ -41,3 +41,5 @@ About 20 minutes, shared with two other groups. No deletion crossed, and no job 
 Two things stay. A node of a back-up that 0.13.0 opened exits 1 on a wholly full disk, since it cannot reseal its notes. It names the cause, and to start without them would revive jobs. And after a killed `up --backup`, a plain `up` advises a file of `move`. The manual now says to repeat the command.
 
 The changed tests are as strict. `--keep` only states what they took for granted, and the refusal that went is replaced by checks that the file is unchanged and its cluster answers. The refusal by `up --backup` had no test, and now has.
+
+A second test, of about 10 shared minutes: a job was deleted in a back-up and submitted there again under its key. With all those files copied into the original, that kept its job whole.

@@ -83,6 +83,13 @@ Winds of 300 MB gave the reference's digest through a kill and a pause, with the
 
 These are single runs on a busy machine, with no limit on bandwidth. The jobs made as many requests as before. Six hours of the member's slice took 6.2 to 7.2 s, against 5.9 to 7.7 s.
 
+A second test, of about 10 shared minutes, tried two leads. Both gave wrong answers, and are fixed.
+
+- **An edit between describing and summing** that kept the time gave the old coordinates with the new values. `submit` now refuses a NetCDF or GRIB file whose inode or ctime changed meanwhile. Zarr has no such check.
+- **A node's copy of a wind that `submit` saw on the network** was edited between two submits, and the earlier job was done on the later one's slabs. Jobs now share slabs of a large wind only on `submit`'s own disk, or with `pin = "bytes"`. So concurrent jobs on NFS or Lustre each read for themselves.
+
+Edits through mmap, in place and by rename, under a running job or with warm caches, gave no wrong answer, nor did edits of small joined GRIB files. Large joined files and over 32,768 files were not finished.
+
 ## Size
 
 In src: 727 lines added and 317 removed. This fix adds more than it removes, since 0.13.0's samples must still be read.

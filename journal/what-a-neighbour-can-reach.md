@@ -40,3 +40,5 @@ About 20 minutes, shared with two other groups. It tried nine kinds of parent fo
 - **`--trust-parents` served only Slurm's first allocation.** The script gave it to the nodes, but not to `move`.
 
 Root in another user's checkout, a volume of mode 777, and a folder that a shared or nameless group can write need that option. That is the rule, and the message names it.
+
+A second test, of about 10 shared minutes, tried six more ways through an open folder (chains of links, `..`, a relative path), also with `TIDEWRIGHT_TRUST_PARENTS` at 0 and empty. All were refused. It did not try the arenas.

@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -236,6 +237,29 @@ def test_a_copy_serves_if_it_was_made_beforehand_and_left_alone(on_copies, tmp_p
         swap(how, own, file, own / "other")
     assert_noticed(cluster, job_id)
     assert_noticed(cluster, cluster.submit(job, '--set=field.pin="bytes"'))
+
+
+def test_a_copy_of_a_wind_on_the_network_shares_no_slabs_with_a_later_job(on_copies, tmp_path):
+    shared, own, library = tmp_path / "shared", tmp_path / "copy", tmp_path / "nfs.so"
+    file = own / lay_out(shared, "netcdf").relative_to(shared)
+    copy(shared, own)
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, ROOT / "tests/system/nfs.c"], check=True)
+    cluster, job = on_copies(), job_on(tmp_path, "shared/link", "netcdf")
+
+    def submit(*options):
+        return cluster("submit", job, "--set=time.runtime=1200", *options, env={"LD_PRELOAD": str(library)})
+
+    endless = write_job(tmp_path, time={"end": 100, "step": 1e-5, "record_every": 100}, particles={"count": 20_000})
+    earlier = [cluster.submit(endless) for _ in range(8)]
+    job_id = submit().stdout.strip()
+    edit(file)
+    later = submit("--priority=9", "--set=time.step=2e-6", "--set=time.record_every=600").stdout.strip()
+    cluster("delete", earlier.pop())
+    until(lambda: cluster.status(later)["state"] == "running", "the later job runs")
+    time.sleep(4)  # for it to load its slabs
+    for each in earlier:
+        cluster("delete", each)
+    assert_noticed(cluster, job_id)
 
 
 @pytest.fixture

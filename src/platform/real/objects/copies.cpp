@@ -96,7 +96,8 @@ std::uint64_t file_system_of(const std::string& path) {
 
 bool is_elsewhere(const Sighting& sighting) {
   const std::uint64_t machine = sighting.file_system & machine_mask;
-  return machine != 0 && machine != this_machine();
+  // Even if it was on the network, this machine may have a copy under the same name.
+  return machine == 0 || machine != this_machine();
 }
 
 bool is_touched_since(const struct stat& status, std::int64_t time) {

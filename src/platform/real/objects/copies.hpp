@@ -20,7 +20,7 @@ namespace tidewright::platform {
 // 0 if it is unknown, or if its inodes may change by themselves.
 std::uint64_t file_system_of(const std::string& path);
 
-// Whether `submit` saw a disk of another machine, so that this one reads a copy. It asks no file system.
+// Whether `submit` saw no disk of this machine, so that this one may read a copy. It asks no file system.
 bool is_elsewhere(const Sighting& sighting);
 
 // Whether its ctime may be `time` or later.
