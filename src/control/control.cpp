@@ -124,7 +124,10 @@ class Control::Parts final : public platform::Network::Receiver {
 
     const bool unheard = now - acknowledged_at_ > pace.detour();
     if (!unheard) route_.straighten(now);
-    if (unheard && introduced_) ferry_.offer(now - acknowledged_at_, view().members.size());
+    if (unheard) {
+      ferry_.offer(std::min(now - acknowledged_at_, platform_.clock.now() - began_),
+                   std::max(view().members.size(), election_->nodes_seen()));
+    }
     election_->check_roster(bulletin_.view(), acknowledged_at_);
     if ((unheard && now - rerouted_at_ > pace.detour()) || relay_refuses()) {
       fail_over();

@@ -5,6 +5,8 @@
 // the list's place. So the registry holds one piece at most, and takes one every few seconds at most.
 #pragma once
 
+#include <set>
+
 #include "control/pace.hpp"
 #include "control/seed_intake.hpp"
 
@@ -19,11 +21,16 @@ class SeedFerry {
 
   // With each pulse's Orders::reseed, which are empty but on the coordinator's node.
   void ask_for(const Pieces& lacking);
-  // Called several times a beat, once the store has a view.
+  // Called several times a beat, while no coordinator hears this node.
   void offer(Duration unheard_for, std::size_t nodes);
 
  private:
-  void collect(const std::vector<platform::Registry::Entry>& entries, Pieces lacking);
+  struct Lack {
+    std::set<std::uint32_t> pieces;
+    Duration named_at{};
+  };
+  Bytes list() const;
+  void collect(const std::vector<platform::Registry::Entry>& entries);
   void send_one_of(const platform::Registry::Entry& wanted);
 
   platform::Platform platform_;
@@ -31,6 +38,7 @@ class SeedFerry {
   store::Store& store_;
   SeedIntake& intake_;
 
+  std::map<JobId, Lack> lacks_;  // a pulse names only the jobs whose turn it is
   Duration lacking_since_{}, lacked_at_{}, asked_at_{}, looked_at_{};
   bool has_asked_ = false;  // so the registry may hold something of ours
 };

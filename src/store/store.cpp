@@ -230,8 +230,9 @@ void Store::expect(ChunkKey last, std::uint64_t outcome) { parts_->remakes.expec
 
 void Store::fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
                              std::function<void(Result<Checkpoint>)> done) {
-  TW_CHECK(parts_->view);
   parts_->remakes.break_off(key.job, key.shard);
+  if (holders.empty()) return parts_->finder.fetch(key, {}, std::move(done));  // which needs no view
+  TW_CHECK(parts_->view);
   const membership::View& view = *parts_->view;
   std::ranges::stable_partition(holders, [&](NodeId node) { return view.present(node); });
   std::vector<platform::Peer> peers;

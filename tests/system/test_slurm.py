@@ -232,6 +232,17 @@ def test_a_job_that_goes_on_from_another_waits_for_a_late_machine(slurm, tmp_pat
     shutil.rmtree(state)
 
 
+def test_only_a_folder_that_was_removed_is_forgotten(slurm, tmp_path):
+    state, job = tmp_path / "state", write_job(tmp_path)
+    first = trace_to_its_end(slurm, state, job)
+    (removed,) = state.glob("data/2/*.disk")
+    shutil.rmtree(removed.parent)
+    options = wrapped(tmp_path, f'[ "$1" = forget ] && echo "$2" >>{tmp_path}/forgotten')
+    assert trace_to_its_end(slurm, state, job, options) == first
+    assert set((tmp_path / "forgotten").read_text().split()) == {removed.name[:16]}
+    shutil.rmtree(state)
+
+
 def test_a_lost_job_is_traced_anew_though_the_cluster_cannot_tell_at_first(slurm, tmp_path):
     state, job = tmp_path / "state", write_job(tmp_path)
     first = trace_to_its_end(slurm, state, job, ["--nodes=2"])

@@ -1,4 +1,6 @@
 // What must be on the drives before `submit` returns.
+#include "control/keys.hpp"
+#include "control/seed_pieces.hpp"
 #include "sim/stories/story.hpp"
 #include "store/seeds.hpp"
 
@@ -144,6 +146,35 @@ TEST(Submission, SeedsThatAreCutOffLaterReachTheSideThatLeads) {
     for (std::size_t node = 2; node < 7; ++node)
       for (const std::size_t holder : {0, 1}) cut_link(stage, node, holder);
   }));
+}
+
+TEST(Submission, SeveralPiecesCrossAPartitionThoughTheCoordinatorChangesMidway) {
+  Scenario scenario = plain_scenario(std::vector<std::string>(7, "a"));
+  scenario.errands[0].job = listed_sample_job(Dice(1), R"(
+      particles.count = 60000
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 1, step = 0.5, record_every = 1}
+      physics.name = "rk4")");
+  ASSERT_GE(control::seed_pieces_of(scenario.errands[0].job.submission.job), 3U);
+  scenario.costs.step_ns = 1e4;
+  for (std::size_t node = 2; node < 7; ++node) scenario.nodes[node].starts_at = 3s;
+  bool has_changed = false;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.cluster.idlers = {0, 1};
+    stage.world.after(60s, [=] { stage.cluster.idlers.clear(); });
+    for (std::size_t node = 2; node < 7; ++node)
+      for (const std::size_t holder : {0, 1}) cut_link(stage, node, holder);
+    const auto restart_if_a_piece_waits = [&has_changed, stage] {
+      if (stage.world.registry.peek(control::keys::seeds_sent).empty() || std::exchange(has_changed, true))
+        return;
+      for (std::size_t node = 2; node < 7; ++node) {
+        stage.cluster.machine(node).kill();
+        stage.cluster.start(node);
+      }
+    };
+    for (Duration at = 4s; at < 60s; at += 50ms) stage.world.after(at, restart_if_a_piece_waits);
+  }));
+  EXPECT_TRUE(has_changed);
 }
 
 TEST(Submission, AMinorityThatIsLeftToLeadTakesSeeds) {
