@@ -24,3 +24,20 @@ A password in a job file's comment was hidden by guessing where a URL's login be
 - `run` summed every grid, and kept one at most. Refusing such a job would have left no way to get them without a cluster. It now writes each beside the output, and `--grid-as` chooses their quantities. `tw.trace` refuses a grid that it would not return.
 - Python built the parameters into the compiled physics, and dropped them from the job. They are now recorded, with the other numbers that a function is bound to.
 - `--set` could not reach into a `[[release]]` or a `[[grid]]`.
+
+## An independent test
+
+It took about 15 minutes. It tried the outputs against `from`, winds, seeds and conditions, through links and relative paths; files that appear during a run; jobs stored by 0.13.0; comments with CRLF and a byte-order mark; 40 kinds of parameter; and the tutorial, the demo and the plume twice. These are mended:
+
+- `scan -o` and `export --where` replaced a file that their condition's Python file had read.
+- The Slurm script let a new job replace the last job's output, which its physics may have read. Its refusal asked for `--overwrite`, which it passed to the nodes.
+- `particles.dropped` emptied a named input that held only whole numbers.
+- A Python parameter above 2^53 was newly refused, and a login in one was exported, unless it was of HTTP.
+- `tidewright_parameters` was no TOML document if the job had them in braces.
+- `physics.compiled` lacked a partial's positional numbers, and those of dataclasses. It still lacks tables, durations and what helpers use.
+- The tutorial could not be run twice.
+
+Left open: text parameters of over 1 MiB in all are refused, and only `tw.trace`'s `out` expands `~`.
+
+The changed tests are as strict, under the new rule. The Slurm test pinned the guess above, and now asks for the refusal.
+Of other changes, the two that pass `time_coordinate` lose nothing. The hourly inventory's test is weaker, since it no longer has a count of 1. An hour's burden is off by up to 48% of the whole mass with that count, 15% with 3, and 8% with 5. That is the price of each row's own mean time, and the manual now asks for even counts.

@@ -286,11 +286,11 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   read_any_field(root.section("field"), time, folder, job);
   job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
+  job.inputs = inputs_in(root, file);  // before the list of dropped seeds is written
   read_particles(root, folder, read_job, submission);
   check_declared_units(particles, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
-  job.inputs = inputs_in(root, file);
   job.has_unnamed_inputs = root.flag("unnamed_inputs");
   return submission;
 }

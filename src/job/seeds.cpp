@@ -1,4 +1,5 @@
 #include "job/seeds.hpp"
+#include "job/inputs.hpp"
 
 #include <fmt/format.h>
 
@@ -154,7 +155,7 @@ bool holds_more_than_rows(const std::filesystem::path& path) {
                      [](char each) { return (each < '0' || each > '9') && each != '\n' && each != '\r'; });
 }
 
-void report_dropped(const Section& particles, const std::filesystem::path& folder,
+void report_dropped(const Section& particles, const std::filesystem::path& folder, const Job& job,
                     const std::vector<std::size_t>& rows) {
   if (!rows.empty())
     fmt::print(stderr, "tidewright: warning: seeds outside the grid were dropped: {}\n", rows.size());
@@ -166,6 +167,8 @@ void report_dropped(const Section& particles, const std::filesystem::path& folde
         fmt::format("{} would be overwritten, and is no earlier list of dropped rows; choose another name",
                     path.string()));
   }
+  if (const auto input = input_at(job, path); !input || *input)
+    particles.refuse("dropped", "that may overwrite one of the job's own inputs; choose another name");
   std::ofstream list(path);
   for (const std::size_t row : rows) list << row << '\n';
   if (!list.flush()) particles.refuse("dropped", "cannot be written; give a file in a folder of your own");
@@ -304,7 +307,7 @@ void read_sources(const Section& root, const std::filesystem::path& folder, cons
   const bool has_releases = !root.sections("release").empty();
   if (particles.has("from"))
     report_dropped(
-        particles, folder,
+        particles, folder, submission.job,
         read_continuation(particles, folder, read_job, has_releases, drops_outsiders(particles), submission));
   if (has_releases) {
     read_releases(root, particles, folder, submission.job);
@@ -357,7 +360,7 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   const std::string path = folder / particles.text("file", "\"seeds.csv\"");
   std::vector<std::size_t> dropped;
   submission.seeds = read_seed_file(particles, path, job, dropped);
-  report_dropped(particles, folder, dropped);
+  report_dropped(particles, folder, job, dropped);
   if (particles.has("count") && seeding.count != submission.seeds.size()) {
     particles.refuse("count", fmt::format("is {}, but {} has {} rows; leave it out", seeding.count, path,
                                           submission.seeds.size()));

@@ -36,6 +36,12 @@ def test_an_output_does_not_replace_the_wind(job, command, name):
         assert "own input" in refused(wind, command, job, "-o", wind, *flags)
 
 
+def test_nor_do_dropped_seeds_replace_a_table_of_whole_numbers(job):
+    (table := job.with_name("table.txt")).write_text("1\n2\n")
+    settings = ["inputs=['table.txt']", "particles.outside=drop", "particles.dropped=table.txt"]
+    assert "own input" in refused(table, "reference", job, *(f"--set={each}" for each in settings))
+
+
 def test_nor_by_another_path(job):
     job.with_name("link").symlink_to(job.parent)
     assert "own input" in refused(job.with_name("wind0.nc"), "reference", job, "-o", job.parent / "link/wind0.nc")
