@@ -90,3 +90,15 @@ The unit for systemd and the benchmarks were only read.
 | `Rereading.VerifyFails...`, `IndexFilesTest` | As strict. The same damage and assertions, without an unintended power cut. |
 | `fastest` in `Blocked` and the sample jobs | As strict. Those winds are their own indices. |
 | `--keep` in the promise check's back-up | As strict. That was the default. |
+
+## A second independent test
+
+It took about 17 minutes, shared with [the seed ferry](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md), and found nothing wrong in the disk list.
+The promise check drew `backed_up`, `lost_at_submit` and `moved`, and no promise was broken. A second run, of `etcd_lost`, had not ended when this was written. `bench/member/run --zones 3` ran to its end.
+
+| Replaced test | Verdict |
+|---|---|
+| `test_etcds_record_proves...` | It asserts as much as in 0.13.0. **But it passes without the check of `is_settled` in `Client::recorded_status`,** which was its subject. Probably no node gives the job's status while disks are awaited, so the client never turns to etcd. That check needs a test of its own. |
+| Both `forget_lost_disks` | As strict. They forget only named disks, and a cluster with no list fails the test. |
+| The Slurm test of a late machine | Stricter, for the new rule. It no longer reaches the script's retries of `fingerprint`. |
+| `trace.sbatch` | Sound. No test had it forget a removed folder, and one does now. |
