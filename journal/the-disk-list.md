@@ -93,8 +93,8 @@ The unit for systemd and the benchmarks were only read.
 
 ## A second independent test
 
-It took about 17 minutes, shared with [the seed ferry](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md), and found nothing wrong in the disk list.
-The promise check drew `backed_up`, `lost_at_submit` and `moved`, and no promise was broken. A second run, of `etcd_lost`, had not ended when this was written. `bench/member/run --zones 3` ran to its end.
+It took 18 minutes, shared with [the seed ferry](bugs/bug-sim-11-seeds-beyond-a-lasting-partition.md), and found nothing wrong in the disk list.
+The promise check drew `backed_up`, `lost_at_submit` and `moved`, and no promise was broken. A second run drew `etcd_lost` twice, and broke none. `bench/member/run --zones 3` ran to its end.
 
 | Replaced test | Verdict |
 |---|---|
