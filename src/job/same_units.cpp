@@ -120,7 +120,11 @@ bool is_identity(const Unit& from, const Unit& to) {
 
 // Of a fraction such as "kg/kg", what it is a fraction of. UDUNITS cancels that.
 Unit numerator_of(const std::string& text, const Unit& unit) {
-  Unit first = parse(text.substr(0, text.find_first_of(" /.*^-0123456789")));
+  // Any number in front, such as "1e-6", and then a name with its power.
+  static const std::regex first_factor(R"(^(?:[ (.*^+-]|·|\d(?:[eE](?=[-+\d]))?)*)"
+                                       R"((.*?(?:(?: *(?:\*\*|\^) *)?\d|(?=[ /.*^)-]|·|⁻|$))))");
+  std::smatch match;
+  Unit first = parse(std::regex_search(text, match, first_factor) ? match.str(1) : "");
   const bool is_named = first && ut_is_dimensionless(unit.get()) && !ut_is_dimensionless(first.get());
   return is_named ? std::move(first) : own(nullptr);
 }
