@@ -17,6 +17,8 @@ STORES = [
     "np.isfinite(p.x) if p.time < 0.1 else p.kept",
     "p.kept + (p.time < 0.3)",
     "np.sqrt(p.x) * 1e20",
+    "np.where(p.id, 0.5, -0.0)",
+    "np.where(p.id, True, False)",
 ]
 USES = "p.a += math.atan2(-p.kept, -1.0) + math.atan(1.0 / -(p.kept * 1.0 or 4)) + (p.kept + p.kept) % 7\n"
 

@@ -7,6 +7,8 @@ Declared as a float, it is one. Otherwise it is an int while it is whole, and a 
 import operator
 from typing import Any
 
+import numpy as np
+
 from .arithmetic import Arithmetic, widest
 from .builder import Kind, Value, kind_of, marks_of
 
@@ -17,6 +19,8 @@ def as_declared(value: Any, default: float) -> float:
     """In Python itself."""
     if isinstance(default, float):
         return float(value)
+    if isinstance(value, np.ndarray):  # np.where gives one, without dimensions
+        value = value[()]
     if kind_of(value) == Kind.BOOL:
         value = bool(value)
     elif kind_of(value) != Kind.INT and not (float(value).is_integer() and abs(value) < WHOLE_MAX):
