@@ -184,3 +184,12 @@ def test_earlier_grams_do_not_go_on_beside_a_releases_kilograms():
                 start="2020-01-02",
                 releases=STACK,
             )
+
+
+def test_steps_that_share_a_keyword_agree_on_its_units():
+    grams, kilograms, silent = (tw.physics(tw.rk4, amount=amount) for amount in ((0.0, "g"), (0.0, "kg"), 0.0))
+    for steps in [grams, kilograms], [kilograms, grams], tw.physics([grams, silent], kilograms, amount=1.0):
+        with pytest.raises(tw.BadInput, match='one step has `amount` in "k?g" and another in "k?g"'):
+            seeded(steps, "kg")
+    assert seeded([kilograms, silent, tw.physics(tw.rk4, amount=(0.0, "kg"))], "kg") == 2
+    assert seeded(tw.physics(tw.physics(tw.rk4, amount=(0.0, "kilogram")), kilograms, amount=(0.0, "kg")), "kg") == 2

@@ -89,7 +89,15 @@ class Physics:
         return list(dict.fromkeys([*inner, *self._keywords]))
 
     def units(self, keyword: str) -> str:
-        return str({name: units for part in self.parts() for name, units in part._units.items()}.get(keyword, ""))
+        if keyword in self._units:
+            return str(self._units[keyword])
+        stated = sorted({step.units(keyword) for step in self._steps if isinstance(step, Physics)} - {""})
+        if len(stated) > 1:
+            raise BadInput(
+                f'physics: one step has `{keyword}` in "{stated[0]}" and another in "{stated[1]}", and nothing is '
+                f'converted; if they mean the same, write tw.physics(steps, {keyword}=(..., "{stated[0]}"))'
+            )
+        return stated[0] if stated else ""
 
     def keywords(self) -> dict[str, bool | int | float]:
         merged = dict(self._keywords)
