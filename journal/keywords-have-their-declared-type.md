@@ -35,3 +35,6 @@ No wrong answer was found. These stay, and each fails the job aloud. Declaring t
 A second look left the last two. Plain Python must type a column before it knows whether the keyword is ever given a float, and compiled code must type a keyword before it has seen the seeds.
 
 The changed tests are as strict, and 23 cases of `test_keyword_types.py` fail on 0.13.0.
+
+A later test, of twenty minutes shared with outputs and units, ran over 1,300 generated programs forward and backward, and went on from a job, a Dataset and Zarr, also on a cluster. Two legs always equalled one run.
+It found that plain Python newly raised a `TypeError` when an int or bool keyword was given floats or truths by `np.where`, whose result is an array. That is mended.

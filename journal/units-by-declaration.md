@@ -49,3 +49,12 @@ A physics that converts in `seed` cannot take both a release's kilograms and its
 `ppmv` passed for `mg/kg`, as in UDUNITS. A second test, of ten minutes shared with maps and winds, made `ppmv` and `ppbv` differ from fractions of mass.
 
 The changed tests are as strict as the rule allows, and all of `test_starting_units.py` fails on 0.13.0. Its table would fail there by the remedy's words alone.
+
+A third test, of twenty minutes shared with outputs and keywords, tried some 150 spellings, and going on from NetCDF, Zarr and Datasets.
+
+| Found | Now |
+|---|---|
+| `1e-6 kg/kg` passed for `umol/mol`, and `kg·kg⁻¹` for `mol/mol`, though 0.13.0 refused both. `m³/m³` was newly refused for `m3 m-3`. | The numerator is read past a factor and with its power, so `m/m` now differs from `m3/m3`. |
+| Of two steps that declared one keyword in `g` and `kg`, the later won, as in 0.13.0. | Refused, unless the physics that joins them gives the units. Python compares only their text. |
+
+Left open: a physics that a step calls as a function takes the caller's keywords, and its own units are not compared with them, as in 0.13.0.
