@@ -245,6 +245,7 @@ class Describer {
   }
 
   // A variable with no time serves every snapshot. If each file has a copy, it serves that file's.
+  // A copy in another file serves the snapshot of its own date.
   Result<> fill_all_times(std::size_t v, std::vector<Record>& records) {
     if (field_.times.empty()) {
       const double start = request_.start ? seconds_since_1970(*request_.start, calendar()).value_or(0) : 0;
@@ -253,6 +254,8 @@ class Describer {
       field_.times = {std::min(start, end), start == end ? end + 1 : std::max(start, end)};
     }
     std::vector<Record> copies = std::exchange(records, {});
+    std::vector<Record> by_date = copies;
+    std::ranges::stable_sort(by_date, {}, &Record::time);
     std::ranges::stable_sort(copies, {}, &Record::file);
     const auto member = static_cast<std::uint32_t>(field_.files.members.size() - 1);
     for (std::uint32_t snapshot = 0; snapshot < field_.times.size(); ++snapshot) {
@@ -261,11 +264,15 @@ class Describer {
         const std::uint32_t file =
             !firsts_[dated_]->steady ? field_.files.stretch(member, dated_, snapshot).file : ~0u;
         copy = std::ranges::lower_bound(copies, file, {}, &Record::file);
-        if (copy == copies.end() || copy->file != file)
-          return cf::refusal(path_of(copies[1].file), names_[v],
-                             fmt::format("it has no time, and is also in {}; name its time in [field] "
-                                         "time_coordinate, add one, or keep it in one file",
-                                         path_of(copies[0].file)));
+        if (copy == copies.end() || copy->file != file) {
+          const auto dated = std::ranges::equal_range(by_date, field_.times[snapshot], {}, &Record::time);
+          if (request_.format != field::Format::grib || firsts_[dated_]->steady || dated.size() != 1)
+            return cf::refusal(path_of(copies[1].file), names_[v],
+                               fmt::format("it has no time, and is also in {}; name its time in [field] "
+                                           "time_coordinate, add one, or keep it in one file",
+                                           path_of(copies[0].file)));
+          copy = dated.begin();
+        }
       }
       records.push_back(*copy);
       records.back().time = field_.times[snapshot];

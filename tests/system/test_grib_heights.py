@@ -63,3 +63,22 @@ def test_the_ground_is_hsurf_or_else_the_lowest_half_level(tmp_path, lacking):
         "rk4", field, count=1, region=[[2, 2], [5, 5]], height=1500, runtime="1h", step="1h", progress=False
     )
     assert path.z.values.flat[0] == pytest.approx(2000, abs=0.1)
+
+
+@pytest.mark.parametrize("keys", [{"wind": None}, {"wind": ["u", "v", "wz"], "level_heights": "HHL", "w_positive": "up"}])
+def test_the_heights_may_have_a_file_for_each_time(tmp_path, keys):
+    for hour in 0, 1, 2:
+        files = {
+            "HSURF": [grib_message("u", 1, 0, hour, HALVES[-1], **DWD, **HEIGHT)],
+            "HHL": [message("u", k + 1, hour, half, **HEIGHT) for k, half in enumerate(HALVES)],
+            "U": [message("u", k + 1, hour, 5 + full / 1000) for k, full in enumerate(FULLS)],
+            "V": [message("v", k + 1, hour, 0) for k in range(6)],
+            "W": [message("wz", k + 1, hour, 0.01) for k in range(7)],
+        }
+        for name, messages in files.items():
+            write_grib(tmp_path / f"{name}_{hour}.grib2", messages)
+    job = job_for(tmp_path, "*.grib2", seed=(2, 5, 2000), **keys)
+    east = 7200 * (5 + 2.036) / DEGREE / np.cos(np.radians(5))
+    assert end_of(job) == pytest.approx((2 + east, 5, 2072), rel=1e-5)
+    (tmp_path / "HHL_1.grib2").unlink()
+    assert "keep it in one file" in refusal(job)

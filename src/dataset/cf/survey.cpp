@@ -95,6 +95,13 @@ Result<> check_lengths(const Variable& variable) {
   return {};
 }
 
+// GRIB dates even a constant, which tells its copies apart. 0 if it has no date.
+double date_of_copy(Variable variable) {
+  if (variable.request().format != field::Format::grib || is_steady(variable)) return 0;
+  const Result<Times> times = read_times(variable);
+  return times ? times->seconds.front() : 0;
+}
+
 Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate) {
   if (coordinate == nullptr) return Coordinate{.points = {0}};
   Result<std::vector<double>> points = variable.values_of(*coordinate);
@@ -156,7 +163,7 @@ Result<Survey> survey(Variable variable) {
   read_datums(variable, found);
   if (const Array* level = find_lone(variable, z)) TW_TRY(keep(read_axis(variable, level), found.lone_level));
   if (found.steady)
-    found.times.seconds = {0};
+    found.times.seconds = {date_of_copy(variable)};
   else
     TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
