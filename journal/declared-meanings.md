@@ -82,3 +82,6 @@ A second test, of ten minutes shared with maps and units, tried some 30 arrangem
 Levels of `HHL` beyond those of the wind are refused. So is `HHL` or `HSURF` in files of its own for several times.
 A mean that has lost its bounds stays on trust: it is identical to a mean of other periods that is labelled by their middles, and bounds close it. `test_on_trust_a_mean_without_bounds_is_labelled_by_its_middle` shows the pair.
 Monthly means labelled on the first are the weakest case, since few average from mid-month to mid-month.
+
+A third test found that the refusal of `HHL` in a file for each time was a regression: 0.13.0 needed it at every time, and traced such files. In GRIB, a constant's copy now serves the snapshot of its own date, with 0.13.0's positions.
+Still refused, until one copy is kept: copies at several times but not at all, such as one for each forecast. For `HSURF` that is new, since 0.13.0 did not read it.

@@ -75,3 +75,11 @@ The changed tests are as strict as before: each `fastest` that was added admits 
 - **782 random runs** beside and across a gap, in six forms of NetCDF and Zarr, failed just where they needed it, and otherwise met the closed form.
 - **Right as well:** GRIB 1 and 2 with bitmaps, HEALPix, shards, one member of three, a gap in the last snapshot, and a run that ends on the snapshot before a gap. A packed Zarr 3 store that starts from rest needs `calm` if its offset is 0.
 - **Open.** On depths that point up, a flow that no name shows as a current has the air's bound, so an undeclared -30 passes. A test is expected to fail for it, and `fastest = 15` closes it. Readers lack the axis's name, and a rule by the levels' signs would be one more guess.
+
+## A third independent test
+
+Some 90 small jobs ran on this version and on 0.13.0, which also traced the -30, on depths of either sign.
+
+- **Depths that point up now have the current's bound,** which closes the item above. Levels in metres that are all below zero are a sign in the file, so that input was not on trust. The rule can only refuse, and names `fastest`.
+- With no levels and no name, a bare -30 has the bytes of a wind. `docs/on-trust.md` spoke only of averaged markers, and now has both.
+- Rare and sound, but refused until `fastest` is given: a wind over 15 m/s whose `long_name` has "ocean", "water" or "current", and neither "wind" nor "air".

@@ -65,7 +65,9 @@ def test_the_ground_is_hsurf_or_else_the_lowest_half_level(tmp_path, lacking):
     assert path.z.values.flat[0] == pytest.approx(2000, abs=0.1)
 
 
-@pytest.mark.parametrize("keys", [{"wind": None}, {"wind": ["u", "v", "wz"], "level_heights": "HHL", "w_positive": "up"}])
+@pytest.mark.parametrize(
+    "keys", [{"wind": None}, {"wind": ["u", "v", "wz"], "level_heights": "HHL", "w_positive": "up"}]
+)
 def test_the_heights_may_have_a_file_for_each_time(tmp_path, keys):
     for hour in 0, 1, 2:
         files = {

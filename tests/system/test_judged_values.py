@@ -223,21 +223,14 @@ def test_a_mask_excuses_only_what_is_on_its_land(bench, mark):
 
 
 @pytest.mark.parametrize("kind", ["NETCDF3_64BIT", "NETCDF4"])
-@pytest.mark.parametrize(
-    "depths",
-    [
-        [5.0],
-        [5.0, 15.0],
-        pytest.param([-5.0, -15.0], marks=pytest.mark.xfail(strict=True, reason="depths that point up pass for air")),
-    ],
-)
+@pytest.mark.parametrize("depths", [[5.0], [5.0, 15.0], [-5.0], [-5.0, -15.0], [0.0, -15.0]])
 def test_a_flow_on_depths_is_a_current_in_every_format(bench, kind, depths):
     levels = ("depth", depths, {"units": "m", "positive": "down" if depths[0] > 0 else "up"})
     data = box(levels=levels, u=lambda d: xr.where(d.lon > 12, -30, 0.5), v=0)
     bench.refusal("no current flows", bench.save(data, format=kind), (10, 20, depths[0]))
 
 
-def test_fastest_closes_the_doubt_about_depths_that_point_up(bench):
-    levels = ("depth", [-5.0, -15.0], {"units": "m", "positive": "up"})
-    data = box(levels=levels, u=lambda d: xr.where(d.lon > 12, -30, 0.5), v=0)
-    bench.refusal("raise .field. fastest from 15", data, (10, 20, -5), fastest=15)
+@pytest.mark.parametrize("heights", [[0.0], [-400.0, 100.0]])
+def test_a_flow_that_is_not_all_below_zero_may_be_a_wind(bench, heights):
+    data = box(levels=("height", heights, {"units": "m", "positive": "up"}), u=30, v=0)
+    assert bench.end(data, seed := (10, 20, heights[0])) == blown_east(30, seed)

@@ -66,7 +66,10 @@ bool is_of_the_sea(const Array& array, const field::Description& field) {
       return true;
   }
   if (has_any_of(array.name, {"wind"})) return false;
-  const bool has_depths = field.z_positive == "down" && conversion(field.axes[2].units, "m");
+  const std::vector<double>& levels = field.axes[2].points;
+  const bool are_all_below_zero = !levels.empty() && levels.front() < 0 && levels.back() <= 0;
+  const bool has_depths =
+      (field.z_positive == "down" || are_all_below_zero) && conversion(field.axes[2].units, "m");
   const auto is_of_roms = [](const field::MeshArray& points) {
     return points.name.ends_with("_rho") || points.name.ends_with("_psi");
   };
