@@ -74,4 +74,4 @@ A second test, of ten minutes shared with winds and units, mended two more:
   A stored job does not have the ground either, so by height the upper half of the field is unknown. Over a mountain higher than that, lower layers may still be falsely zero.
 - A `height` that a physics itself recorded as NaN dropped out of its job's grid. That fails the job, unless the ground has a gap there.
 
-A third test, of some 80 small jobs, mended nothing. Seeds that `outside = "drop"` leaves out are not among a map's losses, so its cells beyond the field stay zero.
+A third test, of some 80 small jobs and 659 random maps held against their tracks, mended nothing. Seeds that `outside = "drop"` leaves out are not among a map's losses, so its cells beyond the field stay zero.
