@@ -85,10 +85,14 @@ These are single runs on a busy machine, with no limit on bandwidth. The jobs ma
 
 A second test, of about 10 shared minutes, tried two leads. Both gave wrong answers, and are fixed.
 
-- **An edit between describing and summing** that kept the time gave the old coordinates with the new values. `submit` now refuses a NetCDF or GRIB file whose inode or ctime changed meanwhile. Zarr has no such check.
+- **An edit between describing and summing** that kept the time gave the old coordinates with the new values. `submit` now refuses a NetCDF or GRIB file whose inode or ctime changed meanwhile.
 - **A node's copy of a wind that `submit` saw on the network** was edited between two submits, and the earlier job was done on the later one's slabs. Jobs now share slabs of a large wind only on `submit`'s own disk, or with `pin = "bytes"`. So concurrent jobs on NFS or Lustre each read for themselves.
 
 Edits through mmap, in place and by rename, under a running job or with warm caches, gave no wrong answer, nor did edits of small joined GRIB files. Large joined files and over 32,768 files were not finished.
+
+A third test, of 20 minutes shared with four other groups, put another wind in place before one of `submit`'s reads, for each read in turn.
+**A Zarr store gave the old coordinates with the new values,** in versions 2 and 3, and also with `pin = "bytes"`. The second look at its coordinates compared only sizes and times. It now compares a local file's inode and ctime too.
+Then every trial gave the new wind's answer, or was refused, or failed: NetCDF and Zarr, split and large, mesh files, masks, and a server with true ETags.
 
 ## Size
 

@@ -12,6 +12,11 @@ void raise_to(HeadBytes& most, std::uint64_t bytes) {
   }
 }
 
+// An edit may keep a file's size and time. A server's edition may differ with each request.
+std::int64_t stamp_of(const platform::Object& object) {
+  return platform::is_url(object.path) ? object.stamp : object.stamp ^ object.edition;
+}
+
 }  // namespace
 
 Buffered::~Buffered() {
@@ -19,7 +24,7 @@ Buffered::~Buffered() {
 }
 
 Result<> Buffered::read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) {
-  const Version version{object.path, object.bytes, object.stamp};
+  const Version version{object.path, object.bytes, stamp_of(object)};
   {
     const std::lock_guard lock(mutex_);
     read_.insert(version);
@@ -61,7 +66,7 @@ Result<> Buffered::check_unchanged() {
     const auto& [path, bytes, stamp] = all[i];
     const auto now = store_.stat(path);
     TW_TRY(now);
-    if (*now && (*now)->bytes == bytes && (*now)->stamp == stamp) return {};
+    if (*now && (*now)->bytes == bytes && stamp_of(**now) == stamp) return {};
     return unavailable(path + (*now ? " has changed" : " has gone") +
                        " since it was read a moment ago; submit again once the store is final");
   };

@@ -12,7 +12,7 @@ import pytest
 import stores
 from harness import BINARY, ROOT, Cluster, Reference, until, write_job
 from other_formats import write_zarr
-from plain_winds import flat, grib_message, job_for, refusal, write_grib
+from plain_winds import by_hour, flat, grib_message, job_for, refusal, write_grib
 from test_kept_wind import replace_keeping_time
 from test_odd_answers import answer
 
@@ -359,9 +359,30 @@ def test_an_edit_between_describing_and_summing_is_refused(cluster, tmp_path):
         os.utime(tmp_path / name, (1e9, 1e9))
     library, source = tmp_path / "edits.so", ROOT / "tests/system/edits_meanwhile.c"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
-    env = {"LD_PRELOAD": str(library), "EDIT_COMMAND": "LD_PRELOAD= cp -p new.nc w.nc"}
+    env = {"LD_PRELOAD": str(library), "EDIT_AFTER": "0", "EDIT_COMMAND": "LD_PRELOAD= cp -p new.nc w.nc"}
     job = job_for(tmp_path, "w.nc")
     assert "has changed while it was read" in cluster("submit", job, env=env, cwd=tmp_path, expect=2).stderr
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+def test_so_is_one_of_a_zarr_store(cluster, tmp_path):
+    for name, u, stretch in ("old.zarr", 10, 1), ("new.zarr", 30, 2):
+        winds = flat(by_hour([u] * 3) + np.linspace(0, 5, 512, dtype="f4"), points=512)
+        winds = winds.assign_coords(x=("x", winds.x.values * stretch, winds.x.attrs))
+        winds.x.encoding["compressors"] = None
+        for path in write_zarr(tmp_path / name, winds, chunks=(1, 512, 512), compressors=None).rglob("*"):
+            os.utime(path, (1e9, 1e9))
+    library, source = tmp_path / "edits.so", ROOT / "tests/system/edits_meanwhile.c"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    env = {"LD_PRELOAD": str(library), "EDIT_COMMAND": "LD_PRELOAD= cp -a new.zarr/. w.zarr"}
+    job = job_for(tmp_path, "w.zarr")
+    for reads in range(6):  # `submit` describes the store more than once
+        copy(f"{tmp_path}/old.zarr/.", tmp_path / "w.zarr")
+        done = cluster("submit", job, env=env | {"EDIT_AFTER": str(reads)}, cwd=tmp_path, expect=None)
+        if done.returncode == 0:
+            assert cluster.wait(done.stdout.strip())["digest"] == Reference(job).digest
+        else:
+            assert done.returncode == 2 and "has changed" in done.stderr, done.stderr
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
 
 
