@@ -79,3 +79,5 @@ The changed test lost no strictness: its helper is the very case that must now b
 
 A second test had about 10 minutes, shared with three other groups, and replaced sampling as told above. Four unit tests that write after damage now allow for the 250 ms.
 `drain` waited for unmounted holders of a failed and of a cancelled job. Keys held beside an old copy of a folder. With two holders of a cancelled job on old copies, `drain` called both safe; the third node had all prefixes in that run, so the case that is left above stays open.
+
+A third test, of 20 minutes shared with four other groups, raced `cancel` with a job's end and then lost etcd, and killed 20 `submit --key` beside their twins. No end changed, and each key gave one id.

@@ -43,3 +43,5 @@ Two things stay. A node of a back-up that 0.13.0 opened exits 1 on a wholly full
 The changed tests are as strict. `--keep` only states what they took for granted, and the refusal that went is replaced by checks that the file is unchanged and its cluster answers. The refusal by `up --backup` had no test, and now has.
 
 A second test, of about 10 shared minutes: a job was deleted in a back-up and submitted there again under its key. With all those files copied into the original, that kept its job whole.
+
+A third test, of 20 minutes shared with four other groups, appended each side's notes to the other's, before restarts, moves and lost etcds. No deletion crossed.

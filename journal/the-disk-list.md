@@ -102,3 +102,5 @@ The promise check drew `backed_up`, `lost_at_submit` and `moved`, and no promise
 | Both `forget_lost_disks` | As strict. They forget only named disks, and a cluster with no list fails the test. |
 | The Slurm test of a late machine | Stricter, for the new rule. It no longer reaches the script's retries of `fingerprint`. |
 | `trace.sbatch` | Sound. No test had it forget a removed folder, and one does now. |
+
+A third test, of 20 minutes shared with four other groups, found no wrong answer, and **one pause that stays open.** While a new etcd awaited two disks, their nodes were restarted on them, with etcd new again. Both coordinators had epoch 2. The node that ran etcd was let in, but never logged that it had joined, so its disk was still awaited after 160 s. A restart of all nodes gave every job back whole. 45 shorter trials did not repeat it, and the cause is unknown.

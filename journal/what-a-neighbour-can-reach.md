@@ -42,3 +42,5 @@ About 20 minutes, shared with two other groups. It tried nine kinds of parent fo
 Root in another user's checkout, a volume of mode 777, and a folder that a shared or nameless group can write need that option. That is the rule, and the message names it.
 
 A second test, of about 10 shared minutes, tried six more ways through an open folder (chains of links, `..`, a relative path), also with `TIDEWRIGHT_TRUST_PARENTS` at 0 and empty. All were refused. It did not try the arenas.
+
+A third test, of 20 minutes shared with four other groups, searched the memory of workers beside and after another job, and found none of its wind, nor the node's key or environment. An open `TMPDIR` and an ACL were refused, and 16 job files with odd quotes or line ends stored no comment.
