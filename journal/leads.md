@@ -46,7 +46,6 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 
 ## Not settled
 
-- By reading, a small Zarr store is described before it is summed, so an edit between the two that keeps its time passes.
 - With over 32,768 files, an edit on `submit`'s own file system is blamed on "this machine's copy", and pauses the job where it should fail it.
 - Once, the script of sixteenth-04 paused the coordinator of three nodes, beside the only member of etcd, and `status` did not show two ready nodes with a new coordinator within 30 s. Twenty other trials of that step did. Its logs were not kept.
 - By reading, under strict overcommit a busy machine's `std::bad_alloc` is still blamed on the physics (guest-49).

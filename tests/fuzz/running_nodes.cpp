@@ -3,6 +3,7 @@
 // may crash.
 #include <fmt/format.h>
 
+#include "sim/cluster/begun.hpp"
 #include "sim/cluster/user.hpp"
 #include "sim/trial/sample_job.hpp"
 
@@ -35,6 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   static const job::Submission submission = sample_job(job_text).submission;
   std::array<std::size_t, platform::channel_count> frames{};
   World world(1);
+  begin_in(world.registry);
   Cluster cluster(world, {});
   for (std::size_t node = 0; node < 3; ++node) {
     cluster.add({.address = fmt::format("node{}:1", node), .host = std::to_string(node)});
