@@ -400,6 +400,37 @@ The scripts of the six bugs that 33454935 mends pass, as do those of sixteenth-0
 | 920213 | 4 nodes; `backed_up`, `blackout`, `etcd_lost` | 9 | 39 | 396 (360) | 141 million |
 | 920214 | 5 nodes; `moved` | 1.2 | 8 | 136 (135) | 32 million |
 
+## The check of 0.14.0
+
+An independent test ran `tests/promises/check` with fresh seeds, one run at a time, at load averages of 20 to 90. Each had 6 nodes and 7 minutes of faults. No promise was broken.
+
+| Commit | Seed | Options | Faults | Jobs (done) | Records | Broken |
+|---|---|---|---|---|---|---|
+| 9cdde172 | 962018 | `--zones 3` | 11 | 298 (273) | 149 million | None |
+| 9cdde172 | 796800 | `--rounds etcd_lost,moved,backed_up,lost_at_submit,wrong_folder,cancelled_and_kept,rot_and_verify,drained_apart` | 42 | 391 (362) | 141 million | None |
+
+962018 had only five rounds: three storms, `files_away` and `zone_lost`. With a zone paused it waited 382 s for one job with legs of three steps, which advanced all the while. 0.13.0 was not timed on that job.
+796800 had four moves, four drains, four wrong folders, two losses of etcd, and one each of `backed_up`, `lost_at_submit` and `rot_and_verify`. It did not draw `cancelled_and_kept`.
+
+**A small main job on real winds.** The physics of `bench/fleet/co2.cpp` ran with a grid on five nodes of `up`, with seed 914010. With a sixth of it done, one node was killed and another paused for 8 s.
+On 9cdde172 `verify` passed, `read` printed the very bytes of the plain `reference`, the digests were equal, and the grid had the digest of `reference --fast`.
+
+| Wind | Trajectories | Hours | Records | Digest |
+|---|---|---|---|---|
+| ERA5 on hybrid levels over the Alps, as NetCDF | 200,000 | 12 | 2,542,522 | `a13a179f7db7ac1d41e6d7062e2815f9` |
+| Ten members of ERA5, as GRIB 2 | 80,000 | 36 | 2,960,000 | `c7b480a7b50f9093cbf4e1ca8d5cfd93` |
+
+**Changes to the check** since 0.13.0. The judge, the faults and the limits are unchanged.
+
+| Change | Verdict |
+|---|---|
+| It runs `begin` | As strict. It does so once, before any job, and never after a fault. No round that loses or moves etcd calls `begin` or `forget`, so the cluster must still come back by itself. |
+| A back-up is opened with `--keep` | As strict. The same jobs must be read from it. `--drop`, and the refusal without either, are not tried. |
+| The reference's export is removed before its grid is written | No answer changes. |
+
+**The check has not grown with the promises.** `etcd_lost` and `moved` bring every disk back at once, so no round aims at P144's wait for a late or lost disk, and the judge still excuses the last 10 s before etcd is lost.
+Nor does it judge the new clauses of P34 (reading back), P63, P66, P86 and P186 (no deletion crosses). It still demands that a deleted job stay deleted, which P144 now promises only until lost disks are forgotten.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
