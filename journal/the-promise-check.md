@@ -408,9 +408,11 @@ An independent test ran `tests/promises/check` with fresh seeds, one run at a ti
 |---|---|---|---|---|---|---|
 | 9cdde172 | 962018 | `--zones 3` | 11 | 298 (273) | 149 million | None |
 | 9cdde172 | 796800 | `--rounds etcd_lost,moved,backed_up,lost_at_submit,wrong_folder,cancelled_and_kept,rot_and_verify,drained_apart` | 42 | 391 (362) | 141 million | None |
+| 9cdde172 | 257654 | `--rounds storm,blackout,lasting,without_etcd,cancelled_and_kept,damaged_member` | 30 | 347 (316) | 128 million | None |
 
 962018 had only five rounds: three storms, `files_away` and `zone_lost`. With a zone paused it waited 382 s for one job with legs of three steps, which advanced all the while. 0.13.0 was not timed on that job.
-796800 had four moves, four drains, four wrong folders, two losses of etcd, and one each of `backed_up`, `lost_at_submit` and `rot_and_verify`. It did not draw `cancelled_and_kept`.
+796800 had four moves, four drains, four wrong folders, two losses of etcd, and one each of `backed_up`, `lost_at_submit` and `rot_and_verify`.
+257654 had seven storms, three lasting faults, and one each of `blackout`, `without_etcd` and `damaged_member`. Neither drew `cancelled_and_kept`.
 
 **A small main job on real winds.** The physics of `bench/fleet/co2.cpp` ran with a grid on five nodes of `up`, with seed 914010. With a sixth of it done, one node was killed and another paused for 8 s.
 On 9cdde172 `verify` passed, `read` printed the very bytes of the plain `reference`, the digests were equal, and the grid had the digest of `reference --fast`.
