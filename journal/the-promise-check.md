@@ -410,6 +410,7 @@ An independent test ran `tests/promises/check` with fresh seeds, one run at a ti
 | 9cdde172 | 796800 | `--rounds etcd_lost,moved,backed_up,lost_at_submit,wrong_folder,cancelled_and_kept,rot_and_verify,drained_apart` | 42 | 391 (362) | 141 million | None |
 | 9cdde172 | 257654 | `--rounds storm,blackout,lasting,without_etcd,cancelled_and_kept,damaged_member` | 30 | 347 (316) | 128 million | None |
 | 9cdde172 | 716874 | `--rounds cancelled_and_kept` | 4 | 40 (34) | 11 million | None |
+| fdec44b4 | 340187 | `--zones 3` | 28 | 335 (304) | 132 million | None |
 
 962018 had only five rounds: three storms, `files_away` and `zone_lost`. With a zone paused it waited 382 s for one job with legs of three steps, which advanced all the while. 0.13.0 was not timed on that job.
 796800 had four moves, four drains, four wrong folders, two losses of etcd, and one each of `backed_up`, `lost_at_submit` and `rot_and_verify`.
@@ -424,7 +425,7 @@ On 9cdde172 `verify` passed, `read` printed the very bytes of the plain `referen
 | Ten members of ERA5, as GRIB 2 | 80,000 | 36 | 2,960,000 | `c7b480a7b50f9093cbf4e1ca8d5cfd93` |
 
 **After the last fixes,** on fdec44b4, the job over the Alps ran again through the same faults. `verify` passed, and its digest was that of `reference --fast` and of the table.
-The test's own time limit cut the ensemble's job short, unjudged. No run of the check on fdec44b4 had ended when this was written.
+The test's own time limit cut the ensemble's job short, unjudged.
 
 **Changes to the check** since 0.13.0. The judge, the faults and the limits are unchanged.
 
