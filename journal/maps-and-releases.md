@@ -71,7 +71,9 @@ Still open: the `half_life_days` of a physics that Python has compiled is not se
 A second test, of ten minutes shared with winds and units, mended two more:
 
 - Under `"leave"`, layers past the levels stayed zero after a particle had left. They are unknown, unless they are under a ground. An ending does not say by which wall, so any departure counts.
-  A stored job does not have the ground either, so by height the upper half of the field is unknown. Over a mountain higher than that, lower layers may still be falsely zero.
+  A stored job does not have the ground either, so by height the upper half of the field was unknown. Over a mountain higher than that, lower layers were still falsely zero.
+  The half was a guess, and bounds have replaced it: no ground is under 300 hPa or over 1,100, and no column is colder than 180 K. So under a top of 100 hPa, zeros stand up to 5.8 km, and under 1 hPa up to 30 km.
+  Where each point has its own height, or the layers are of a recorded variable, nothing bounds the walls, and every empty cell is unknown, as on a mesh. Refusing such grids would have refused the many jobs in which nothing leaves.
 - A `height` that a physics itself recorded as NaN dropped out of its job's grid. That fails the job, unless the ground has a gap there.
 
 A third test, of some 80 small jobs and 659 random maps held against their tracks, mended nothing. Seeds that `outside = "drop"` leaves out are not among a map's losses, so its cells beyond the field stay zero.

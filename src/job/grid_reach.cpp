@@ -15,6 +15,10 @@ namespace {
 
 constexpr double far = std::numeric_limits<double>::max();
 
+// A stored job has no values of its field, so the walls of a column are bounded by the Earth's extremes.
+constexpr double ground_pressure_min = 30'000, ground_pressure_max = 110'000;  // Pa
+constexpr double mean_temperature_min = 180;                                   // K
+
 bool has_walls(const field::Description& field) {
   return field.axes[2].points.size() > 1 && field.axes[2].period == 0;
 }
@@ -83,16 +87,20 @@ Result<> check_reach(const Job& job, const Grid& grid) {
 bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer) {
   const field::Vertical& vertical = job.field.vertical;
   if (vertical.top_and_bottom != field::Boundary::leave || !has_walls(job.field)) return false;
-  const double low = job.field.axes[2].points.front(), high = job.field.axes[2].points.back();
+  if (vertical.heights) return true;  // the axis is one column's, and says nothing of another's walls
+  const auto top_over = [&](double pascals) {
+    return vertical.is_hybrid() ? vertical.ap[0] + vertical.b[0] * pascals / vertical.pascals_per_unit
+                                : job.field.axes[2].points.front();
+  };
   if (is_layered_by_z(job, grid)) {
-    const bool is_ground_low = vertical.heights.has_value(),
-               is_ground_high = vertical.surface_pressure.has_value();
-    return (layer[0] < low && !is_ground_low) || (layer[1] > high && !is_ground_high);
+    return layer[0] < top_over(ground_pressure_max) ||
+           (layer[1] > job.field.axes[2].points.back() && !vertical.has_ground());
   }
-  if (grid.vertical != "height" || !vertical.has_ground()) return false;
-  // A stored job does not have the ground, so mountains are allowed half of the field's depth.
-  if (vertical.heights) return layer[1] > (high - low) / 2;
-  return low > 0 && layer[1] > field::standard::altitude(low * vertical.pascals_per_unit) / 2;
+  // A recorded variable may have any value beyond a wall.
+  if (grid.vertical != "height" || !vertical.has_ground()) return true;
+  const double top = top_over(ground_pressure_min) * vertical.pascals_per_unit;
+  return top > 0 &&
+         layer[1] > field::metres_per_kelvin * mean_temperature_min * detail::log(ground_pressure_min / top);
 }
 
 std::vector<double> counting_edges(const Job& job, const Grid& grid) {

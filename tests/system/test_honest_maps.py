@@ -191,12 +191,15 @@ def drift(p, field, dt, speed=0.0):
     ("file", "speed", "layers", "unknown"),
     [
         ("air.nc", -1, {"z": [0, 20000, 50000, 110000]}, [1, 0, 0]),
-        ("air.nc", -1, {"z": [0, 100, 5000, 15000], "vertical": "height"}, [0, 0, 1]),
+        ("air.nc", -1, {"z": [0, 100, 2000, 15000], "vertical": "height"}, [0, 0, 1]),
+        # The top level is 4.4 km over this mountain, so the particle has risen through the upper layer.
+        ("tibet.nc", -1, {"z": [0, 2000, 4600, 5500], "vertical": "height"}, [0, 1, 1]),
         ("flat.nc", 1, {"z": [20000, 100000, 105000]}, [0, 1]),
     ],
 )
 def test_layers_beyond_the_levels_are_unknown_once_a_particle_has_left(file, speed, layers, unknown):
-    keys = {"lon": [5], "lat": 0, "z": 6e4, "runtime": "2d", "grid": GRID | {"every": "1d"} | layers}
+    air().assign(sp=air().sp.where(False, 4e4)).to_netcdf("tibet.nc")
+    keys = {"lon": [5], "lat": 0, "z": 3.9e4, "runtime": "2d", "grid": GRID | {"every": "1d"} | layers}
     field = {"files": [file], "top_and_bottom": "leave"}
     with pytest.warns(UserWarning, match="left the field"):
         last = trace(drift, field, parameters={"speed": speed}, **keys).g.isel(time=1, x=0).squeeze()
