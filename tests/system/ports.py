@@ -1,7 +1,9 @@
 """Ports for servers that a test starts by itself."""
 
+import contextlib
 import os
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 _claims = []
@@ -17,7 +19,7 @@ def _is_free(port):
 
 
 def _claim(port):
-    """Keeps other tests off a port until this process ends, even while nothing listens on it."""
+    """Keeps other tests off a port until it is released, even while nothing listens on it."""
     claim = socket.socket(socket.AF_UNIX)
     try:
         claim.bind(f"\0tidewright-test-port-{port}")
@@ -26,6 +28,21 @@ def _claim(port):
         return False
     _claims.append(claim)
     return True
+
+
+def _release_all_but(held: int) -> None:
+    while len(_claims) > held:
+        _claims.pop().close()
+
+
+@contextlib.contextmanager
+def released_afterwards() -> Iterator[None]:
+    """Gives back the ports that are taken within it. Others stay claimed until this process ends."""
+    held = len(_claims)
+    try:
+        yield
+    finally:
+        _release_all_but(held)
 
 
 def free_ports(count):
@@ -39,8 +56,7 @@ def free_ports(count):
         ports = range(first, first + count)
         if all(map(_claim, ports)) and all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)):
             return ports
-        while len(_claims) > held:
-            _claims.pop().close()
+        _release_all_but(held)
     raise AssertionError("no free ports")
 
 
