@@ -37,14 +37,17 @@ It took about 15 minutes. It tried the outputs against `from`, winds, seeds and 
 - `physics.compiled` lacked a partial's positional numbers, and those of dataclasses. It still lacks tables, durations and what helpers use.
 - The tutorial could not be run twice.
 
-Left open: text parameters of over 1 MiB in all are refused, and only `tw.trace`'s `out` expands `~`.
+Left open: text parameters of over 1 MiB in all are refused.
 
 The changed tests are as strict, under the new rule. The Slurm test pinned the guess above, and now asks for the refusal.
 Of other changes, the two that pass `time_coordinate` lose nothing. The hourly inventory's test is weaker, since it no longer has a count of 1. An hour's burden is off by up to 48% of the whole mass with that count, 15% with 3, and 8% with 5. That is the price of each row's own mean time, and the manual now asks for even counts.
 
-A later test, of twenty minutes shared with units and keywords, tried meshes, release files, unused winds, links, several grids, `Job.export` and `export_grid`, and ran the footprint and Marrowfield examples twice. No input that a job names was replaced. Left open:
+A later test, of twenty minutes shared with units and keywords, tried meshes, release files, unused winds, links, several grids, `Job.export` and `export_grid`, and ran the footprint and Marrowfield examples twice. No input that a job names was replaced. It left four things, and 0.15.0 mends three:
 
-- `inputs` takes names and no patterns, so `"table*.nc"` protects nothing, and is not refused.
-- `~` is not expanded in `Job.export`, `export_grid`, `continue_from` or `mesh`. Each refuses.
-- `particles.dropped` may name the output, which then replaces the list.
+- `inputs` took names and no patterns, so `"table*.nc"` protected nothing. It is now matched as the job is read, unless a file has that very name. One that matches nothing is refused, as are `**` and a job file's `~`. A plain name may still be absent, as 0.13.0 allowed.
+- Python expands `~` in a job's paths, in `Job.export` and `export_grid`, and in the names of job and cluster files.
+- `particles.dropped` could name the output, which then replaced the list. The list is now kept like an input.
+
+Left open:
+
 - A Zarr `mesh` beside NetCDF winds is refused with advice about `field.files`.

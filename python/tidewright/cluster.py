@@ -60,7 +60,7 @@ class Cluster:
         found = cluster_file or os.environ.get("TIDEWRIGHT_CLUSTER")
         if not found:
             raise BadInput("no cluster: give its cluster file, set TIDEWRIGHT_CLUSTER, or use Cluster.start()")
-        self.file = Path(found).absolute()
+        self.file = Path(found).expanduser().absolute()
         self._started_here = False
 
     @classmethod
@@ -256,8 +256,7 @@ class Job:
                 keys = changed(from_records, {"name": name})
                 (file := Path(folder, "from_records")).write_text(tomli_w.dumps({"grid": [keys]}), "utf-8")
                 options += _options(from_records=file)
-            self._export(out, overwrite, *options)
-        return Path(out)
+            return self._export(out, overwrite, *options)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.
@@ -276,8 +275,7 @@ class Job:
         """Writes .nc, .zarr or .parquet. With `parallel`, the nodes write a Zarr store into a folder that they share."""
         flags = ["--partial"] * partial + ["--parallel"] * parallel
         with self._selecting(ids, member, time, variables) as selecting:
-            self._export(out, overwrite, *selecting, *flags)
-        return Path(out)
+            return self._export(out, overwrite, *selecting, *flags)
 
     def verify(self) -> None:
         """Raises unless every piece is intact on two nodes."""
@@ -290,11 +288,13 @@ class Job:
         """Frees the job's storage."""
         run(*self._command("delete"))
 
-    def _export(self, out: StrPath, overwrite: bool, *options: str) -> None:
+    def _export(self, out: StrPath, overwrite: bool, *options: str) -> Path:
+        out = os.path.expanduser(out)
         try:
             run(*self._command("export"), "-o", out, *options, *["--overwrite"] * bool(overwrite))
         except BadInput as error:
             raise BadInput(str(error).replace("give --overwrite", "give overwrite=True")) from None
+        return Path(out)
 
     def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:
         def members() -> int:

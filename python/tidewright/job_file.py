@@ -51,8 +51,9 @@ def job_file(
     """A file for the job, which lasts as long as the context. Complaints about it name the original."""
     if release is not None and seeds is None:
         raise BadInput("release: it gives a time for each seed, so give seeds too")
-    if not isinstance(job, Mapping) and not changes and seeds is None:
-        yield Path(job)
+    job = job if isinstance(job, Mapping) else Path(job).expanduser()
+    if isinstance(job, Path) and not changes and seeds is None:
+        yield job
         return
 
     table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
@@ -313,7 +314,14 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
     def anchored(value: Any, base: str) -> Any:
         if isinstance(value, list):
             return [anchored(inner, base) for inner in value]
-        return os.path.join(base, value) if isinstance(value, str) and "://" not in value else value
+        return os.path.join(base, os.path.expanduser(value)) if isinstance(value, str) and "://" not in value else value
+
+    def as_input(name: Any) -> Any:
+        """A file's own name, or else a pattern."""
+        if isinstance(name, list):
+            return [as_input(each) for each in name]
+        is_pattern = isinstance(name, str) and re.search("[*?[{]", name) and not os.path.exists(folder / name)
+        return anchored(name, escaped(str(folder)) if is_pattern else str(folder))
 
     for section, key in (each.split(".") for each in _PATH_KEYS):
         if isinstance(keys := table.get(section), dict) and key in keys:
@@ -326,7 +334,7 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
         if isinstance(release, dict) and "file" in release:
             release["file"] = anchored(release["file"], str(folder))
     if "inputs" in table:
-        table["inputs"] = anchored(table["inputs"], str(folder))
+        table["inputs"] = as_input(table["inputs"])
     # A physics may open what a parameter names. The text itself is the physics' own, and stays.
     parameters = physics.get("parameters") if isinstance(physics := table.get("physics"), dict) else None
     named = [os.path.join(base, each) for each in names_in(parameters) for base in (folder, Path.cwd())]

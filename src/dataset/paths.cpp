@@ -49,18 +49,6 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   return joined;
 }
 
-Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
-                               const std::string& pattern) {
-  std::string whole;
-  if (!pattern.starts_with('/') && !platform::has_scheme(pattern))
-    for (const char c :
-         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
-      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
-      whole += c;
-    }
-  return objects.glob(whole + pattern);
-}
-
 // "**/" is one level of folders here, and any number of them in other programs.
 Result<> check_double_stars(platform::Objects& objects, const Request& request, const std::string& pattern) {
   constexpr int depth_max = 6;
@@ -85,6 +73,18 @@ Result<> check_double_stars(platform::Objects& objects, const Request& request, 
 }
 
 }  // namespace
+
+Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
+                               const std::string& pattern) {
+  std::string whole;
+  if (!pattern.starts_with('/') && !platform::has_scheme(pattern))
+    for (const char c :
+         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
+      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
+      whole += c;
+    }
+  return objects.glob(whole + pattern);
+}
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern) {

@@ -17,7 +17,10 @@ struct Match {
 // For each entry of [field] files.
 using Matches = std::vector<Match>;
 
-// The paths that match one pattern. `bad_input` if an alternative in its braces matches nothing.
+// The paths that match one pattern, which is relative to the request's folder.
+Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
+                               const std::string& pattern);
+// The same, but `bad_input` if an alternative in its braces matches nothing.
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern);
 

@@ -5,8 +5,10 @@
 #include <cstring>
 #include <set>
 
+#include "dataset/paths.hpp"
 #include "job/section.hpp"
 #include "platform/real/objects/disk_calls.hpp"
+#include "platform/real/objects/objects.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -46,6 +48,21 @@ std::optional<bool> are_one(platform::DiskCalls& calls, const fs::path& one, con
   return has_thread ? answer : compare();
 }
 
+// An entry of `inputs` is a file's own name, or else a pattern as in field.files.
+std::vector<std::string> files_named(const Section& root, const std::string& name, const fs::path& home) {
+  const bool is_plain = name.find_first_of("*?[{") == std::string::npos && !name.starts_with('~');
+  if (std::error_code ignored; is_plain || platform::has_scheme(name) || fs::exists(home / name, ignored))
+    return {home / name};
+  if (name.find("**") != std::string::npos)
+    root.refuse("inputs", R"("**" is only one level of folders; write "*/" for each level)");
+  const Result<platform::Globbed> found = dataset::glob(*platform::make_objects(), {.folder = home}, name);
+  if (!found) root.refuse("inputs", found.error().message);
+  if (found->paths.empty())
+    root.refuse("inputs",
+                fmt::format("no file matches {}; correct it, or remove it", (home / name).string()));
+  return found->paths;
+}
+
 }  // namespace
 
 std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file) {
@@ -66,9 +83,14 @@ std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file
       add(parameters, key, fs::current_path(ignored));
   }
   if (root.has("inputs")) {
-    for (const std::string& name : root.texts("inputs", R"(["table.nc"])")) paths.push_back(home / name);
+    for (const std::string& name : root.texts("inputs", R"(["table.nc"])"))
+      std::ranges::move(files_named(root, name, home), std::back_inserter(paths));
   }
   return paths;
+}
+
+void keep_list_of_dropped(const Section& particles, const fs::path& folder, Job& job) {
+  if (particles.has("dropped")) job.inputs.push_back(folder / particles.text("dropped", R"("dropped.txt")"));
 }
 
 bool names_all_inputs(const Job& job) {

@@ -11,6 +11,8 @@ class Section;
 
 // For Job::inputs.
 std::vector<std::string> inputs_in(const Section& root, const std::filesystem::path& job_file);
+// Once that list has been written, no output may replace it either.
+void keep_list_of_dropped(const Section& particles, const std::filesystem::path& folder, Job& job);
 
 // Whether input_at() knows every file that went into the job. It cannot if Python gave it values, or its
 // physics is Python, which may read anything. Jobs before 0.13.0 do not say.

@@ -288,6 +288,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   check_atmosphere(physics, job);
   job.inputs = inputs_in(root, file);  // before the list of dropped seeds is written
   read_particles(root, folder, read_job, submission);
+  keep_list_of_dropped(particles, folder, job);
   check_declared_units(particles, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);

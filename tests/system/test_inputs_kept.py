@@ -42,6 +42,40 @@ def test_nor_do_dropped_seeds_replace_a_table_of_whole_numbers(job):
     assert "own input" in refused(table, "reference", job, *(f"--set={each}" for each in settings))
 
 
+@pytest.mark.parametrize("name", ["table*.nc", "table[12].nc", "{table1,other}.nc", "*.nc"])
+def test_nor_what_a_pattern_of_further_inputs_matches(tmp_path, name):
+    (folder := tmp_path / "run[1]").mkdir()
+    (table := folder / "table1.nc").write_text("1.5")
+    (job := folder / "job.toml").write_text(tomli_w.dumps(SMALL | {"inputs": [name]}))
+    assert "own input" in refused(table, "reference", job, "-o", table, "--overwrite")
+    with job_file(job, {"name": "changed"}) as written:
+        assert "own input" in refused(table, "reference", written, "-o", table, "--overwrite")
+    tidewright("reference", job, "-o", folder / "out.nc")
+
+
+@pytest.mark.parametrize("name", ["tabel*.nc", "~/table.nc", "**/table.nc"])
+def test_a_pattern_of_further_inputs_that_may_miss_its_files_is_refused(job, name):
+    assert "inputs" in tidewright("reference", job, f"--set=inputs=['{name}']", expect=2).stderr
+
+
+def test_an_output_does_not_replace_the_list_of_dropped_rows(job):
+    out = job.with_name("out.nc")
+    assert "own input" in tidewright("reference", job, "--set=particles.dropped=out.nc", "-o", out, expect=2).stderr
+    assert out.read_bytes() == b""
+
+
+def test_python_finds_the_home_folder(tmp_path, cluster, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "job.toml").write_text(tomli_w.dumps(SMALL | A_GRID))
+    done = tw.Cluster(cluster.file).submit("~/job.toml").wait(progress=False)
+    assert done.export("~/out.nc") == tmp_path / "out.nc"
+    assert done.export_grid("~/grid.nc", "g").samefile(tmp_path / "grid.nc")
+    later = tw.trace(tw.rk4, GYRE, continue_from="~/out.nc", start=1, **LEG)
+    assert (later.x[:, 0] == xr.load_dataset(tmp_path / "out.nc").x[:, -1]).all()
+    with job_file(SMALL, {"field.mesh": "~/mesh.nc"}) as written:
+        assert f'"{tmp_path}/mesh.nc"' in written.read_text()
+
+
 def test_nor_by_another_path(job):
     job.with_name("link").symlink_to(job.parent)
     assert "own input" in refused(job.with_name("wind0.nc"), "reference", job, "-o", job.parent / "link/wind0.nc")
