@@ -57,4 +57,10 @@ A third test, of twenty minutes shared with outputs and keywords, tried some 150
 | `1e-6 kg/kg` passed for `umol/mol`, and `kg·kg⁻¹` for `mol/mol`, though 0.13.0 refused both. `m³/m³` was newly refused for `m3 m-3`. | The numerator is read past a factor and with its power, so `m/m` now differs from `m3/m3`. |
 | Of two steps that declared one keyword in `g` and `kg`, the later won, as in 0.13.0. | Refused, unless the physics that joins them gives the units. Python compares only their text. |
 
-Left open: a physics that a step calls as a function takes the caller's keywords, and its own units are not compared with them, as in 0.13.0.
+## A physics that is called
+
+Up to 0.14.0, a physics that a step called as a function took the caller's keywords, and its own units were ignored. One in grams ran on the caller's kilograms.
+The compiler now notes each such call, and `Physics.calling` compares the texts, as for steps in a list. A caller that declares nothing takes the units of those it calls, so seeds are held against them, and records carry them.
+
+In a list, the physics that joins the steps may overrule their units. A caller's own units do not, since it declares them for its own arithmetic, perhaps without knowing the other's. `tw.physics(called, mass=(0, "kg"))` overrules them.
+Plain Python learns the calls from the compiler. If the physics cannot be compiled at all, it compares at the first call, which is too late for the seeds of a caller that declares nothing.

@@ -25,7 +25,7 @@ from .language.edits import refuse_edited_modules
 from .language.loading import load, python_file
 from .language.physics import Physics
 from .language.plain import Conversation
-from .language.program import compile_physics, variables_in
+from .language.program import compile_physics, variables_in, with_called_units
 from .piped import read_records
 from .seeds import ALIASES, Columns, columns_of, first_release, floats_in, with_pythons_remedies
 from .times import bare, is_duration, seconds_in
@@ -111,6 +111,8 @@ def trace(
 
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()
+        if plain and python:
+            python = with_called_units(python, parameters or {})
         program = _program(python, parameters or {}, columns, plain) if python else None
         whole = _without_printing(python, parameters or {}) if plain and python else program
         read = variables_in(whole) if whole else []

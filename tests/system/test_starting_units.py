@@ -193,3 +193,40 @@ def test_steps_that_share_a_keyword_agree_on_its_units():
             seeded(steps, "kg")
     assert seeded([kilograms, silent, tw.physics(tw.rk4, amount=(0.0, "kg"))], "kg") == 2
     assert seeded(tw.physics(tw.physics(tw.rk4, amount=(0.0, "kilogram")), kilograms, amount=(0.0, "kg")), "kg") == 2
+
+
+def calling(*called, amount):
+    def step(p, field, dt):
+        for each in called:
+            each(p, field, dt)
+
+    return tw.physics(step, amount=amount)
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_physics_that_is_called_agrees_on_the_callers_units(plain):
+    grams, kilograms = (tw.physics(tw.rk4, amount=(0.0, units)) for units in ("g", "kg"))
+    for physics in (
+        calling(grams, amount=(0.0, "kg")),
+        calling(kilograms, grams, amount=0.0),
+        calling(calling(grams, amount=0.0), amount=(0.0, "kg")),
+        tw.physics(kilograms, calling(grams, amount=0.0)),
+    ):
+        with pytest.raises(tw.BadInput, match='`amount` is in "kg", but a step calls `rk4`, which has it in "g"'):
+            seeded(physics, "kg", plain=plain)
+    silent = calling(grams, amount=0.0)
+    with pytest.raises(tw.BadInput, match='"g"'):
+        seeded(silent, "kg", plain=plain)
+    assert trace(silent, calm(), step="1d", plain=plain, **PLACE).amount.attrs["units"] == "g"
+    assert seeded(calling(tw.physics(grams, amount=(0.0, "kg")), kilograms, amount=(0.0, "kg")), "kg", plain=plain) == 2
+
+
+def test_plain_python_compares_a_call_that_cannot_be_compiled():
+    grams = tw.physics(tw.rk4, amount=(0.0, "g"))
+
+    @tw.physics(amount=(0.0, "kg"))
+    def step(p, field, dt):
+        (lambda: grams(p, field, dt))()
+
+    with pytest.raises(tw.BadInput, match='which has it in "g"'):
+        seeded(step, "kg", plain=True)

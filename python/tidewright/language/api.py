@@ -23,6 +23,9 @@ class Engine(Protocol):
 
     def names(self) -> Iterable[str]: ...
 
+    def note_call(self, physics: Any) -> None:
+        """A step calls this physics as a function."""
+
 
 ALIASES = {"lon": "x", "lat": "y"}
 POSITION = ("x", "y", "z")

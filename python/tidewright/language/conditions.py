@@ -119,6 +119,9 @@ class _Test:
     def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
         raise Misuse("a condition only looks at records; it cannot move or stop a particle, or draw a random number")
 
+    def note_call(self, physics: Any) -> None:
+        """A condition's keywords have no units."""
+
     def names(self) -> Iterable[str]:
         return dict.fromkeys([*self._recorded, "time", *IDENTITY])
 

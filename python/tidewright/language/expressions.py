@@ -94,6 +94,7 @@ class Expressions:
         self.b.where = self.where
         self._frames: list[Frame] = []
         self.sources: dict[str, None] = {}  # of the functions that it has inlined
+        self.called: dict[Physics, None] = {}  # as functions
         self.has_a_seed = False  # of the whole physics
 
     def where(self) -> str:
@@ -156,6 +157,7 @@ class Expressions:
                     f"a call runs the steps of `{function.__name__}`, but not its seed; list it, as in "
                     "tw.physics(first, second), or give the physics that calls it a seed"
                 )
+            self.called[function] = None
             with contextlib.suppress(TypeError):  # it hands these on by position
                 arguments, keywords = list(inspect.signature(function).bind(*arguments, **keywords).args), {}
             for step in function.steps():

@@ -1,9 +1,10 @@
 """The decorator, and what it makes."""
 
+import copy
 import functools
 import inspect
 import numbers
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -50,6 +51,8 @@ class Physics:
         return function
 
     def __call__(self, p: Particle, field: Field, dt: float) -> None:
+        if isinstance(p, Particle):
+            p._engine.note_call(self)
         for step in self.steps():
             step(p, field, dt)
 
@@ -68,6 +71,22 @@ class Physics:
             self._seed,
             self._record,
         )
+        return whole
+
+    def calling(self, called: Iterable["Physics"]) -> "Physics":
+        """This physics, with the units of those that its steps call. They work on its keywords, so all must agree."""
+        whole = copy.copy(self)
+        whole._units = dict(self._units)
+        for other in called:
+            for name in filter(other.units, self.keywords()):
+                ours, theirs = whole.units(name), other.units(name)
+                if ours and ours != theirs:
+                    raise BadInput(
+                        f'physics: `{name}` is in "{ours}", but a step calls `{other.__name__}`, which has it in '
+                        f'"{theirs}", and nothing is converted; if they mean the same, or the caller converts it, '
+                        f'call a physics made by tw.physics({other.__name__}, {name}=(..., "{ours}")) instead'
+                    )
+                whole._units[name] = theirs
         return whole
 
     def parts(self) -> Iterator["Physics"]:

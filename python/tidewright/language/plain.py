@@ -37,6 +37,7 @@ class Conversation:
         self._physics, self._parameters = physics, parameters
         self._names: dict[str, Any] = {}
         self._recording = False
+        self._called: set[Physics] = set()
         # The tracer holds a place in this list, so that it can undo a step.
         self._states: list[dict[str, Any]] = []
 
@@ -108,6 +109,11 @@ class Conversation:
             for kind, word in zip(gives, answer["results"])
         ]
         return results[0] if len(results) == 1 else tuple(results)
+
+    def note_call(self, physics: Physics) -> None:
+        if physics not in self._called:
+            self._called.add(physics)
+            self._physics = self._physics.calling([physics])
 
     def names(self) -> Iterable[str]:
         return self._names

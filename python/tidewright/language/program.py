@@ -13,6 +13,7 @@ from .compiler import Compiler
 from .arithmetic import widest
 from .complex_keywords import ComplexKeywords
 from .constancy import changed_keywords, personal_columns, varying_columns
+from .expressions import PhysicsError
 from .physics import Physics, check_parameters, parameters_for
 
 VERSION = 1
@@ -32,7 +33,10 @@ class _Routines:
         self._complex = ComplexKeywords(self.b)
         self._recording = False
         with self.compiler.explaining():
-            self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
+            self.code = {"seed": self._seed(), "step": self._step()}
+        self._physics = physics.calling(self.compiler.called)
+        with self.compiler.explaining():
+            self.code["record"] = self._record()
 
     def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
         if self._recording and name in ("uniform", "normal", "stop"):
@@ -45,6 +49,9 @@ class _Routines:
 
     def names(self) -> Iterable[str]:
         return [*POSITION, "time", *IDENTITY, *self.kinds]
+
+    def note_call(self, physics: Physics) -> None:
+        self.compiler.called[physics] = None
 
     def get(self, name: str) -> Any:
         return self.b.names[name]
@@ -181,6 +188,7 @@ def compile_physics(
     # A keyword that starts as an int stays one, unless it is ever given a float.
     while (routines := _Routines(physics, parameters, kinds, skips_printing)).kinds != kinds:
         kinds = routines.kinds
+    physics = physics.calling(routines.compiler.called)
 
     step, record = (list(_flatten(routines.code[name])) for name in ("step", "record"))
     program = encoded(f"`{physics.__name__}`", routines.compiler, routines.code)
@@ -192,6 +200,15 @@ def compile_physics(
     if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
         program["units"] = units
     return json.dumps(program, separators=(",", ":"))
+
+
+def with_called_units(physics: Physics, parameters: Mapping[str, Any]) -> Physics:
+    """For plain Python, which must know them before its first step. What cannot be compiled shows its calls later."""
+    kinds = {name: widest(value) for name, value in physics.keywords().items()}
+    try:
+        return physics.calling(_Routines(physics, parameters, kinds, skips_printing=True).compiler.called)
+    except PhysicsError:
+        return physics
 
 
 def encoded(what: str, compiler: Compiler, routines: Mapping[str, Block]) -> dict[str, Any]:
