@@ -77,3 +77,23 @@ A second test, of ten minutes shared with winds and units, mended two more:
 - A `height` that a physics itself recorded as NaN dropped out of its job's grid. That fails the job, unless the ground has a gap there.
 
 A third test, of some 80 small jobs and 659 random maps held against their tracks, mended nothing. Seeds that `outside = "drop"` leaves out are not among a map's losses, so its cells beyond the field stay zero.
+
+## Odd counts
+
+With an odd count, the middle particle of every row left at noon. We had called that the price of each row's own mean time, and asked for even counts. That was wrong for all but one particle.
+
+Each slice must be covered evenly by the rows, and each row's places within its slices must average a half. Two slices do that by mirroring. Three can too:
+with a phase p, take p, then p + 1/2 wrapped into the slice, and what is left of 3/2. The last runs twice through its slice, so it is even as well. Any odd count is such a three and some pairs.
+The three do not round symmetrically, so the middle one makes up for the other two, and the mean is exact in whole steps.
+
+The worst hour's burden, as a share of the day's mass, for 600 unequal rows:
+
+| Particles to a row | Before | Now |
+|---|---|---|
+| 1 | 48% | 48% |
+| 3 | 15% | under 0.3% |
+| 5 | 8% | under 0.3% |
+
+One particle has no freedom. Its time is its row's mean time, so it leaves at noon, and the hour before has none of the 11.5/24 = 48% that it should.
+Taking turns would move each row's mean by up to twelve hours, which the first independent test refused. So that is the error of a single particle, and the manual says so.
+Results change only for 100 or more releases with a mass, one period and an odd count above 1.

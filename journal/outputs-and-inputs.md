@@ -40,7 +40,7 @@ It took about 15 minutes. It tried the outputs against `from`, winds, seeds and 
 Left open: text parameters of over 1 MiB in all are refused.
 
 The changed tests are as strict, under the new rule. The Slurm test pinned the guess above, and now asks for the refusal.
-Of other changes, the two that pass `time_coordinate` lose nothing. The hourly inventory's test is weaker, since it no longer has a count of 1. An hour's burden is off by up to 48% of the whole mass with that count, 15% with 3, and 8% with 5. That is the price of each row's own mean time, and the manual now asks for even counts.
+Of other changes, the two that pass `time_coordinate` lose nothing. The hourly inventory's test is weaker, since it no longer has a count of 1. An hour's burden is off by up to 48% of the whole mass with that count, 15% with 3, and 8% with 5. We took that for the price of each row's own mean time, but [it is so only with 1](maps-and-releases.md#odd-counts).
 
 A later test, of twenty minutes shared with units and keywords, tried meshes, release files, unused winds, links, several grids, `Job.export` and `export_grid`, and ran the footprint and Marrowfield examples twice. No input that a job names was replaced. It left four things, and 0.15.0 mends three:
 

@@ -88,7 +88,7 @@ def test_each_row_of_an_inventory_has_its_own_mean_time(each):
     assert steps_of(result).reshape(-1, each).mean(axis=1) == pytest.approx(72)
 
 
-@pytest.mark.parametrize("each", [2, 4])
+@pytest.mark.parametrize("each", [2, 3, 4, 5])
 @pytest.mark.parametrize("sign", [1, -1])
 def test_an_inventory_has_the_right_burden_at_every_hour(each, sign):
     random = np.random.default_rng(1)
