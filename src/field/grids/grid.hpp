@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/instruction_set.hpp"
 #include "base/shared_memory.hpp"
 #include "field/ruler.hpp"
 #include "field/scheme.hpp"
@@ -11,7 +12,8 @@
 namespace tidewright::field {
 
 class Sampler;
-enum class InstructionSet;
+using tidewright::best_instruction_set;
+using tidewright::InstructionSet;
 struct Focus;
 struct Kernels;
 using Pair = std::array<double, 2>;

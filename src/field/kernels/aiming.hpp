@@ -6,7 +6,7 @@
 namespace tidewright::field {
 namespace {
 
-constexpr int doubles = sizeof(Doubles) / sizeof(double), width = 2 * doubles;
+constexpr int width = floats;
 constexpr unsigned all_lanes = (1u << width) - 1;
 
 // How z is located. Each kernel is compiled once for each of these.

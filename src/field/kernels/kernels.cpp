@@ -69,13 +69,6 @@ void Columns::begin(const Levels& levels) {
   }
 }
 
-InstructionSet best_instruction_set() {
-  const bool avx2 =
-      __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2");
-  const bool avx512 = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
-  return !avx2 ? InstructionSet::plain : avx512 ? InstructionSet::avx512 : InstructionSet::avx2;
-}
-
 const Kernels& kernels_for(InstructionSet set) {
   return set == InstructionSet::avx512 ? avx512_kernels
          : set == InstructionSet::avx2 ? avx2_kernels

@@ -167,9 +167,6 @@ struct Kernels {
   LaneMask (*outside)(Focus& focus, int count, const Vecs& at, const Vec& low, const Vec& high);
 };
 
-enum class InstructionSet { plain, avx2, avx512 };
-
-InstructionSet best_instruction_set();  // of this processor
 const Kernels& kernels_for(InstructionSet set);
 
 extern const Kernels avx2_kernels, avx512_kernels;

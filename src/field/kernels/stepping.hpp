@@ -48,8 +48,6 @@ void update_factors(Focus& focus, const Scheme& scheme, double dt) {
   factors.plain_square = plain > 0 ? square_for_cosine(static_cast<float>(plain)) : 0;
 }
 
-Words greatest(Words a, Words b) { return a > b ? a : b; }
-
 // Along an even axis, in fixed point.
 WordsOfDoubles fixed_place(const Ruler& ruler, bool turns, const Lanes<double>& values, std::ptrdiff_t lane) {
   Doubles x[2] = {read<Doubles>(&values[lane]), read<Doubles>(&values[lane + doubles])};
