@@ -19,4 +19,6 @@
 
 **A mistake.** The first version only reported the dead disk's fault, and the shelf would still have taken a chunk from a home that had not heard of it. The shelf now refuses too.
 
+A disk that has shown no damage is trusted: [why](ends-without-guesses.md#a-disk-that-garbles-store-10b).
+
 **Cost.** Nothing changes while there is no error. One bad chunk uncounts its file for as long as rereading takes, and the coordinator copies meanwhile. A doubted chunk that fails spreads no further doubt, so a ruined file is read once.

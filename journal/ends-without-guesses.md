@@ -17,7 +17,22 @@ The options below were weighed by reading. Only the chosen ones were built.
 At first a disk came off the record once it had reported. The simulator's judge refused that: a record must not change after its job has ended, and deeds rely on it.
 So the list is never rewritten, and `drain` asks each time whether those disks are in sight. That is less code. Its price is that such a disk holds up its node's drain even if it came back, and was replaced later.
 If only one node is in doubt nothing is recorded, since all that was stored went to two. So one replaced disk, or one torn file, holds up no drain.
-Left: a node that returns on an old copy of its own folder has the same disk id, and is taken as counted.
+
+### Old copies of folders (0.15.0)
+
+A node on an old copy of its own folder has the same disk id, and was taken as counted. With both holders on such copies, `drain` called them safe, and the only prefixes went with their unmounted disks. A unit test showed it for a copy from before the job and one from its middle.
+
+| Option | Verdict |
+|---|---|
+| A recorded disk never counts again once its node has restarted | Built first, and shorter than before. It failed the test that demands a drain's end once the true disk is back, and missed holders that return before the `cancel`. |
+| Each start is noted in the folder, and in etcd | It misses a copy of a running node. |
+| A high mark in etcd | It lags, as above. |
+| **The coordinator's own high mark of `stored_until`, written with the job's end** | Chosen. It costs no write, and cannot lag. A mark of the least shard cannot be hidden by the progress of others, as a total could. |
+
+A recorded disk now counts only once the job has that many legs again. If the job is below the mark as it stops, the disks of all restarted nodes are recorded too.
+A coordinator that inherited the job does not know the mark, and records all legs, so those nodes wait until the job is deleted or they are forgotten.
+
+Left on trust: the holders are back on old copies *before* the job stops, *and* the coordinator has changed. That has the bytes of any `down`, `up` and `cancel`, after which every drain would wait for good. The job was then tracing those legs again, and `status` showed as much.
 
 ## A disk that garbles (store-10b)
 
@@ -31,7 +46,14 @@ Damage was dropped and copied to the same disk again, and a new job was done on 
 | Sample new chunks after any damage; after a bad sample, read back each before it counts | Built first. A disk that garbled three writes in ten passed most samples. |
 | After any damage, read back each new chunk before it counts | Chosen. Each then counts 250 ms later, also on a node that starts with a torn file. |
 
-Left: a disk on which nothing has yet been found damaged is trusted. A new chunk that fails leaves the file `garbles`, which outlasts a restart. Other damage is known after a restart only once the scan has found it again.
+A disk on which nothing has yet been found damaged is trusted. That was weighed again for 0.15.0, and stays, since it breaks no promise that could be kept:
+
+- No answer can be wrong, since every slice is checked as it is read. P33 and P34 speak of damage that is found.
+- P3's "durable" is a sync that succeeded. Reading back proves only that the bytes were there 250 ms later, perhaps in the device's cache. A disk that spoils them a second after that has the same history as a sound one, so the gap would move and not close.
+- What cannot be made again, the seeds, goes to four nodes or more, where there are so many. A chunk has a second copy, and is traced again if both fail.
+- A user can close the gap for any moment with `verify`. The manual says so in `on-trust.md`.
+
+A new chunk that fails leaves the file `garbles`, which outlasts a restart. Other damage is known after a restart only once the scan has found it again.
 
 ## A cancellation on etcd's disks alone (left-09)
 
@@ -78,6 +100,6 @@ About 20 minutes, shared with two other groups.
 The changed test lost no strictness: its helper is the very case that must now be refused, and new tests assert that.
 
 A second test had about 10 minutes, shared with three other groups, and replaced sampling as told above. Four unit tests that write after damage now allow for the 250 ms.
-`drain` waited for unmounted holders of a failed and of a cancelled job. Keys held beside an old copy of a folder. With two holders of a cancelled job on old copies, `drain` called both safe; the third node had all prefixes in that run, so the case that is left above stays open.
+`drain` waited for unmounted holders of a failed and of a cancelled job. Keys held beside an old copy of a folder. With two holders of a cancelled job on old copies, `drain` called both safe; the third node had all prefixes in that run, so that case stayed open until 0.15.0.
 
 A third test, of 20 minutes shared with four other groups, raced `cancel` with a job's end and then lost etcd, and killed 20 `submit --key` beside their twins. No end changed, and each key gave one id.

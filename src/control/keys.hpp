@@ -43,6 +43,12 @@ struct JobKey {
 
 using DiskSet = std::vector<DiskId>;
 
+// What a job may have that is out of sight as it stops. See coordinator/uncounted.hpp.
+struct Uncounted {
+  DiskSet disks;
+  std::uint32_t legs_confirmed = 0;  // `stored_until` has never been further
+};
+
 struct JobRecord {
   // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
   JobStatus status;
@@ -57,6 +63,7 @@ struct JobRecord {
   bool restored = false;               // from the deeds, so the registry may have been without it for a while
   DiskSet uncounted;                   // of a cancelled or failed job: see coordinator/uncounted.hpp
   std::optional<JobKey> key;           // it goes when the job is deleted
+  std::uint32_t legs_confirmed = 0;    // goes with `uncounted`
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -71,6 +78,7 @@ struct JobRecord {
     visit(111, restored);
     visit(112, uncounted);
     visit(113, key);
+    visit(114, legs_confirmed);
   }
 };
 

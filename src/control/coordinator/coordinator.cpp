@@ -71,6 +71,7 @@ void Coordinator::on_record(const JobRecord& record) {
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
     supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
                              platform_.log);
+    if (informed_) supervisors_.at(id).note_first_coordinator();
     if (const auto held = unclaimed_.extract(id)) {
       for (const auto& [key, holdings] : held.mapped()) on_holdings(key.first, {id, key.second}, holdings);
     }

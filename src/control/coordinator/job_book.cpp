@@ -355,9 +355,10 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
   write_with_outcomes({with_status(*find(status.id), status), outcomes}, std::move(done));
 }
 
-void JobBook::stop(const JobStatus& status, DiskSet uncounted, Done done) {
+void JobBook::stop(const JobStatus& status, Uncounted uncounted, Done done) {
   JobRecord record = with_status(*find(status.id), status);
-  record.uncounted = std::move(uncounted);
+  record.uncounted = std::move(uncounted.disks);
+  record.legs_confirmed = uncounted.legs_confirmed;
   write(record, {}, std::move(done));
 }
 

@@ -40,7 +40,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       outline_(record.outline),
       place_(record.place),
       was_restored_(record.restored),
-      uncounted_(record.uncounted),
+      uncounted_{record.uncounted, record.legs_confirmed},
       clock_(clock),
       log_(log),
       submitted_at_(clock.now() - age),
@@ -64,7 +64,7 @@ void Supervisor::note_done() {
 
 void Supervisor::set_record(const JobRecord& record) {
   was_restored_ |= record.restored;
-  uncounted_ = record.uncounted;
+  uncounted_ = {record.uncounted, record.legs_confirmed};
   if (is_stranded()) recorded_.share_done = record.status.share_done;
   if (record.status.state == recorded_.state) return;
   recorded_ = record.status;
@@ -150,6 +150,7 @@ bool Supervisor::owes_pulse(const Census& census) {
 bool Supervisor::take_stock(const Census& census) {
   if (catalog_.refresh(census.view, census.spread())) {
     is_spread_.reset();
+    most_legs_stored_ = std::max(most_legs_stored_, legs_stored());
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 &&
                (*recorded_.digest != digest() || (recorded_.sums && recorded_.sums != sums()));
   }
@@ -374,7 +375,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
 }
 
 double Supervisor::stored_until() const {
-  const std::uint32_t legs = catalog_.totals().shards_by_legs_stored.begin()->first;
+  const std::uint32_t legs = legs_stored();
   return outline_.timeline.time_at(legs == 0 ? 0 : outline_.leg_end(legs - 1));
 }
 

@@ -57,8 +57,14 @@ class Supervisor {
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
-  std::uint64_t legs_missing() const;                      // that will not be traced as a matter of course
-  const DiskSet& uncounted() const { return uncounted_; }  // as its record has them
+  std::uint64_t legs_missing() const;                        // that will not be traced as a matter of course
+  const Uncounted& uncounted() const { return uncounted_; }  // as its record has it
+  // The legs that every shard has twice: now, and the most that this coordinator has seen.
+  std::uint32_t legs_stored() const { return catalog_.totals().shards_by_legs_stored.begin()->first; }
+  std::uint32_t most_legs_stored() const { return most_legs_stored_; }
+  // No other coordinator has run the job, so none has seen more.
+  void note_first_coordinator() { is_first_coordinator_ = true; }
+  bool is_first_coordinator() const { return is_first_coordinator_ && !was_restored_; }
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
@@ -142,7 +148,9 @@ class Supervisor {
   const job::Job outline_;
   const std::uint64_t place_;
   bool was_restored_;
-  DiskSet uncounted_;
+  Uncounted uncounted_;
+  bool is_first_coordinator_ = false;
+  std::uint32_t most_legs_stored_ = 0;
   platform::Clock& clock_;
   spdlog::logger& log_;
   platform::Instant submitted_at_;

@@ -301,6 +301,33 @@ TEST(VanishedFiles, ThatWereOutOfSightWhenTheirJobStoppedHoldUpADrainUntilTheyAr
   }
 }
 
+TEST(VanishedFiles, ThatWereOutOfSightWhenTheirJobStoppedHoldUpTheDrainOfAnOldCopyOfTheirFolder) {
+  for (const JobState how : {JobState::cancelled, JobState::failed}) {
+    for (const auto copied_after : {0s, 20s}) {
+      for (const std::string order : {"back first", "stopped first", "new coordinator"}) {
+        SCOPED_TRACE(fmt::format("{}, {} s, {}", name_of(how), copied_after.count(), order));
+        Cluster cluster(5);
+        cluster.world.run_for(10s);
+        if (copied_after > 0s) cluster.submit(1, 1, 1000);
+        cluster.world.run_for(copied_after);
+        std::vector<sim::Drive::Files> old;
+        for (const Cluster::Node& node : cluster.nodes) old.push_back(node.machine->drive.files());
+        const auto holders = stop_the_holders(cluster);
+        if (order == "new coordinator") restart_the_coordinator(cluster);
+        if (order != "back first") stop_the_job(cluster, how);
+        for (const auto& [node, files] : holders) restart_on(cluster, node, old[node]);
+        if (order == "back first") stop_the_job(cluster, how);
+        restart_the_coordinator(cluster);
+        cluster.world.run_for(1min);
+        for (const auto& [node, files] : holders)
+          EXPECT_NE(drain(cluster, node).find("lack"), std::string::npos);
+        cluster.ask(ask::Delete{1});
+        EXPECT_EQ(drain(cluster, holders.begin()->first), "");
+      }
+    }
+  }
+}
+
 TEST(VanishedFiles, ThatCameBackAfterTheirJobStoppedHoldUpADrainIfTheyGoAgain) {
   Cluster cluster(5);
   const auto [node, files] = *stop_the_holders(cluster).begin();
