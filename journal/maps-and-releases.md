@@ -76,7 +76,7 @@ A second test, of ten minutes shared with winds and units, mended two more:
   Where each point has its own height, or the layers are of a recorded variable, nothing bounds the walls, and every empty cell is unknown, as on a mesh. Refusing such grids would have refused the many jobs in which nothing leaves.
 - A `height` that a physics itself recorded as NaN dropped out of its job's grid. That fails the job, unless the ground has a gap there.
 
-A third test, of some 80 small jobs and 659 random maps held against their tracks, mended nothing. Seeds that `outside = "drop"` leaves out are not among a map's losses, so its cells beyond the field stay zero.
+A third test, of some 80 small jobs and 659 random maps held against their tracks, mended nothing. It saw that seeds which `outside = "drop"` leaves out were not among a map's losses, so its cells beyond the field stayed zero.
 
 ## Odd counts
 
@@ -97,3 +97,12 @@ The worst hour's burden, as a share of the day's mass, for 600 unequal rows:
 One particle has no freedom. Its time is its row's mean time, so it leaves at noon, and the hour before has none of the 11.5/24 = 48% that it should.
 Taking turns would move each row's mean by up to twelve hours, which the first independent test refused. So that is the error of a single particle, and the manual says so.
 Results change only for 100 or more releases with a mass, one period and an odd count above 1.
+
+## Seeds that begin outside
+
+They have no track, so the job itself keeps their number by member, their first release, and whether one lay past the levels (`Seeding::outsiders`).
+From that release on they count as particles that have left. One above the top makes the layers there unknown even if the top reflects; one under the ground does not.
+A job that goes on counts those that it drops, and those that had left the earlier job, since both only "stop" in it.
+
+A count for each step would let `NAME_left_domain` include them, but could add megabytes to the job. Only the first release decides which cells are unknown, so the export gives just their total.
+Still open: a job that goes on does not know of seeds that its predecessor dropped, and jobs stored by 0.14.0 have no such note.

@@ -88,7 +88,7 @@ def _title(grid: xr.Dataset) -> str:
 
 
 def _losses(grid: xr.Dataset) -> str:
-    kinds = {"missing_data": "ended on missing data", "left_domain": "left the field"}
+    kinds = {"missing_data": "ended on missing data", "left_domain": "left the field", "began_outside": "began outside the field"}
     counts = [f"{count:.0f} particles {words}" for kind, words in kinds.items() if (count := grid.attrs.get(f"tidewright_{kind}"))]
     return "\nIn the whole run, " + ", and ".join(counts) if counts else ""
 

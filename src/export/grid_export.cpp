@@ -195,7 +195,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
                                const sums::SheetSource& source, const GridRequest& request) {
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
-  Losses losses(job, job.grids[grid]);
+  Losses losses(job, job.grids[grid], request.only_member);
   const Result<std::vector<double>> weights = read_tracks(job, tracks, request, losses);
   TW_TRY(weights);
   const Scaling scaling =

@@ -28,8 +28,12 @@ bool overhangs(const job::Job& job, const job::Grid& grid, int axis, std::size_t
 
 }  // namespace
 
-Losses::Losses(const job::Job& job, const job::Grid& grid)
-    : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)) {}
+Losses::Losses(const job::Job& job, const job::Grid& grid, std::optional<std::uint32_t> only_member)
+    : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)) {
+  for (std::uint32_t member = 0; job.seeding.outsiders && member < job.field.members; ++member)
+    if (only_member.value_or(member) == member)
+      outsiders_ += static_cast<double>(job.seeding.outsiders->counts.at(member));
+}
 
 void Losses::add(std::span<const job::Track> tracks) {
   for (const job::Track& track : tracks) {
@@ -44,7 +48,7 @@ void Losses::add(std::span<const job::Track> tracks) {
 
 void Losses::finish() {
   for (auto& [key, counts] : counts_) std::partial_sum(counts.begin(), counts.end(), counts.begin());
-  for (int a = 0; a < 3 && total(left_domain) > 0; ++a) {
+  for (int a = 0; a < 3 && total(left_domain) + outsiders_ > 0; ++a) {
     for (std::size_t i = 0; i < grid_.cells(a); ++i) {
       is_beyond_[a].push_back(overhangs(job_, grid_, a, i));
       has_cells_beyond_ |= is_beyond_[a].back();
@@ -63,8 +67,14 @@ double Losses::total(job::Ending kind) const {
   return total;
 }
 
+bool Losses::has_any_beyond(std::uint32_t member, std::uint32_t bin) const {
+  const std::optional<job::Outsiders>& outsiders = job_.seeding.outsiders;
+  return count(left_domain, member, bin) > 0 ||
+         (outsiders && outsiders->counts.at(member) > 0 && outsiders->first_release / grid_.every <= bin);
+}
+
 bool Losses::has_unknown_cells(std::uint32_t member, std::uint32_t bin) const {
-  return count(missing_data, member, bin) > 0 || (has_cells_beyond_ && count(left_domain, member, bin) > 0);
+  return count(missing_data, member, bin) > 0 || (has_cells_beyond_ && has_any_beyond(member, bin));
 }
 
 void Losses::mark_unknown(std::uint32_t member, std::uint32_t bin, std::size_t layer,
@@ -82,6 +92,7 @@ Attributes Losses::attributes() const {
       attributes.emplace_back(fmt::format("tidewright_{}", job::ending_names[job::index_of(kind)]),
                               total(kind));
   }
+  if (outsiders_ > 0) attributes.emplace_back("tidewright_began_outside", outsiders_);
   return attributes;
 }
 
@@ -94,11 +105,14 @@ void Losses::tell_the_user() const {
         "If they only stranded, use .fillna(0), above all before a mean\n",
         grid_.name, total(missing_data), job::moment_text(job_.timeline.time_at(first_missing_), job_.field));
   }
-  if (total(left_domain) == 0) return;
-  fmt::print(
-      stderr, "{}the grid \"{}\" lacks {:.0f} particles from when they left the field{}\n",
-      has_cells_beyond_ ? "tidewright: warning: " : "", grid_.name, total(left_domain),
-      has_cells_beyond_ ? ". Its empty cells that may reach beyond the field are then unknown (NaN)" : "");
+  for (const auto& [number, which] : {std::pair(total(left_domain), "from when they left the field"),
+                                      std::pair(outsiders_, "that began outside the field")}) {
+    if (number == 0) continue;
+    fmt::print(
+        stderr, "{}the grid \"{}\" lacks {:.0f} particles {}{}\n",
+        has_cells_beyond_ ? "tidewright: warning: " : "", grid_.name, number, which,
+        has_cells_beyond_ ? ". Its empty cells that may reach beyond the field are then unknown (NaN)" : "");
+  }
 }
 
 }  // namespace tidewright::exports

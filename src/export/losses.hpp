@@ -1,4 +1,4 @@
-// The particles that a grid no longer counts, though no physics stopped them. Zero always means clean air, so
+// The particles that a grid does not count, though no physics stopped them. Zero always means clean air, so
 // an empty cell in which they might be is unknown: NaN.
 #pragma once
 
@@ -10,7 +10,7 @@ namespace tidewright::exports {
 class Losses {
  public:
   // Both must outlive it.
-  Losses(const job::Job& job, const job::Grid& grid);
+  Losses(const job::Job& job, const job::Grid& grid, std::optional<std::uint32_t> only_member);
 
   void add(std::span<const job::Track> tracks);  // it needs only their endings and last steps
   void finish();
@@ -29,13 +29,16 @@ class Losses {
   void tell_the_user() const;
 
  private:
+  bool has_any_beyond(std::uint32_t member, std::uint32_t bin) const;
+
   const job::Job& job_;
   const job::Grid& grid_;
   const std::uint32_t bins_;
   std::array<std::vector<bool>, 3> is_beyond_;  // the field, by column, row and layer
   bool has_cells_beyond_ = false;
   std::map<std::pair<job::Ending, std::uint32_t>, std::vector<double>>
-      counts_;  // by kind and member, and bin
+      counts_;            // by kind and member, and bin
+  double outsiders_ = 0;  // of the members that are exported
   Step first_missing_ = ~Step{0};
 };
 

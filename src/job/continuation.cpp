@@ -7,6 +7,7 @@
 #include "job/buried.hpp"
 #include "job/carried_rows.hpp"
 #include "job/carried_values.hpp"
+#include "job/outsiders.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
@@ -221,14 +222,15 @@ void check_chosen_wind(const Origin& earlier, const LastRecords& last, const Job
                                  last.rows_before + row, last.wind, z, extent_text(field, 2)));
 }
 
-std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
+std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, Job& job, bool drops,
                                                   std::span<Seed> seeds, std::uint64_t rows_before) {
   std::vector<std::size_t> stopped;
-  const auto leave_out = [&](std::size_t row, const std::string& why) {
+  const auto leave_out = [&](std::size_t row, const std::string& why, const Buried* buried = nullptr) {
     if (!drops)
       earlier.refuse(
           fmt::format(R"(trajectory {}{}; use winds that cover it, or set particles.outside = "drop")",
                       rows_before + row, why));
+    note_outsider(job, seeds[row], (rows_before + row) / job.seeding.continued, buried);
     seeds[row].release = Seed::ended;
     stopped.push_back(rows_before + row);
   };
@@ -247,7 +249,7 @@ std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const J
   }
   const Result<std::vector<Buried>> buried = find_buried(job, seeds, packing_slack, rows_before);
   if (!buried) earlier.refuse(buried.error().message);
-  for (const Buried& one : *buried) leave_out(one.row, ": " + why_buried(job, seeds[one.row], one));
+  for (const Buried& one : *buried) leave_out(one.row, ": " + why_buried(job, seeds[one.row], one), &one);
   std::ranges::sort(stopped);
   return stopped;
 }
@@ -295,6 +297,9 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     check_endings(earlier, last, job, seeds);
     check_uncut(earlier, last, job.timeline);
     check_chosen_wind(earlier, last, job, seeds);
+    for (std::size_t row = 0; row < seeds.size(); ++row)
+      if (last.endings[row] == static_cast<double>(Ending::left_domain))
+        note_outsider(job, seeds[row], (last.rows_before + row) / seeding.continued);
     std::ranges::copy(refuse_or_stop_outsiders(earlier, job, drops, seeds, last.rows_before),
                       std::back_inserter(*stopped));
     carried->append(seeds);

@@ -86,7 +86,9 @@ Result<> check_reach(const Job& job, const Grid& grid) {
 
 bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer) {
   const field::Vertical& vertical = job.field.vertical;
-  if (vertical.top_and_bottom != field::Boundary::leave || !has_walls(job.field)) return false;
+  const bool is_open = vertical.top_and_bottom == field::Boundary::leave ||
+                       (job.seeding.outsiders && job.seeding.outsiders->is_past_the_levels);
+  if (!is_open || !has_walls(job.field)) return false;
   if (vertical.heights) return true;  // the axis is one column's, and says nothing of another's walls
   const auto top_over = [&](double pascals) {
     return vertical.is_hybrid() ? vertical.ap[0] + vertical.b[0] * pascals / vertical.pascals_per_unit

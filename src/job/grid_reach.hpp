@@ -16,6 +16,7 @@ Result<> check_reach(const Job& job, const Grid& grid);
 bool is_layered_by_z(const Job& job, const Grid& grid);
 
 // Whether a particle that has left by the top, or by a bottom that is no ground, may be in that layer.
+// A seed that was dropped for lying there counts as one.
 bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer);
 
 // The layers' edges by which steps are counted. An outer layer that reaches the ground, the top or the bottom

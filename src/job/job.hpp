@@ -33,6 +33,20 @@ struct Timeline {
   }
 };
 
+// The seeds that are never traced, since they begin outside the field. A map must not pass them off as clean
+// air: see export/losses.hpp.
+struct Outsiders {
+  std::vector<std::uint64_t> counts;  // by member
+  Step first_release = ~Step{0};
+  bool is_past_the_levels = false;  // one is above the top, or below a bottom that is no ground
+
+  void fields(auto& visit) {
+    visit(1, counts);
+    visit(2, first_release);
+    visit(3, is_past_the_levels);
+  }
+};
+
 struct Seeding {
   std::uint64_t count = 0;  // for each member
   std::uint64_t seed = 0;
@@ -47,6 +61,7 @@ struct Seeding {
   std::uint64_t continued = 0;
   std::vector<Release> releases;
   std::vector<std::string> earlier_sources;  // the names of the numbers that an earlier job's particles bring
+  std::optional<Outsiders> outsiders;
   // The sides of the box that the particles fill, or zeros if they lie in clumps. For the plan, and not
   // stored.
   std::optional<field::Index> filled_cells;
@@ -67,6 +82,7 @@ struct Seeding {
     visit.short_list(10, releases);
     visit(11, earlier_sources);
     visit.long_list(12, releases);
+    visit(13, outsiders);
   }
 };
 

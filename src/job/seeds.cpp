@@ -14,6 +14,7 @@
 #include "job/attributes.hpp"
 #include "job/buried.hpp"
 #include "job/continuation.hpp"
+#include "job/outsiders.hpp"
 #include "job/packed_rows.hpp"
 #include "job/places.hpp"
 #include "job/release_times.hpp"
@@ -175,7 +176,7 @@ void report_dropped(const Section& particles, const std::filesystem::path& folde
 }
 
 // Adds the numbers of those that it drops.
-void refuse_or_drop_buried(const Section& particles, const std::string& path, const Job& job,
+void refuse_or_drop_buried(const Section& particles, const std::string& path, Job& job,
                            std::vector<std::array<std::uint32_t, 2>> lines_and_numbers,
                            std::vector<Seed>& seeds, std::vector<std::size_t>& dropped) {
   const auto set_releases = [&](std::vector<Seed> all) {
@@ -197,6 +198,7 @@ void refuse_or_drop_buried(const Section& particles, const std::string& path, co
                         path, line, why_buried(job, seeds[one.row], one)));
       }
       dropped.push_back(number);
+      note_outsider(job, seeds[one.row], std::nullopt, &one);
       seeds[one.row].release = Seed::ended;
       line = 0;
     }
@@ -256,6 +258,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         seeds.push_back(std::move(*seed));
       } else if (drops) {
         dropped.push_back(seeds.size() + dropped.size());
+        note_outsider(job, *seed);
       } else {
         table.refuse(line, why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }

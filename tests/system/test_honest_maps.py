@@ -182,6 +182,32 @@ def test_cells_beyond_the_field_are_unknown_once_a_particle_has_left():
     np.testing.assert_equal(astride.g.squeeze().values[-1], [0, np.nan])
 
 
+@pytest.mark.parametrize(
+    ("seed", "unknown"),
+    [({"lon": 25}, [[0, 0, 1]] * 2), ({"z": 1e4}, [[1, 1, 1], [0, 0, 1]]), ({"z": 1.05e5}, [[0, 0, 1]] * 2)],
+)
+def test_a_dropped_seed_is_no_clean_air(seed, unknown):
+    inside = {"lon": 5, "lat": 0, "z": 6e4, "time": START}
+    seeds = pd.DataFrame([inside, inside | seed | {"time": START + np.timedelta64(30, "h")}])
+    grid = GRID | {"every": "1d", "x": [0, 30, 3], "z": [0, 20000, 100000]}
+    with pytest.warns(UserWarning, match="were dropped"), pytest.warns(UserWarning, match="lacks 1 particles that began"):
+        result = trace("rk4", seeds=seeds, outside="drop", runtime="2d", grid=grid)
+    assert result.tidewright_began_outside == 1
+    assert result.g.squeeze().isnull().values.tolist() == [[[False] * 3] * 2, np.array(unknown, bool).tolist()]
+
+
+@pytest.mark.parametrize(("u", "later"), [(0.0, "west.nc"), (25.0, "air.nc")])
+def test_a_job_that_goes_on_knows_what_is_outside(u, later):
+    air(u).to_netcdf("first.nc")
+    air().sel(lon=slice(0, 10)).to_netcdf("west.nc")
+    first = trace("rk4", {"files": ["first.nc"]}, lon=[15], lat=0, z=6e4)
+    keys = {"continue_from": first, "start": "2020-01-03", "outside": "drop", "grid": GRID | {"x": [0, 30, 3]}}
+    with warnings.catch_warnings(action="ignore"):
+        result = trace("rk4", {"files": [later]}, **keys)
+    assert result.tidewright_began_outside == 1
+    assert result.g.squeeze().isnull().values.tolist() == [False, later == "west.nc", True]
+
+
 @tw.physics
 def drift(p, field, dt, speed=0.0):
     p.z += speed * dt
