@@ -1,6 +1,8 @@
 // What a reader is told when it can reach only part of the cluster, or when results have been lost.
+#include "base/wire.hpp"
 #include "client/enquirer.hpp"
 #include "client/results.hpp"
+#include "control/keys.hpp"
 #include "control/messages.hpp"
 #include "sim/cluster/user.hpp"
 #include "sim/stories/story.hpp"
@@ -125,6 +127,29 @@ TEST(Reading, EtcdTellsAReaderWhatItsSideOfAPartitionHasNotHeard) {
     const auto results = client::Results::open(client, id);
     ASSERT_TRUE(results);
     EXPECT_TRUE(results->complete());
+  });
+}
+
+TEST(Reading, AnEtcdThatAwaitsDisksCannotRuleOutThatAJobIsDone) {
+  visit(plain_scenario({"a", "b", "c", "d", "e"}), [](client::Client& client, JobId id, const Stage& stage) {
+    RegistryService& registry = stage.world.registry;
+    const Bytes running = registry.peek(control::keys::record(id)).at(0).value;
+    strand_visitor(client, id, stage);
+    for (const std::size_t far : {3, 4}) registry.cut_off.insert(stage.cluster.machine(far).number);
+    const RegistryService::Backup latest = registry.backup();
+    // A settled one is believed, which shows that the client does turn to etcd here.
+    for (const bool is_settled : {true, false}) {
+      RegistryService::Backup old = latest;
+      old.entries.at(control::keys::record(id)).value = running;
+      old.entries.at(control::keys::disks).value =
+          wire::encode(control::DiskRecord{.is_settled = is_settled});
+      registry.go_back_to(old);
+      const auto results = client::Results::open(client, id);
+      registry.go_back_to(latest);
+      ASSERT_TRUE(results);
+      EXPECT_FALSE(results->complete());
+      EXPECT_EQ(results->may_be_done(), !is_settled);
+    }
   });
 }
 
