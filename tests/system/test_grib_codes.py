@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from harness import tidewright
 from plain_winds import end_of, grib_message, job_for, refusal, write_grib
 
 DEGREE = np.radians(6_371_229)
@@ -46,6 +47,26 @@ def test_a_forecast_may_be_dated_by_when_it_is_valid(tmp_path):
 def test_a_forecast_by_machine_learning_is_a_wind(tmp_path):
     files = [snapshot(hour, typeOfProcessedData=10) for hour in (0, 2)]
     assert end_of(job_of(tmp_path, *files))[0] == moved_at(10)
+
+
+@pytest.mark.parametrize("large, small", [(117, 1), (118, 11)])
+@pytest.mark.parametrize("packing", ["grid_simple", "grid_jpeg"])
+def test_members_of_a_large_ensemble(tmp_path, large, small, packing):
+    def traced(template, members):
+        keys = {"tablesVersion": 33, "productDefinitionTemplateNumber": template, "packingType": packing}
+        if small == 11:
+            keys |= {"typeOfStatisticalProcessing": 0, "lengthOfTimeRange": 2}
+        files = [
+            snapshot(hour, speed + np.arange(11) / 1e6, **keys, perturbationNumber=member)
+            for hour in (0, 2, 4)
+            for member, speed in zip(members, (5, 10, 15), strict=True)
+        ]
+        job = job_of(tmp_path / str(template), [message for each in files for message in each], start_h=1)
+        return tidewright("reference", job).stdout
+
+    records = traced(large, [1, 257, 70_000])
+    assert records == traced(small, [1, 2, 3])
+    assert float(records.split()[-1].split(",")[2]) == moved_at(15)
 
 
 LAMBERT = {"gridType": "lambert", "Nx": 11, "Ny": 11, "scanningMode": 64, "DxInMetres": 200_000, "DyInMetres": 200_000}

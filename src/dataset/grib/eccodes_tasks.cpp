@@ -15,6 +15,7 @@
 #include "base/own_files.hpp"
 #include "dataset/grib/conformal.hpp"
 #include "dataset/grib/healpix.hpp"
+#include "dataset/grib/large_ensembles.hpp"
 #include "dataset/helper.hpp"
 
 namespace tidewright::dataset::grib {
@@ -64,10 +65,17 @@ void demand(bool holds, const std::string& what) {
   throw std::runtime_error(fmt::format("ecCodes cannot make out a message's {}", what));
 }
 
+// The message with templates that every ecCodes knows, if it has others.
+std::optional<Bytes> stand_in_for(ByteView message) {
+  std::optional<Bytes> plain = with_plain_grid(message);
+  std::optional<Bytes> small = with_small_ensemble(plain ? ByteView(*plain) : message);
+  return small ? std::move(small) : std::move(plain);
+}
+
 // It refers to the bytes.
 class Message {
  public:
-  Message(ByteView bytes, bool is_whole) : stand_in_(with_plain_grid(bytes)) {
+  Message(ByteView bytes, bool is_whole) : stand_in_(stand_in_for(bytes)) {
     static bool has_tables = false;
     if (!std::exchange(has_tables, true)) require_tables();
     if (stand_in_) bytes = *stand_in_;
@@ -238,7 +246,8 @@ Label label_of(ByteView header) {
   label.statistic = statistic_of([&](const char* key) { return message.codes(key); });
   if (label.statistic.key.empty() && step.length != 0)
     label.mean_s = label.dated == Label::Dated::when_valid ? NAN : step.length;
-  label.member = message.find("perturbationNumber");
+  label.member = member_of_large_ensemble(header);
+  if (!label.member) label.member = message.find("perturbationNumber");
   if (!label.member) label.member = message.find("number");
   const std::vector<double> coefficients = message.numbers("pv");
   label.coefficients_hash = XXH3_64bits(coefficients.data(), std::span(coefficients).size_bytes());

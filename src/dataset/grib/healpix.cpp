@@ -14,15 +14,8 @@ constexpr std::size_t shared_bytes = 30;  // up to the end of the Earth's shape,
 // Empty unless it is HEALPix's.
 ByteView grid_section_of(ByteView message) {
   constexpr std::uint64_t healpix = 150, healpix_bytes = 42;
-  if (message.size() < 16 || message[7] != std::byte{2}) return {};
-  for (ByteView rest = message.subspan(16); rest.size() >= healpix_bytes;) {
-    const std::uint64_t length = number_in(rest, 0, 4);
-    if (length < 5 || length > rest.size()) break;
-    if (number_in(rest, 4, 1) == 3)
-      return length >= healpix_bytes && number_in(rest, 12, 2) == healpix ? rest.first(length) : ByteView();
-    rest = rest.subspan(length);
-  }
-  return {};
+  const ByteView section = section_of(message, 3);
+  return section.size() >= healpix_bytes && number_in(section, 12, 2) == healpix ? section : ByteView();
 }
 
 }  // namespace

@@ -23,4 +23,16 @@ inline void put_number(std::span<std::byte> bytes, std::size_t offset, std::size
   for (std::size_t i = size; i-- > 0; value >>= 8) bytes[offset + i] = static_cast<std::byte>(value);
 }
 
+// Of a message with one field, or of its header. Empty unless that is GRIB 2, and has the whole section.
+inline ByteView section_of(ByteView message, std::uint64_t number) {
+  if (message.size() < 16 || message[7] != std::byte{2}) return {};
+  for (ByteView rest = message.subspan(16); rest.size() >= 5;) {
+    const std::uint64_t length = number_in(rest, 0, 4);
+    if (length < 5 || length > rest.size()) break;
+    if (number_in(rest, 4, 1) == number) return rest.first(length);
+    rest = rest.subspan(length);
+  }
+  return {};
+}
+
 }  // namespace tidewright::dataset::grib
