@@ -65,6 +65,22 @@ def test_gfdls_half_levels_cut_apart_from_its_full_ones(bench):
     assert bench.end(data.isel(pfull=slice(63, 90), phalf=slice(63, 91)), ALOFT) == blown_east(15, ALOFT)
 
 
+def test_gfss_own_netcdf_has_its_coefficients_in_attributes(bench):
+    a, b = closed_forms.half_levels(90)
+    said = {"units": "mb", "long_name": "ref full pressure level", "positive": "down", "edges": "phalf"}
+    data = closed_forms.on_hybrid_levels(90, lambda a, b: a / 100 + 1000 * b, cartesian_axis="Z", **said)
+    data = data.rename(lev="pfull", lon="grid_xt", lat="grid_yt", ua="ugrd", va="vgrd", ps="pressfc")
+    data = data.assign(phalf=("phalf", a / 100 + 1000 * b, {"units": "mb"}), dzdt=data.vgrd)
+    data.pressfc.attrs = {"long_name": "surface pressure", "units": "pa"}
+    data.ugrd.attrs = data.vgrd.attrs = data.dzdt.attrs = {"units": "m/sec"}
+    data.attrs = {"source": "FV3GFS", "ak": a.astype("f4"), "bk": b.astype("f4")}
+    wind = ["ugrd", "vgrd"]
+    assert bench.end(data, ALOFT, wind=wind) == blown_east(15, ALOFT)
+    assert bench.end(reverse(data, "pfull"), ALOFT, wind=wind) == blown_east(15, ALOFT)
+    bench.refusal("cannot be placed", data.isel(pfull=slice(63, 90), phalf=slice(63, 91)), ALOFT, wind=wind)
+    bench.refusal("the coefficients", data.assign_attrs(ak=a / 100), ALOFT, wind=wind)
+
+
 @pytest.mark.parametrize("witness", ["ln_sco", "gdept_0"])
 def test_nemos_levels_that_follow_the_sea_floor(bench, witness):
     depths, seed = np.array([5.0, 50, 200, 500]), (*AT_SEA, 20)

@@ -36,7 +36,8 @@ std::vector<std::string> find_surface_pressures(const Container& container) {
     if (is_any_of(array.name, {"lnsp", "lnps", "logarithm_of_surface_pressure"}))
       logarithms.push_back(array.name);
     else if (meaning == "surface_air_pressure" ||
-             is_any_of(array.name, {"sp", "ps", "aps", "psfc", "surface_pressure", "surface_air_pressure"}))
+             is_any_of(array.name,
+                       {"sp", "ps", "aps", "psfc", "pressfc", "surface_pressure", "surface_air_pressure"}))
       plain.push_back(array.name);
   }
   return plain.empty() ? logarithms : plain;

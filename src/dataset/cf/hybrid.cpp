@@ -110,7 +110,19 @@ class Finder {
       if (!container_.find(a) || !container_.find(b)) continue;
       return between({pressures_in(a), values_in(b)}, container_.find(b));
     }
+    if (const std::optional<Hybrid> halves = halves_in_attributes()) {
+      const Array* edges = container_.find(level_.text("edges"));
+      return between(*halves, edges && edges->dimensions.size() == 1 ? edges : nullptr);
+    }
     throw Doubt{"the file lacks their coefficients"};
+  }
+
+  // As GFS writes them. They have no units, so they serve only where check() can hold them to the labels.
+  std::optional<Hybrid> halves_in_attributes() const {
+    const auto& all = container_.attributes();
+    if (!to_pascals_ || !all.contains("ak") || !all.contains("bk")) return std::nullopt;
+    const Hybrid halves{all.at("ak").numbers, all.at("bk").numbers};
+    return halves.ap.size() == halves.b.size() ? std::optional(halves) : std::nullopt;
   }
 
   // GRIB's count of coefficients outlasts the coefficients themselves.
