@@ -37,6 +37,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 .NOTPARALLEL:
 .PHONY: all check demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
 .PHONY: test-bugs test-races test-pip test-differential check-promises built built-sanitized venv clean packages-build packages-test
+.PHONY: lint-quickly tidy test-small-clusters test-thousand-nodes
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -62,10 +63,18 @@ check: lint test-unit
 		tests/system/test_job_life.py::test_down_and_up_keeps_results_and_resumes_jobs \
 		tests/faults/test_signals.py::test_killed_for_good
 
-# The fault tests and the bugs' scripts mostly wait, so the sanitizers' builds are made meanwhile.
-test: lint test-unit test-sim test-system
-	nice -n 19 $(MAKE) built-sanitized JOBS=$(FAULT_JOBS) & $(MAKE) test-faults test-bugs; passed=$$?; wait $$! && exit $$passed
-	$(MAKE) test-sanitize test-races test-fuzz
+# $(call beside,BACKGROUND,FOREGROUND) runs both to their ends, and fails if either does.
+beside = { $(1); } & $(2); passed=$$?; wait $$! && exit $$passed
+# Stages that run side by side must not each configure build/ again.
+STAGE = $(MAKE) -o built -o venv -o packages-test
+
+# Real clusters leave cores idle, so clang-tidy and the sanitizers' builds use those. The bugs' scripts mostly wait.
+test: packages-test
+	+$(call beside,$(MAKE) venv,$(MAKE) built)
+	+$(STAGE) lint-quickly test-unit test-sim test-thousand-nodes
+	+$(call beside,nice -n 19 $(STAGE) tidy built-sanitized JOBS=$(FAULT_JOBS),$(STAGE) test-small-clusters test-faults)
+	+$(call beside,$(STAGE) test-bugs,nice $(STAGE) test-sanitize)
+	+$(STAGE) test-races test-fuzz
 
 test-unit: built
 	$(CTEST) --test-dir build
@@ -82,8 +91,13 @@ test-sim: built
 	build/bin/tidewright-sim --from $(FIRST_SEED_HALF_ALIVE) --seeds $(shell expr $(SEEDS) / 100) -j $(JOBS)
 	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_A_WRECKER) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)
 
-test-system: built venv
+test-system: test-small-clusters test-thousand-nodes
+
+test-small-clusters: built venv
 	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) --durations 20 tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)
+
+# It needs the machine to itself.
+test-thousand-nodes: built venv
 	build/venv/bin/python -m pytest $(THOUSAND)
 
 test-differential: built venv
@@ -120,10 +134,14 @@ test-fuzz: packages-test venv
 	$(call build,fuzz)
 	tests/fuzz/run $(FUZZ_SECONDS)
 
-lint: built venv
+lint: lint-quickly tidy
+
+lint-quickly: packages-test venv
 	@tools/lint-python
 	@clang-format-14 --dry-run -Werror $(SOURCES)
 	@tools/layers
+
+tidy: built
 	@tools/tidy $(JOBS)
 
 format: packages-test venv
