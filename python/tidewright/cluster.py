@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import tempfile
 import warnings
 from collections.abc import Callable, Iterable, Mapping
@@ -32,7 +33,7 @@ def progress_bar(**options: Any) -> Any:
 
 
 def _options(**given: object) -> list[str]:
-    return [f"--{name.replace('_', '-')}={value}" for name, value in given.items() if value is not None]
+    return [f"--{name.rstrip('_').replace('_', '-')}={value}" for name, value in given.items() if value is not None]
 
 
 def _ids(ids: range | None) -> str | None:
@@ -224,6 +225,7 @@ class Job:
         *,
         molar_mass: float | None = None,
         member: int | None = None,
+        class_: int | None = None,
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
@@ -233,7 +235,7 @@ class Job:
         With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
         """
         options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
-        options["class_is"] = class_is
+        options |= {"class_": class_, "class_is": class_is}
         return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
 
     def export_grid(
@@ -244,6 +246,7 @@ class Job:
         *,
         molar_mass: float | None = None,
         member: int | None = None,
+        class_: int | None = None,
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
@@ -251,6 +254,7 @@ class Job:
     ) -> Path:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
         options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
+        options += _options(class_=class_)
         with tempfile.TemporaryDirectory() as folder:
             if from_records is not None:
                 keys = changed(from_records, {"name": name})
@@ -293,7 +297,8 @@ class Job:
         try:
             run(*self._command("export"), "-o", out, *options, *["--overwrite"] * bool(overwrite))
         except BadInput as error:
-            raise BadInput(str(error).replace("give --overwrite", "give overwrite=True")) from None
+            message = str(error).replace("give --overwrite", "give overwrite=True")
+            raise BadInput(re.sub(r"--class(?![-\w])", "class_=", message)) from None
         return Path(out)
 
     def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:

@@ -54,6 +54,11 @@ def _members_of(field: Any) -> list[Any]:
     if not items:
         raise BadInput("field: the list is empty; see whether its pattern matches any file")
     if all(isinstance(item, xr.Dataset) for item in items):
+        if len(items) > 1 and not set.intersection(*(set(item.data_vars) for item in items)):
+            raise BadInput(
+                "field: a list of Datasets is an ensemble, with one for each member, but these share no variable; "
+                "if they are parts of one field, join them with xarray.merge"
+            )
         return [with_plain_attributes(item) for item in items]
     members = [items] if all(map(is_path, items)) else items
     if all(isinstance(member, list | tuple) and member and all(map(is_path, member)) for member in members):

@@ -266,3 +266,13 @@ def test_cape_must_be_in_joules_a_kilogram():
     assert all(lifted(2000, units) > 0.5 for units in ("J/kg", "J kg**-1", "J Kg-1", "m2 s-2", "m^2/s^2"))
     with pytest.raises(tw.BadInput, match="must be in J/kg"):
         lifted(2, "kJ kg-1")
+
+
+def test_python_picks_one_class_of_a_grid(cluster):
+    spec = {"field": {"source": "double-gyre", "cells": [16, 8], "interval": 0.25}, "particles": {"count": 3}}
+    spec |= {"time": {"start": 0, "end": 1, "step": 0.25}, "physics": recording("east", lambda p: int(p.id > 0))}
+    spec["grid"] = [{"name": "g", "x": [-1, 3, 1], "y": [-1, 2, 1], "class": "east", "classes": 2}]
+    job = tw.Cluster(cluster.file).submit(spec).wait(progress=False)
+    assert [job.grid("g", class_=each).g.sum().item() for each in (0, 1)] == pytest.approx([1, 2])
+    with pytest.raises(tw.BadInput, match="class_= must be from 0 to 1"):
+        job.grid("g", class_=2)

@@ -58,3 +58,8 @@ def test_a_selection_that_has_lost_a_dimension_is_drawn():
     assert tw.plot(grid.isel(time=0, z=0)).axes[0].collections[0].get_array().sum() == 7200
     with pytest.raises(tw.BadInput, match="a single x"):
         tw.plot(grid.isel(x=0))
+
+
+def test_a_list_of_datasets_is_said_to_be_an_ensemble():
+    with pytest.raises(tw.BadInput, match="is an ensemble"):
+        tw.trace("rk4", [globe()[["u"]], globe()[["v"]]], lon=10, lat=0, z=500, runtime="1h", step="10min")
