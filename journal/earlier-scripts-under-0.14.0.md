@@ -13,3 +13,19 @@ refuses, so they stop before their verdict. None of these gives a wrong result.
 
 With `forget --absent` added, lead-15 shows its bug again: the forgotten disks were the only ones that knew of the deletion. Without it, the
 cluster waits for them, and the job stays deleted.
+
+## What became of `tests/bugs`
+
+It had 178 scripts, of which 13 ran. Each of the other 165 was read beside the test that its entry names, and 159 were deleted. They are last in d1db32d3.
+
+Reading found what the entries' own word would have missed. Four named a test that no longer existed, and now name its successor. Five scripts had a case that no test had, so those cases became tests:
+a forgotten node without its mount (twelfth-01, left-18), a move without `--data` beside an opened back-up (nineteenth-01), and further names of the ground in GRIB and NetCDF (eleventh-03, intake-03).
+
+| Kept, though fixed | What no test holds |
+|---|---|
+| audit-03 | That the other nodes trace the job. The test sees only the message. |
+| keeper-03 | Four machines, of which one is lost before another's node crashes. The test has two. |
+| reader-01 | Real dask. The test has a stand-in. |
+| tally-03 | Thousands of old jobs. A unit test with 1,500 did not tell the fix from its absence. |
+| twentieth-03 | A wind of 320 MiB on a server that ignores ranges. |
+| usher-04 | The deleted and the cancelled job. The test has the done one. |

@@ -98,7 +98,7 @@ The promise check drew `backed_up`, `lost_at_submit` and `moved`, and no promise
 
 | Replaced test | Verdict |
 |---|---|
-| `test_etcds_record_proves...` | It asserts as much as in 0.13.0. **But it passes without the check of `is_settled` in `Client::recorded_status`,** which was its subject. Probably no node gives the job's status while disks are awaited, so the client never turns to etcd. That check needs a test of its own. |
+| `test_etcds_record_proves...` | It asserts as much as in 0.13.0. **But it passes without the check of `is_settled` in `Client::recorded_status`,** which was its subject. Probably no node gives the job's status while disks are awaited, so the client never turns to etcd. `Reading.AnEtcdThatAwaitsDisksCannotRuleOutThatAJobIsDone` now holds that check: it reads twice, and only `is_settled` differs. |
 | Both `forget_lost_disks` | As strict. They forget only named disks, and a cluster with no list fails the test. |
 | The Slurm test of a late machine | Stricter, for the new rule. It no longer reaches the script's retries of `fingerprint`. |
 | `trace.sbatch` | Sound. No test had it forget a removed folder, and one does now. |

@@ -512,7 +512,7 @@ Worst class first. Each entry names its test in full.
 | [fourteenth-03](bug-fourteenth-03-lost-values-in-two-rows-vouch-for-each-other.md) | lost values in neighbouring rows vouch for each other | wrong answer | `system/test_faint_signs.py` | fixed |
 | [fourteenth-04](bug-fourteenth-04-a-grand-total-is-traced-as-a-seed.md) | a grand total is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [fourteenth-05](bug-fourteenth-05-a-threshold-lets-kilograms-become-grams.md) | a threshold lets kilograms become grams | wrong answer | `system/test_kinds_of_quantity.py` | fixed |
-| [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) | a done job runs again while nodes are awaited after a move | wrong answer | `bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py` | fixed |
+| [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md) | a done job runs again while nodes are awaited after a move | wrong answer | `system/test_moving_safely.py` | fixed |
 | [leads-10](bug-leads-10-other-bytes-under-one-etag.md) | a server gives other bytes under the same strong ETag | wrong answer | `system/test_pins.py` | fixed |
 | [pages-08](bug-pages-08-wrfs-reversed-grid-without-its-angle.md) | WRF's winds blow backward on a reversed grid, if the file has lost COSALPHA | wrong answer | `system/test_field_audit.py` | fixed |
 | [pages-09](bug-pages-09-a-ground-that-is-only-described.md) | an upward wind is traced on heights above a sloping ground, if the ground is only described in words | wrong answer | `system/test_declared_meanings.py` | fixed |
@@ -536,7 +536,7 @@ Worst class first. Each entry names its test in full.
 | [fifteenth-08](bug-fifteenth-08-a-total-in-other-words-is-traced-as-a-seed.md) | a total in other words is traced as a seed | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-03](bug-seventeenth-03-decimal-degrees-west-pass-for-east.md) | decimal degrees west pass for east | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [seventeenth-04](bug-seventeenth-04-a-particle-that-took-no-step-goes-on-with-an-int.md) | a particle that took no step goes on with an int | wrong answer | `system/test_python_types.py` | fixed |
-| [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `system/test_moving_safely.py` | fixed |
+| [sixteenth-01](bug-sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.md) | a paused coordinator lets a done job be read in part after a move | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [eighteenth-04](bug-eighteenth-04-news-from-before-etcd-went-back-outranks-all.md) | news from before etcd went back outranks all other news | wrong answer | `sim/stories/cut_off_test.cpp` | fixed |
 | [exports-03](bug-exports-03-a-total-that-repeats-a-subtotal-is-traced.md) | a total that repeats a subtotal is traced | wrong answer | `system/test_seed_meanings.py` | fixed |
 | [nineteenth-03](bug-nineteenth-03-a-rate-per-decade-passes-for-one-per-year.md) | a rate per decade passes for one per year | wrong answer | `system/test_starting_units.py` | fixed |

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/bugs/audit-02-a-done-job-runs-again-while-nodes-are-awaited.py`
+- Test: `tests/system/test_moving_safely.py`, `test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited`
 - Found by: an independent test (audit)
 
 **How it showed.** Two of four nodes went down while a job ran, and the others finished it. After a `move` without `--data`, those others were over a minute late.

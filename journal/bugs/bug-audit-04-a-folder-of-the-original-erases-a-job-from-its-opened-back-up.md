@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_no_folder_goes_between_a_cluster_and_its_opened_backup`; and `tests/bugs/audit-04-a-folder-of-the-original-erases-a-job-from-its-opened-back-up.py`
+- Test: `tests/system/test_moving_safely.py`, `test_no_folder_goes_between_a_cluster_and_its_opened_backup`
 - Found by: an independent test (audit)
 
 **How it showed.** A done job was backed up, and then deleted by mistake. The back-up was opened on other machines, and served the job. One machine of the original was then started with the new cluster file and its usual `--data`.

@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/system/test_export_safety.py`, `test_a_file_that_cannot_be_closed_is_an_error`; `tests/bugs/audit-05-an-export-crashes-if-its-file-cannot-be-closed.py`
+- Test: `tests/system/test_export_safety.py`, `test_a_file_that_cannot_be_closed_is_an_error`
 - Found by: an independent test (audit)
 
 **How it showed.** `close()` of a NetCDF draft was made to fail with EDQUOT, which is how NFS tells of a quota. `export` ended by SIGSEGV with no message, against P14, and left the whole draft behind.

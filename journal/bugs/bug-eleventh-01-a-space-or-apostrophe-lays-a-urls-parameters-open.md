@@ -2,7 +2,7 @@
 
 - Class: security
 - State: fixed
-- Test: `tests/system/test_credentials_stay.py::test_a_space_or_an_apostrophe_does_not_end_what_is_hidden`, `test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line`
+- Test: `tests/system/test_credentials_stay.py::test_a_space_or_an_apostrophe_does_not_end_what_is_hidden`, `test_no_comment_is_stored_or_exported`
 - Found by: an independent test (eleventh)
 
 **How it showed.** With `w.nc?run='a'&k=SECRET` or `w.nc?run=my run&k=SECRET`, the job was done. The secret was in the clear in etcd, the nodes' data and the export. While the job was paused, it was also in its status and a node's log.

@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_credentials_stay.py::test_a_url_in_a_comment_is_hidden_to_the_end_of_its_line`
+- Test: `tests/system/test_credentials_stay.py`, `test_no_comment_is_stored_or_exported`
 - Found by: an independent test (fifteenth)
 
 **How it showed.** A job's file had a URL with a password in a line that was commented out. The export's `tidewright_job` held the password if it had a slash, if it had `#` or `;` and the URL had parameters, or if the scheme was s3 or ftp. `reading.md` says that credentials never enter a job. 0.11.0 hid none.

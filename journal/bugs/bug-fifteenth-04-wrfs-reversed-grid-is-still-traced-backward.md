@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_field_audit.py::test_wrfs_grid_that_was_turned_round_and_has_lost_its_angle`; `tests/bugs/fifteenth-04-wrfs-reversed-grid-is-still-traced-backward.py`
+- Test: `tests/system/test_field_audit.py::test_wrfs_grid_that_was_turned_round_and_has_lost_its_angle`
 - Found by: an independent test (fifteenth)
 
 **How it showed.** WRF's grid had lost `COSALPHA`, and its rows and columns were reversed. With `XLONG` renamed to `lon`, or on a Mercator map far from `STAND_LON`, an eastward wind carried a particle 259 km west, against P93. 0.11.0 did so too.

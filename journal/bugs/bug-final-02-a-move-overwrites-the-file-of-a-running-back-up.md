@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_successor`; `tests/bugs/final-02-a-move-overwrites-the-file-of-a-running-back-up.py`
+- Test: `tests/system/test_moving_safely.py`, `test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_successor`
 - Found by: an independent test (final)
 
 **How it showed.** A back-up was opened with a wrong address, and again from `FILE.before`, which thereby became the cluster's file. While that cluster ran, a `move` of `FILE` exited 0, where docs/moving.md promises 1, and overwrote `FILE.before`. No file in that folder reached the cluster any more, and a node that restarted exited 2. The data folders are not touched.

@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/system/test_inputs_kept.py`, `test_a_later_export_seeks_all_the_seeds`
+- Test: `tests/system/test_inputs_kept.py`, `test_nor_the_file_that_arrays_have_forgotten`
 - Found by: a test of what the fix of [eighth-01](bug-eighth-01-out-replaces-the-result-whose-ends-are-among-the-seeds.md) leaves
 
 **How it showed.** Five particles went on from an earlier result's exact ends, as bare numbers among a thousand new seeds. `job.export` to that result's name replaced it, against P63. With the five alone it refuses.

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_etcd_members.py::test_a_member_that_is_trusted_beside_each_voter_in_turn_undoes_no_write`, and `tests/bugs/ninth-01-an-empty-disk-lets-a-stale-member-go-on.py`
+- Test: `tests/system/test_etcd_members.py::test_a_member_that_is_trusted_beside_each_voter_in_turn_undoes_no_write`
 - Found by: an independent test (ninth)
 
 **How it showed.** Member 2 was away while member 1 rejoined, so 0 and 1 went on by `--trust-etcd-disk`, as the fix of durable-66 allowed. They confirmed a deletion, a cancel and a new job.

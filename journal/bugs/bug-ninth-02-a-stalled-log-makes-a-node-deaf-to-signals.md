@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/system/test_last_words.py::test_a_log_that_nobody_reads_does_not_keep_a_node_from_ending`, and `tests/bugs/ninth-02-a-stalled-log-makes-a-node-deaf-to-signals.py`
+- Test: `tests/system/test_last_words.py::test_a_log_that_nobody_reads_does_not_keep_a_node_from_ending`
 - Found by: an independent test (ninth)
 
 **How it showed.** An idle node's standard error was a full pipe, as when a pager or a collector of logs stops reading. The node outlived SIGTERM, SIGINT and SIGHUP.

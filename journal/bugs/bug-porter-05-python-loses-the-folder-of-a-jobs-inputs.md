@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/system/test_inputs_kept.py`, `test_python_keeps_the_folder_of_further_inputs`; `tests/bugs/porter-05-python-loses-the-folder-of-a-jobs-inputs.py`
+- Test: `tests/system/test_inputs_kept.py`, `test_python_keeps_the_folder_of_further_inputs`
 - Found by: an independent test (porter)
 
 **How it showed.** A job had `inputs = ["emissions.nc"]`, which no export may replace. Python submitted it as a dict, or as its job file with one entry in `changes`. `job.export("emissions.nc")` then replaced that file, and so did `tw.trace(out=)`. The job file with no changes, and an absolute path, are refused as they should be.

@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_seed_meanings.py`, `test_units_may_be_spelt_as_pint_does` and `test_a_site_whose_place_is_the_sum_of_the_seeds_above_it`; `tests/bugs/porter-07-sound-arrays-of-seeds-are-refused.py`
+- Test: `tests/system/test_starting_units.py`; `tests/system/test_seed_meanings.py`, `test_a_site_whose_place_is_the_sum_of_the_seeds_above_it`
 - Found by: an independent test (porter)
 
 **How it showed.** A keyword's array was refused if it spelt the keyword's own units otherwise: `Celsius` for `degC`, `µm` for `um`, `percent` for `%`, or `PSU` for `psu`. So were ten seeds at each of 5 and 50 degrees east on the equator, whose eleventh was taken for a row of totals. 0.11.0 traced them all. The steps in CHANGELOG.md, to convert the values and to delete the row, do not apply.

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited`; `tests/bugs/sixteenth-01-a-paused-coordinator-lets-a-moved-done-job-be-read-in-part.py`
+- Test: `tests/sim/stories/reading_test.cpp`, `Reading.AnEtcdThatAwaitsDisksCannotRuleOutThatAJobIsDone`
 - Found by: an independent test (sixteenth)
 
 **How it showed.** As in [audit-02](bug-audit-02-a-done-job-runs-again-while-nodes-are-awaited.md), the two nodes that had finished a job were over a minute late after a move, and `read` exited 1. Then the coordinator was paused. `read` exited 0 with 2,400 of 16,400 records, and said that the job was "not done", against P30.

@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_moving_safely.py`, `test_a_move_heeds_the_file_before_if_that_has_been_moved_since`; `tests/bugs/sixteenth-03-a-move-overwrites-the-file-of-the-running-cluster.py`
+- Test: `tests/system/test_moving_safely.py`, `test_a_move_heeds_the_file_before_if_that_has_been_moved_since`
 - Found by: an independent test (sixteenth)
 
 **How it showed.** A move without `--data` was given a wrong address, and was made again from `FILE.before`, which thereby became the cluster's file. While the cluster ran, a `move` of `FILE` exited 0, where docs/moving.md promises 1, and overwrote `FILE.before`. No file in that folder reached the cluster any more.

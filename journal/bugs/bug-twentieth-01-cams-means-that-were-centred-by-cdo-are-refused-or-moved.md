@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_faint_signs.py`, `test_cams_means_keep_their_dates_through_xarray`; `tests/bugs/twentieth-01-cams-means-that-were-centred-by-cdo-are-refused-or-moved.py`
+- Test: `tests/system/test_faint_signs.py`, `test_cams_means_keep_their_dates_through_xarray`
 - Found by: an independent test (twentieth)
 
 **How it showed.** `cdo daymean -shifttime,-3hour` of six-hourly means, or `monmean -shifttime,-12hour` of daily ones, gives labels at the true middles. Such a file is refused, with `time_coordinate` as a remedy. With `--no_history` it is traced three hours early, and a particle ends 22 km off after a day, against P93. 0.11.0 traced all three rightly, and so did the program before the fix of fifteenth-01.

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_seed_meanings.py`; `tests/bugs/twentieth-02-a-pivot-tables-means-in-other-words-are-a-seed.py`
+- Test: `tests/system/test_seed_meanings.py`
 - Found by: an independent test (twentieth)
 
 **How it showed.** A last row with the means of the places, labelled `Gesamtergebnis`, `Totale complessivo` or `Eindtotaal`, became a fourth trajectory of three seeds, against P303. The same row is refused as `Grand Total` or `Total général`. It is no regression: 0.11.0 traced them all.

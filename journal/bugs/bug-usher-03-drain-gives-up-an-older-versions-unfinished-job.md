@@ -2,7 +2,7 @@
 
 - Class: lost data
 - State: fixed
-- Test: `tests/unit/control/vanished_files_test.cpp`, `VanishedFiles.OfAnOlderVersionsPausedJobAreMissed`; and `tests/bugs/usher-03-drain-gives-up-an-older-versions-unfinished-job.py`
+- Test: `tests/unit/control/vanished_files_test.cpp`, `VanishedFiles.OfAnOlderVersionsPausedJobAreMissed`
 - Found by: an independent test (usher)
 
 **How it showed.** A job of 0.11.0 was unfinished at the upgrade, and so paused for good. Later one holder of its prefixes was lost, and the other restarted without its mount. `read` gave 0 of 600 records, yet the cluster was healthy, and `drain` of that node exited 0, against P226, P120 and P175. If the job has been cancelled, the same faults make the cluster unhealthy, and `drain` waits.

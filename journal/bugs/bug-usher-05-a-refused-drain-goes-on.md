@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/unit/control/who_stays_test.cpp`, `ADrainThatWasTakenIsNotRefusedWhenItIsRepeated` and `AForgetThatHasEndedADrainIsNotRefusedWhenItsNodeComesBack`; and `tests/bugs/usher-05-a-refused-drain-goes-on.py`
+- Test: `tests/unit/control/who_stays_test.cpp`, `ADrainThatWasTakenIsNotRefusedWhenItIsRepeated` and `AForgetThatHasEndedADrainIsNotRefusedWhenItsNodeComesBack`
 - Found by: an independent test (usher)
 
 **How it showed.** A node that was to stay fell silent just as `drain` began, and etcd was slow to write. The cut of one machine that runs etcd can do both. `drain` exited 1 with "results need two nodes, and 1 would stay", which by P227 changes nothing. But the node was draining from then on, and nothing told the operator to undo that. The refusal for a job with `copies = 3` did the same.

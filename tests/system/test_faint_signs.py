@@ -47,7 +47,15 @@ def test_winds_along_a_map_of_the_ellipsoid(bench, by_points):
 
 
 @pytest.mark.parametrize("ground", ["orog", "HGT_surface"])
-@pytest.mark.parametrize("said", [{}, {"standard_name": "height_above_ground"}, {"comment": "The top is 20 km a.s.l."}])
+@pytest.mark.parametrize(
+    "said",
+    [
+        {},
+        {"standard_name": "height_above_ground"},
+        {"comment": "The top is 20 km a.s.l."},
+        {"standard_name": "", "long_name": "height a.g.l."},
+    ],
+)
 def test_a_slope_in_a_file_that_is_only_listed(bench, ground, said):
     data = over_hills(ground, **said)
     bench.refusal(f'slopes by "{ground}"', [data.drop_vars(ground), data[[ground]]], (10, 0, 500))
@@ -342,6 +350,8 @@ def test_a_jet_from_east_to_west(bench, length):
     ("ground", "said"),
     [
         ("HGT_M", {}),
+        ("z", {"standard_name": "surface_geopotential", "units": "m2 s-2"}),
+        ("zs", {"standard_name": "ground_level_altitude"}),
         ("Geopotential_height_surface", {"units": "gpm"}),
         ("ZS", {"long_name": "orography"}),
         ("topo", {"long_name": "Topography"}),
@@ -353,6 +363,21 @@ def test_other_names_of_the_ground(bench, ground, said):
     data = over_hills(ground)
     data[ground].attrs |= said
     bench.refusal(f'slopes by "{ground}"', data, (10, 0, 500))
+
+
+@pytest.mark.parametrize(
+    "ground",
+    [
+        {"parameterCategory": 3, "parameterNumber": 5},
+        {"parameterCategory": 3, "parameterNumber": 6, "centre": 78, "typeOfSecondFixedSurface": 101},
+        {"discipline": 2, "parameterCategory": 0, "parameterNumber": 7},
+    ],
+)
+def test_gribs_other_codes_for_the_ground(tmp_path, ground):
+    speeds = {"u": 10, "v": 0, "wz": 0.01}.items()
+    winds = [grib_message(name, 103, at, hour, its) for hour in (0, 2) for at in (300, 900) for name, its in speeds]
+    write_grib(tmp_path / "w.grib", [*winds, grib_message("u", 1, 0, 0, 100 * np.arange(11), **ground)])
+    assert "slopes by" in refusal(job_for(tmp_path, "w.grib", seed=(2, 5, 500), wind=["u", "v", "wz"]))
 
 
 def test_a_slope_in_grib_whose_parameter_is_also_aloft(tmp_path):

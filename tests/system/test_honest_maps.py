@@ -190,7 +190,10 @@ def test_a_dropped_seed_is_no_clean_air(seed, unknown):
     inside = {"lon": 5, "lat": 0, "z": 6e4, "time": START}
     seeds = pd.DataFrame([inside, inside | seed | {"time": START + np.timedelta64(30, "h")}])
     grid = GRID | {"every": "1d", "x": [0, 30, 3], "z": [0, 20000, 100000]}
-    with pytest.warns(UserWarning, match="were dropped"), pytest.warns(UserWarning, match="lacks 1 particles that began"):
+    with (
+        pytest.warns(UserWarning, match="were dropped"),
+        pytest.warns(UserWarning, match="lacks 1 particles that began"),
+    ):
         result = trace("rk4", seeds=seeds, outside="drop", runtime="2d", grid=grid)
     assert result.tidewright_began_outside == 1
     assert result.g.squeeze().isnull().values.tolist() == [[[False] * 3] * 2, np.array(unknown, bool).tolist()]

@@ -261,6 +261,19 @@ def test_a_backup_that_is_opened_with_the_file_before_is_not_its_clusters_succes
     live.start().wait(job)
 
 
+def test_nor_does_a_move_without_data_take_such_a_backups_opening(tmp_path, nodes):
+    live, backup = nodes().init().start(), nodes(name="backup")
+    records = live.read(job := live.trace(write_job(tmp_path)))
+    live.kill()
+    shutil.copytree(live.root, backup.root, ignore=shutil.ignore_patterns("etcd"))
+    live.move()
+    backup.file = live.file.with_suffix(".toml.before")
+    backup.deal("--backup")
+    live.move()
+    live.start().wait(job)
+    assert live.read(job) == records
+
+
 def test_etcds_record_proves_no_job_unfinished_while_nodes_are_awaited(tmp_path, nodes):
     cluster, gated = nodes(3).init().start(), GatedJob(tmp_path)
     job, etcd = gated.start(cluster), cluster.root / "0/etcd"

@@ -155,6 +155,31 @@ TEST(VanishedFiles, OfADoneJobHoldUpADrainThoughTheNodeRunsOnAnOldCopyOfItsFolde
   EXPECT_NE(drain(cluster, 1).find("lacks chunks"), std::string::npos);
 }
 
+TEST(VanishedFiles, HoldUpTheDrainOfANodeThatWasForgottenAndIsBackWithoutItsMount) {
+  for (const bool is_done : {false, true}) {
+    Cluster cluster(3);
+    if (is_done)
+      finish(cluster, 1);
+    else
+      cancel_a_job(cluster);
+    const std::size_t node = cluster.other(0);
+    cluster.nodes[node].machine->kill();
+    cluster.nodes[node].machine->drive.replace_with({});
+    for (Cluster::Node& each : cluster.nodes) {
+      if (each.machine->running() != nullptr) each.tracer->skew = 1;  // so it cannot be traced again
+      remove_files(each, ".chunks");
+    }
+    cluster.world.run_for(10s);
+    const ask::SetService forget{{cluster.nodes[node].machine->address}, membership::Service::forgotten};
+    ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(forget)));
+    cluster.world.run_for(2s);
+    cluster.start(node);
+    cluster.nodes[node].tracer->skew = 1;
+    cluster.world.run_for(2min);
+    EXPECT_NE(drain(cluster, node).find("lacks chunks"), std::string::npos);
+  }
+}
+
 TEST(VanishedFiles, OfACancelledJobHoldUpADrainThoughTheyLeftNoSign) {
   for (const bool loses_registry : {false, true}) {
     Cluster cluster(3);
