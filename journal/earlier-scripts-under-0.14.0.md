@@ -16,7 +16,7 @@ cluster waits for them, and the job stays deleted.
 
 ## What became of `tests/bugs`
 
-It had 178 scripts, of which 13 ran. Each of the other 165 was read beside the test that its entry names, and 159 were deleted. They are last in d1db32d3.
+It had 178 scripts, of which 13 ran. Each of the other 165 was read beside the test that its entry names, and 159 were deleted. They are last in d1db32d3. Two of the open ones, filer-05 and filer-06, were then fixed.
 
 Reading found what the entries' own word would have missed. Four named a test that no longer existed, and now name its successor. Five scripts had a case that no test had, so those cases became tests:
 a forgotten node without its mount (twelfth-01, left-18), a move without `--data` beside an opened back-up (nineteenth-01), and further names of the ground in GRIB and NetCDF (eleventh-03, intake-03).

@@ -943,8 +943,8 @@ Worst class first. Each entry names its test in full.
 | [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
 | [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `system/test_credentials_stay.py` | fixed |
 | [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `system/test_starting_units.py` | fixed |
-| [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `bugs/filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.py` | open |
-| [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `bugs/filer-06-init-takes-other-spellings-of-the-wildcard.py` | open |
+| [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `system/test_doubtful_winds.py` | fixed |
+| [filer-06](bug-filer-06-init-takes-other-spellings-of-the-wildcard.md) | `init` takes other spellings of the wildcard | other promise | `system/test_odd_arguments.py` | fixed |
 | [filer-07](bug-filer-07-another-mirror-changes-a-winds-fingerprint.md) | another mirror changes a wind's fingerprint | other promise | `system/test_pins.py` | fixed in part |
 | [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `system/test_golden.py` | fixed |
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |

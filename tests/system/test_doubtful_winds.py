@@ -158,10 +158,11 @@ def test_nodes_with_other_grib_tables_pause_the_job(start_cluster, tmp_path):
     assert last_place(cluster.read(job))[0] == moved_at(10)
 
 
-def test_a_machine_without_grib_tables_does_not_blame_the_file(tmp_path):
+@pytest.mark.parametrize("folder", ["definitions", "definitions/grib2"])
+def test_a_machine_without_grib_tables_does_not_blame_the_file(tmp_path, folder):
     winds = [(name, 100, 50_000, hour, speed) for hour in (0, 2) for name, speed in (("u", 10), ("v", 0))]
     write_grib(tmp_path / "w.grib", [grib_message(*wind) for wind in winds])
-    hidden = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs none /usr/share/eccodes/definitions && exec "$@"', "-"]
+    hidden = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs none /usr/share/eccodes/{folder} && exec "$@"', "-"]
     if subprocess.run([*hidden, "true"], capture_output=True).returncode:
         pytest.skip("this needs a namespace for mounts")
     job = job_for(tmp_path, "w.grib", seed=(2, 0, 500))

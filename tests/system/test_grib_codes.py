@@ -49,6 +49,21 @@ def test_a_forecast_by_machine_learning_is_a_wind(tmp_path):
     assert end_of(job_of(tmp_path, *files))[0] == moved_at(10)
 
 
+def test_gefss_main_files_have_omega_on_one_level(tmp_path):
+    keys = {"centre": 7, "productDefinitionTemplateNumber": 1, "typeOfProcessedData": 3, "typeOfGeneratingProcess": 4}
+    files = [
+        [
+            grib_message(name, 100, pascals, hour, speed, **keys, perturbationNumber=0)
+            for name, speed in (("u", 10), ("v", 0))
+            for pascals in (30_000, 50_000, 85_000)
+        ]
+        + [grib_message("wz", 100, 85_000, hour, 0.1, **keys, perturbationNumber=0, parameterNumber=8)]
+        for hour in (0, 2)
+    ]
+    assert 'wind = ["u", "v"]' in refusal(job_of(tmp_path, *files, wind=["u", "v", "w"]))
+    assert end_of(job_of(tmp_path, *files, wind=["u", "v"]))[0] == moved_at(10)
+
+
 @pytest.mark.parametrize("large, small", [(117, 1), (118, 11)])
 @pytest.mark.parametrize("packing", ["grid_simple", "grid_jpeg"])
 def test_members_of_a_large_ensemble(tmp_path, large, small, packing):

@@ -63,3 +63,9 @@ def test_a_selection_that_has_lost_a_dimension_is_drawn():
 def test_a_list_of_datasets_is_said_to_be_an_ensemble():
     with pytest.raises(tw.BadInput, match="is an ensemble"):
         tw.trace("rk4", [globe()[["u"]], globe()[["v"]]], lon=10, lat=0, z=500, runtime="1h", step="10min")
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "0", "0.0", "0x0", "[::]", "[::ffff:0.0.0.0]"])
+def test_init_refuses_every_spelling_of_the_wildcard(tmp_path, host):
+    tidewright("init", "--cluster", tmp_path / "cluster.toml", "--etcd", f"{host}:7400", expect=2)
+    tidewright("init", "--cluster", tmp_path / "cluster.toml", "--etcd", "127.0.0.1:7400")

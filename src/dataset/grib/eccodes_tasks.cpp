@@ -51,12 +51,13 @@ TW_DEFER(find_in_eccodes, codes_set_long);
 // Without them ecCodes aborts or fails, as it does on a damaged message.
 void require_tables() {
   const char* const path = codes_definition_path(nullptr);
-  std::istringstream folders(path != nullptr ? path : "");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const bool is_built_in = folder.starts_with("/MEMFS");
-    if (is_built_in || std::ifstream(folder + "/boot.def").get() != EOF) return;
+  for (const char* table : {"/boot.def", "/grib1/boot.def", "/grib2/boot.def"}) {
+    std::istringstream folders(path != nullptr ? path : "");
+    bool is_found = false;
+    for (std::string folder; std::getline(folders, folder, ':');)
+      is_found |= folder.starts_with("/MEMFS") || std::ifstream(folder + table).get() != EOF;
+    if (!is_found) helper::lack(fmt::format("ecCodes cannot read its tables in {}", folders.str()));
   }
-  helper::lack(fmt::format("ecCodes cannot read its tables in {}", folders.str()));
 }
 
 void demand(bool holds, const std::string& what) {

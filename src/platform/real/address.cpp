@@ -1,5 +1,6 @@
 #include "platform/real/address.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -36,8 +37,10 @@ std::string Address::text() const {
 }
 
 bool Address::is_wildcard() const {
+  if (in_addr ip{}; ::inet_aton(host.c_str(), &ip) != 0) return ip.s_addr == INADDR_ANY;  // it takes "0" too
   const auto endpoint = numeric_endpoint(*this);
-  return endpoint && endpoint->address().is_unspecified();
+  return endpoint && (endpoint->address().is_unspecified() ||
+                      endpoint->address() == boost::asio::ip::make_address("::ffff:0.0.0.0"));
 }
 
 Result<Address> listening_address(const Address& address) {
