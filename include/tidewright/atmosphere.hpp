@@ -30,6 +30,29 @@ inline double finite_start(const Parameters& start, std::string_view name, doubl
   return value;
 }
 
+// Loops over lanes take two at a time, which needs no vectoriser, and which every x86-64 can.
+using TwoLanes = double __attribute__((vector_size(16), aligned(8)));
+[[gnu::always_inline]] inline TwoLanes two_of(const Lanes<double>& values, int lane) {
+  return TwoLanes{values[lane], values[lane + 1]};
+}
+[[gnu::always_inline]] inline void fill(Lanes<double>& values, auto two_at) {
+#pragma GCC unroll 8
+  for (int i = 0; i < batch_size_max; i += 2) {
+    const TwoLanes two = two_at(i);
+    __builtin_memcpy(&values[i], &two, sizeof two);
+  }
+}
+inline void fill(Lanes<double>& values, double value) {
+  fill(values, [value](int) { return TwoLanes{value, value}; });
+}
+[[gnu::always_inline]] inline LaneMask where(auto holds_for_two) {
+  LaneMask lanes = 0;
+#pragma GCC unroll 32
+  for (int i = 0; i < batch_size_max; i += 2)
+    lanes |= static_cast<LaneMask>(__builtin_ia32_movmskpd(TwoLanes(holds_for_two(i)))) << i;
+  return lanes;
+}
+
 // Metres above the ground: the variable that the parameter NAME names, or else the number NAME_height.
 class Ceiling {
  public:
@@ -45,7 +68,7 @@ class Ceiling {
   }
   void at(const Field& field, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
           Lanes<double>& heights) const {
-    if (variable_.empty()) return heights.fill(height_);
+    if (variable_.empty()) return fill(heights, height_);
     field.check_metres(variable_);
     field.scalar(lanes, variable_, positions, times, heights);
   }
@@ -61,13 +84,6 @@ inline bool happens(double dt, double mean_time, Random& random) {
   return mean_time == 0 || random.uniform() < chance_in(dt, mean_time);
 }
 
-// Of the first `size` lanes, those for which it holds. It is asked of each in turn.
-[[gnu::always_inline]] inline LaneMask where(int size, auto holds) {
-  LaneMask lanes = 0;
-  for (LaneMask i = 0; i < static_cast<LaneMask>(size); ++i) lanes |= LaneMask{holds(i)} << i;
-  return lanes;
-}
-
 template <class State>
 LaneMask all_of(const Batch<State>& batch) {
   return ~LaneMask{0} >> (batch_size_max - batch.size);
@@ -76,16 +92,14 @@ LaneMask all_of(const Batch<State>& batch) {
 template <class State>
 Lanes<double> ends_of_step(const Batch<State>& batch, double dt) {
   Lanes<double> times;
-  for (int i = 0; i < batch_size_max; ++i) times[i] = batch.time[i] + dt;
+  fill(times, [&time = batch.time, dt](int i) { return two_of(time, i) + dt; });
   return times;
 }
 
 template <class State>
-LaneMask happens(double dt, double mean_time, Batch<State>& batch) {
+LaneMask happens(double dt, double mean_time, Batch<State>& batch, const Field& field) {
   if (mean_time == 0) return all_of(batch);
-  return where(batch.size, [randoms = &batch.random(0), chance = chance_in(dt, mean_time)](LaneMask i) {
-    return randoms[i].uniform() < chance;
-  });
+  return field.drawing_below(all_of(batch), chance_in(dt, mean_time), &batch.random(0));
 }
 
 // Air is spread evenly along pressure. There the diffusivity is K (rho g)^2, and its slope is the drift.
@@ -126,13 +140,13 @@ inline void mix_below(double height, Vec& position, double time, const Field& fi
 // The same for some lanes of a batch.
 inline void mix_below(LaneMask lanes, const Lanes<double>& heights, Vecs& positions,
                       const Lanes<double>& times, const Field& field, Random* randoms) {
-  lanes &= detail::where(batch_size_max, [&](LaneMask i) { return heights[i] > 0; });
+  lanes &= detail::where([&](int i) { return detail::two_of(heights, i) > 0; });
   if (lanes == 0) return;
   alignas(64) Lanes<double> ceilings, tops, grounds;
   field.z_at_height(lanes, positions, times, heights, ceilings);
   const double down = field.pascals_per_unit() == 0 ? -1 : 1;
-  lanes &=
-      detail::where(batch_size_max, [&](LaneMask i) { return down * positions[2][i] >= down * ceilings[i]; });
+  lanes &= detail::where(
+      [&](int i) { return down * detail::two_of(positions[2], i) >= down * detail::two_of(ceilings, i); });
   if (lanes == 0) return;
   field.air(detail::OfAir::top_level, lanes, positions, times, tops);
   if (down > 0)
@@ -198,7 +212,7 @@ struct Diffusion {
   template <class State>
   void apply(Batch<State>& batch, const Field& field, double dt) const {
     alignas(64) Lanes<double> steps, across, upward;
-    steps.fill(dt), across.fill(horizontal), upward.fill(vertical);
+    detail::fill(steps, dt), detail::fill(across, horizontal), detail::fill(upward, vertical);
     apply(detail::all_of(batch), batch.position, detail::ends_of_step(batch, dt), field, steps, across,
           upward, &batch.random(0));
   }
@@ -221,7 +235,8 @@ struct BoundaryLayer {
 
   template <class State>
   void apply(Batch<State>& batch, const Field& field, double dt) const {
-    if (const LaneMask lanes = top.exists() ? detail::happens(dt, mixing_time, batch) : 0; lanes != 0) {
+    if (const LaneMask lanes = top.exists() ? detail::happens(dt, mixing_time, batch, field) : 0;
+        lanes != 0) {
       alignas(64) Lanes<double> times = detail::ends_of_step(batch, dt), heights;
       top.at(field, lanes, batch.position, times, heights);
       mix_below(lanes, heights, batch.position, times, field, &batch.random(0));
@@ -254,12 +269,12 @@ struct Convection {
 
   template <class State>
   void apply(Batch<State>& batch, const Field& field, double dt) const {
-    LaneMask lanes = cape.empty() ? 0 : detail::happens(dt, mixing_time, batch);
+    LaneMask lanes = cape.empty() ? 0 : detail::happens(dt, mixing_time, batch, field);
     if (lanes == 0) return;
     alignas(64) Lanes<double> times = detail::ends_of_step(batch, dt), values;
     field.check_cape(cape);
     field.scalar(lanes, cape, batch.position, times, values);
-    lanes &= detail::where(batch_size_max, [&](LaneMask i) { return values[i] > cape_min; });
+    lanes &= detail::where([&](int i) { return detail::two_of(values, i) > cape_min; });
     if (lanes == 0) return;
     top.at(field, lanes, batch.position, times, values);
     mix_below(lanes, values, batch.position, times, field, &batch.random(0));

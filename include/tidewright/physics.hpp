@@ -194,6 +194,8 @@ class Field {
   virtual LaneMask try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times,
                                const Lanes<double>& dt, const Lanes<double>& horizontal,
                                const Lanes<double>& vertical, Random* randoms) const = 0;
+  // Each of these lanes draws a uniform number. It returns those whose number is below the chance.
+  virtual LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const = 0;
   virtual LaneMask missing() const = 0;  // those for which a read of the batch has met one, in this step
 
   // What rk4() and its like call.
@@ -210,6 +212,7 @@ class Field {
   explicit Field(double radius)
       : radius_(radius), degrees_per_metre_(radius > 0 ? 180 / (radius * M_PI) : 0) {}
   ~Field() = default;
+  double degrees_per_metre() const { return degrees_per_metre_; }
   // This takes no Vec, so that the caller's can stay in registers.
   virtual Vec work_out(detail::Question, double x, double y, double z, double time, double dt) const = 0;
 

@@ -1,7 +1,5 @@
 #include "field/air.hpp"
 
-#include "field/kernels/in_vectors.hpp"
-
 namespace tidewright::field {
 
 Air::Air(const Description& field, Sampler& sampler)
@@ -57,18 +55,16 @@ double Air::density(const Vec& position, double time) const {
   return density_of(position[2] * vertical_.pascals_per_unit, temperature(position, time));
 }
 
-double Air::height(const Vec& position, double time) const {
+[[gnu::flatten]] double Air::height(const Vec& position, double time) const {
   if (vertical_.heights) return position[2] - sampler_.walls(position, time).low;
   Spot& spot = spot_at(position, time);
   const double z = positive(position[2]), pascals = vertical_.pascals_per_unit;
   if (std::isnan(spot.ground)) return spot.ground;
   if (!vertical_.temperature) return standard::height(z * pascals, spot.ground * pascals);
-  return in_vectors(sampler_.set(), [&] {
-    const AirColumn& column = column_of(spot);
-    const AirColumn::Found found = column.find(z);
-    spot.last = found;
-    return column.altitude_in(found.layer, z) - spot.altitude;
-  });
+  const AirColumn& column = column_of(spot);
+  const AirColumn::Found found = column.find(z);
+  spot.last = found;
+  return column.altitude_in(found.layer, z) - spot.altitude;
 }
 
 [[gnu::flatten]] double Air::z_at_height(const Vec& position, double time, double height) const {

@@ -1,86 +1,14 @@
-// From a pressure to an altitude and back. Nothing here branches, so a loop over lanes is made of vectors.
+// From a pressure to an altitude and back.
 #pragma once
 
 #include <array>
-#include <cmath>
 #include <limits>
-#include <tidewright/detail/maths.hpp>
 
 #include "field/altitudes.hpp"
+#include "field/real.hpp"
 
 namespace tidewright::field {
 
-// A step may overshoot the top of the air.
-[[gnu::always_inline]] inline double positive(double z) {
-  constexpr double least = std::numeric_limits<float>::min();
-  return z < least ? least : z;
-}
+#include "field/layer_formulas.hpp"
 
-[[gnu::always_inline]] inline double density_of(double pascals, double temperature) {
-  return pascals / (dry_air_constant * temperature);
-}
-
-// The air from one level to the next above. In it the temperature is linear in the ascent (Levels::ascent).
-struct Layer {
-  double from, span;    // the ascent of its base, and from there to its top
-  double low, high;     // their altitudes
-  double lower, upper;  // their temperatures
-
-  // The ascents of its top and base; and there the mean temperatures below, and then the temperatures.
-  // Beyond the first or the last level both are that one, and the air is as warm as there.
-  [[gnu::always_inline]] static Layer of(double to, double from, const std::array<double, 4>& kelvins) {
-    const bool is_bounded = to > from;
-    const double low = metres_per_kelvin * kelvins[1] * from, high = metres_per_kelvin * kelvins[0] * to;
-    const double beyond = low + metres_per_kelvin * kelvins[3];
-    return {from, is_bounded ? to - from : 1, low, is_bounded ? high : beyond, kelvins[3], kelvins[2]};
-  }
-
-  [[gnu::always_inline]] double altitude_at(double ascent) const {
-    const double part = (ascent - from) / span;
-    return low + (high - low) * part * (1 + skew() * (part - 1));
-  }
-  [[gnu::always_inline]] double ascent_at(double altitude) const {
-    const double rise = (altitude - low) / (high - low), even = 1 - skew();
-    return from + span * (2 * rise / (even + std::sqrt(even * even + 4 * skew() * rise)));
-  }
-
- private:
-  [[gnu::always_inline]] double skew() const { return (upper - lower) / (upper + lower); }
-};
-
-// The standard atmosphere, in Pa, m and K.
-namespace standard {
-
-constexpr double sea_pressure = Vertical::standard_surface_pressure, sea_temperature = 288.15;
-constexpr double lapse_rate = 0.0065, exponent = metres_per_kelvin * lapse_rate;
-constexpr double tropopause_altitude = 11'000, tropopause_pressure = 22'632.040095;
-constexpr double tropopause_temperature = sea_temperature - lapse_rate * tropopause_altitude;
-constexpr double scale_height = metres_per_kelvin * tropopause_temperature;  // above the tropopause
-
-// Each formula is given a value from its own side of the tropopause, so that no choice holds a call.
-[[gnu::always_inline]] inline double temperature(double pressure) {
-  return sea_temperature *
-         detail::exp(
-             exponent *
-             detail::log((pressure < tropopause_pressure ? tropopause_pressure : pressure) / sea_pressure));
-}
-[[gnu::always_inline]] inline double altitude(double pressure) {
-  return (sea_temperature - temperature(pressure)) / lapse_rate +
-         scale_height * detail::log(tropopause_pressure /
-                                    (pressure > tropopause_pressure ? tropopause_pressure : pressure));
-}
-[[gnu::always_inline]] inline double pressure(double altitude) {
-  const double below = altitude > tropopause_altitude ? tropopause_altitude : altitude;
-  return sea_pressure * detail::exp(detail::log(1 - lapse_rate * below / sea_temperature) / exponent -
-                                    (altitude - below) / scale_height);
-}
-
-[[gnu::always_inline]] inline double height(double at, double ground) {
-  return altitude(at) - altitude(ground);
-}
-[[gnu::always_inline]] inline double pressure_at(double height, double ground) {
-  return pressure(altitude(ground) + height);
-}
-
-}  // namespace standard
 }  // namespace tidewright::field

@@ -41,10 +41,13 @@ struct Levels {
   [[gnu::always_inline]] std::int32_t cell_of(double z, double ground) const {
     if (fixed_) return fixed_->locate(z).cell;
     const auto here = static_cast<float>(ground), wanted = static_cast<float>(z);
-    std::int32_t above = 0;
-    for (std::size_t first = 0; first < ap.size(); first += padded_to)
-      for (std::size_t k = first; k < first + padded_to; ++k) above += ap[k] + b[k] * here <= wanted ? 1 : 0;
-    return std::clamp(above - 1, 0, cells - 1);
+    using Four = float __attribute__((vector_size(16)));
+    decltype(Four{} < 0) counts{};  // a comparison that holds is -1
+    for (std::size_t k = 0; k < ap.size(); k += 4)
+      counts -=
+          Four{ap[k], ap[k + 1], ap[k + 2], ap[k + 3]} + Four{b[k], b[k + 1], b[k + 2], b[k + 3]} * here <=
+          wanted;
+    return std::clamp(counts[0] + counts[1] + counts[2] + counts[3] - 1, 0, cells - 1);
   }
   // False for a fill value, and for a pressure so odd that levels would cross.
   [[gnu::always_inline]] bool can_stand_on(double ground) const {

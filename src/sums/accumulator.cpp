@@ -1,5 +1,7 @@
 #include "sums/accumulator.hpp"
 
+#include "base/vectors.hpp"
+
 namespace tidewright::sums {
 namespace {
 
@@ -13,51 +15,23 @@ std::size_t first_slot(std::uint64_t key) {
          (key >> top_bits & 1);
 }
 
+#define TW_VECTOR_LOOPS "sums/accumulator_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
+
 }  // namespace
 
-Accumulator::Accumulator(std::size_t streams)
-    : streams_(streams),
+Accumulator::Accumulator(std::size_t streams, InstructionSet set)
+    : set_(set),
+      streams_(streams),
       slots_(streams == 0 ? 0 : slot_count),
       used_(streams == 0 ? 0 : used_max + field::lanes_max + 1) {}
-
-// Returns the lanes that have changed key. `before` has what they held.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask Accumulator::add_in_lanes(
-    LaneMask lanes, const Cell* __restrict cells, Cell offset, const double* __restrict weights,
-    LaneSums& __restrict sums, LaneSums& __restrict before) {
-  LaneMask changed = 0;
-  const auto add_one = [&](std::uint64_t i, const Sum& term) __attribute__((always_inline)) {
-    const std::uint64_t key = (cells[i] + offset + 1) << top_bits | term.top, old = sums.keys[i];
-    const std::uint64_t adds = lanes >> i & 1, changes = adds & (key != old);
-    before.keys[i] = old;
-    sums.keys[i] = old ^ ((old ^ key) & -changes);
-#pragma GCC unroll 3
-    for (int place = 0; place < Sum::places; ++place) {
-      const std::int64_t digit = before.digits[place][i] = sums.digits[place][i];
-      sums.digits[place][i] = (digit & (changes - 1)) + (term.digits[place] & -adds);
-    }
-    changed |= (changes & (old != 0)) << i;
-  };
-  if (!weights) {
-#pragma GCC ivdep
-    for (std::uint64_t i = 0; i < field::lanes_max; ++i) add_one(i, Sum::of_ones(1));
-    return changed;
-  }
-#pragma GCC ivdep
-  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
-    Sum term = Sum::of_nonzero(weights[i]);  // a zero has digits of zero
-    term.top &= -std::int64_t{weights[i] != 0};
-    add_one(i, term);
-  }
-  return changed;
-}
 
 void Accumulator::add(std::size_t stream, LaneMask lanes, const Lanes<Cell>& cells, Cell offset,
                       const Lanes<double>* weights) {
   is_empty_ = false;
   auto& [sums, before, changed] = streams_[stream];
   add_to_table(changed, before);
-  const double* terms = weights ? weights->data() : nullptr;
-  changed = add_in_lanes(lanes, cells.data(), offset, terms, sums, before);
+  changed = TW_IN_VECTORS(set_, add_in_lanes(lanes, cells, offset, weights, sums, before));
   for (LaneMask rest = changed; rest != 0; rest &= rest - 1)
     __builtin_prefetch(&slots_[first_slot(before.keys[std::countr_zero(rest)])]);
 }

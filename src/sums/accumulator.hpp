@@ -13,7 +13,7 @@ using field::LaneMask, field::Lanes;
 class Accumulator {
  public:
   // A lane's terms of one stream, such as a grid's plain sums, tend to follow each other into one cell.
-  explicit Accumulator(std::size_t streams);
+  explicit Accumulator(std::size_t streams, InstructionSet set = best_instruction_set());
 
   // Each lane adds its weight, or else 1, to its cell + `offset`.
   void add(std::size_t stream, LaneMask lanes, const Lanes<Cell>& cells, Cell offset,
@@ -22,16 +22,17 @@ class Accumulator {
   void take(Entries& into);
   void clear();
 
+  struct alignas(64) LaneSums {
+    Lanes<std::uint64_t> keys;
+    std::array<Lanes<std::int64_t>, Sum::places> digits;
+  };
+
  private:
   // A key is a cell and a top place, or 0 for none. Terms of different sizes thus have different keys, and
   // adding never has to shift digits.
   struct alignas(32) Slot {
     std::uint64_t key = 0;
     std::array<std::int64_t, Sum::places> digits{};
-  };
-  struct alignas(64) LaneSums {
-    Lanes<std::uint64_t> keys;
-    std::array<Lanes<std::int64_t>, Sum::places> digits;
   };
   struct Stream {
     LaneSums sums;
@@ -41,11 +42,10 @@ class Accumulator {
     LaneMask changed = 0;
   };
 
-  static LaneMask add_in_lanes(LaneMask lanes, const Cell* cells, Cell offset, const double* weights,
-                               LaneSums& sums, LaneSums& before);
   void add_to_table(LaneMask lanes, const LaneSums& sums);
   void empty_table(Entries& into);
 
+  InstructionSet set_;
   std::vector<Stream> streams_;
   bool is_empty_ = true;
   std::vector<Slot> slots_;

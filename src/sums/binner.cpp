@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/vectors.hpp"
 #include "job/grid_reach.hpp"
 
 namespace tidewright::sums {
@@ -10,9 +11,8 @@ namespace {
 constexpr double infinity = std::numeric_limits<double>::infinity();
 constexpr std::int32_t layers_tried_max = 64;
 
-// Adding this leaves no bits for a fraction, and a whole number of under 2^51 in the lowest ones.
-constexpr double shifter = 0x1.8p52;
-[[gnu::always_inline]] inline double nearest(double x) { return (x + shifter) - shifter; }
+#define TW_VECTOR_LOOPS "sums/binner_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
@@ -50,8 +50,9 @@ Binner::EvenAxis::EvenAxis(const std::vector<double>& edges, bool is_longitude)
       size_max(is_longitude ? 360 : infinity),
       doubt(0x1p-44 * (std::abs(from) + std::abs(edges.back()) + (is_longitude ? 1080 : 0)) * per_width) {}
 
-Binner::Binner(const job::Job& job, std::uint32_t grid)
-    : grid_(job.grids[grid]),
+Binner::Binner(const job::Job& job, std::uint32_t grid, InstructionSet set)
+    : set_(set),
+      grid_(job.grids[grid]),
       index_(grid),
       cells_(job),
       lines_{Line(grid_.edges[0], job.field.radius > 0), Line(grid_.edges[1], false),
@@ -64,47 +65,14 @@ void Binner::begin(std::uint32_t member) {
   first_layer_ = end_layer_ = 0;
 }
 
-// Cells are counted from the member's first, in doubles, which hold such numbers exactly.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] Binner::Found Binner::find_cells(
-    const Terms& terms, Lanes<Cell>& cells) const {
-  const double* const cuts = lines_[2].cuts.data();
-  const double lowest = cuts[first_layer_], highest = cuts[end_layer_];
-  const double layers = grid_.cells(2), first = grid_.edges[2].empty() ? 0 : first_layer_ - 1;
-  const double *const xs = terms.x.data(), *const ys = terms.y.data(), *const zs = terms.z.data();
-  alignas(64) Lanes<double> layer;
-#pragma GCC unroll 32
-  for (int i = 0; i < field::lanes_max; ++i) layer[i] = first;
-  for (std::int32_t next = first_layer_ + 1; next < end_layer_; ++next) {
-#pragma GCC unroll 8
-    for (int i = 0; i < field::lanes_max; ++i) layer[i] += zs[i] >= cuts[next] ? 1 : 0;
-  }
-
-  alignas(64) static constexpr Lanes<double> no_classes{};
-  const double* const classes = (terms.classes ? *terms.classes : no_classes).data();
-  const Step* const steps = terms.step.data();
-  const double per_bin = 1.0 / grid_.every, sheet_size = sheet_size_;
-  const auto [across, up] = axes_;
-  LaneMask outside = 0, doubtful = 0;
-#pragma GCC ivdep
-  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
-    double x = (xs[i] - across.from) * across.per_width;
-    x -= across.turn * nearest(x * across.per_turn - 0.5);
-    const double y = (ys[i] - up.from) * up.per_width;
-    const double column = nearest(x - 0.5), row = nearest(y - 0.5);
-    const double bin = nearest((static_cast<std::int32_t>(steps[i]) - 0.5) * per_bin - 0.5);
-    const std::uint64_t is_sure =
-        (std::abs(x - 0.5 - column) < 0.5 - across.doubt) & (std::abs(x - across.turn) > across.doubt) &
-        (std::abs(xs[i]) < across.size_max) & (std::abs(y - 0.5 - row) < 0.5 - up.doubt) & (zs[i] >= lowest) &
-        (zs[i] < highest);
-    const std::uint64_t is_inside = (column >= 0) & (column < across.cells) & (row >= 0) & (row < up.cells) &
-                                    (layer[i] >= 0) & (layer[i] < layers);
-    const double cell =
-        bin * sheet_size + ((classes[i] * layers + layer[i]) * up.cells + row) * across.cells + column;
-    cells[i] = std::bit_cast<Cell>(cell + shifter) - std::bit_cast<Cell>(shifter);
-    outside |= (is_inside ^ 1) << i;
-    doubtful |= (is_sure ^ 1) << i;
-  }
-  return {outside, doubtful};
+Binner::Found Binner::find_cells(const Terms& terms, Lanes<Cell>& cells) const {
+  const Layout layout{.axes = axes_,
+                      .cuts = std::span(lines_[2].cuts).subspan(first_layer_, end_layer_ - first_layer_ + 1),
+                      .first_layer = grid_.edges[2].empty() ? 0.0 : first_layer_ - 1,
+                      .layers = static_cast<double>(grid_.cells(2)),
+                      .per_bin = 1.0 / grid_.every,
+                      .sheet_size = static_cast<double>(sheet_size_)};
+  return TW_IN_VECTORS(set_, find_cells(layout, terms, cells));
 }
 
 void Binner::try_layer_of(double z) {

@@ -18,22 +18,15 @@ struct Terms {
 // For one grid and one thread. The job must outlive it.
 class Binner {
  public:
-  Binner(const job::Job& job, std::uint32_t grid);
+  Binner(const job::Job& job, std::uint32_t grid, InstructionSet set = best_instruction_set());
 
   void begin(std::uint32_t member);
   // The accumulator has two streams for each of the job's grids.
   void add(LaneMask lanes, const Terms& terms, Accumulator& sums);
   bool has_cell_for(int lane, const Terms& terms) const { return look_up(lane, terms).has_value(); }
 
- private:
-  // The whole line of one coordinate, cut into stretches that each lie in one cell or in none.
-  struct Line {
-    std::vector<double> cuts;         // from minus infinity to infinity
-    std::vector<std::int32_t> cells;  // by stretch; -1 for none
+  // What binner_loops.hpp works with.
 
-    Line(const std::vector<double>& edges, bool is_longitude);
-    std::int32_t stretch_of(double x) const;
-  };
   // Cells of one width.
   struct EvenAxis {
     double from, per_width, cells;
@@ -46,11 +39,27 @@ class Binner {
   struct Found {
     LaneMask outside, doubtful;
   };
+  struct Layout {
+    std::array<EvenAxis, 2> axes;
+    std::span<const double> cuts;  // round the stretches of z that are tried
+    double first_layer, layers, per_bin, sheet_size;
+  };
+
+ private:
+  // The whole line of one coordinate, cut into stretches that each lie in one cell or in none.
+  struct Line {
+    std::vector<double> cuts;         // from minus infinity to infinity
+    std::vector<std::int32_t> cells;  // by stretch; -1 for none
+
+    Line(const std::vector<double>& edges, bool is_longitude);
+    std::int32_t stretch_of(double x) const;
+  };
 
   Found find_cells(const Terms& terms, Lanes<Cell>& cells) const;
   void try_layer_of(double z);
   std::optional<Cell> look_up(int lane, const Terms& terms) const;
 
+  const InstructionSet set_;
   const job::Grid& grid_;
   const std::uint32_t index_;
   const Cells cells_;

@@ -7,7 +7,6 @@ extern "C" double expm1(double) noexcept asm("tidewright_expm1");
 
 #include <tidewright/atmosphere.hpp>
 
-#include "field/kernels/in_vectors.hpp"
 #include "physics/builtin/builtin.hpp"
 
 namespace tidewright::physics {
@@ -63,22 +62,19 @@ void pick(const void*, const detail::Bunch& bunch, LaneMask lanes, detail::Curso
   }
 }
 
-template <class Physics, field::InstructionSet set>
-constexpr detail::Entry entry = [] {
-  detail::Entry form = detail::entry_of<Physics>();
-  if (set == field::InstructionSet::plain) return form;
-  form.step = [](const void* physics, detail::Bunch& bunch, detail::Cursor& cursor, const Field& field,
-                 double dt) {
-    field::in_vectors(set, [&] { detail::Adapter<Physics>::step(physics, bunch, cursor, field, dt); });
-  };
+template <class Physics>
+constexpr detail::Entry definition = detail::entry_of<Physics>();
+
+template <class Physics>
+constexpr detail::Entry with_picks = [] {
+  detail::Entry form = definition<Physics>;
   form.pick = pick;
   return form;
 }();
 
 template <class Physics>
 const detail::Entry& entry_for(field::InstructionSet set) {
-  using enum field::InstructionSet;
-  return set == avx512 ? entry<Physics, avx512> : set == avx2 ? entry<Physics, avx2> : entry<Physics, plain>;
+  return set == field::InstructionSet::plain ? definition<Physics> : with_picks<Physics>;
 }
 
 }  // namespace

@@ -49,6 +49,7 @@ class Runner {
   }
   // For the engine's own reads of the field.
   Result<> read(const std::function<void(field::Sampler&)>& code);
+  InstructionSet set() const { return set_; }
   field::AirLanes& air_lanes() { return field_.air_lanes(); }
   void let_go() { sampler_->let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.

@@ -6,7 +6,7 @@
 
 #include <tidewright/atmosphere.hpp>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/vectors.hpp"
 #include "field/maths/randoms.hpp"
 #include "job/atmosphere.hpp"
 #include "job/grids.hpp"
@@ -61,31 +61,17 @@ double rebound(double z, field::Walls walls, const field::Vertical& vertical) {
   return vertical.surface_pressure && z > walls.high ? 2 * walls.high - z : z;
 }
 
-[[gnu::always_inline]] inline void take(LaneMask lanes, int count, const Lanes<double>& from,
-                                        Lanes<double>& to) {
-  for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
-    const double taken = from[i], kept = to[i];
-    to[i] = (lanes >> i & 1) != 0 ? taken : kept;
-  }
-}
+// What a batch diffuses through.
+struct Medium {
+  const field::Vertical& vertical;
+  const field::Levels& levels;
+  field::AirLanes& air;
+  double degrees_per_metre;
+  bool may_jump, may_rise;  // their axes need no check, or have had it
+};
 
-// The other lanes' Randoms are left as they were.
-[[gnu::always_inline]] inline void draw_normals(field::InstructionSet set, LaneMask lanes, int count,
-                                                Random* randoms, Lanes<double>& numbers) {
-  Lanes<Random> before;
-  const LaneMask idle = field::first_lanes(count) & ~lanes;
-  if (idle != 0) std::copy_n(randoms, count, before.begin());
-  if (set == field::InstructionSet::plain) {
-    for (int i = 0; i < count; ++i) numbers[i] = randoms[i].normal();
-  } else {
-    alignas(64) Lanes<double> words;
-    for (int i = 0; i < count; ++i) words[i] = std::bit_cast<double>(randoms[i].bits());
-    (set == field::InstructionSet::avx512 ? maths::make_normals_avx512 : maths::make_normals_avx2)(
-        words.data(), count, numbers.data());
-  }
-  for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
-    randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
-}
+#define TW_VECTOR_LOOPS "physics/view/mixing_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
@@ -157,8 +143,7 @@ double FieldView::rebounded(const Vec& position, double time, double z) const {
   return rebound(z, walls, field_.vertical);
 }
 
-// It takes the lanes that are between the walls after their horizontal jump, and whose reads the kernels can
-// make. Axes are checked by the first particle that goes alone.
+// Axes are checked by the first particle that goes alone.
 LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times,
                                 const Lanes<double>& dt, const Lanes<double>& horizontal,
                                 const Lanes<double>& vertical, Random* randoms) const {
@@ -166,89 +151,18 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
   if (std::popcount(lanes) < 3 || field_.vertical.heights || field_.axes[2].period > 0 ||
       !FloatMode::is_usual())
     return lanes;
-  const field::Levels& levels = sampler_.levels();
-  const double pascals = pascals_per_unit();
-  const int count = (std::bit_width(lanes) + 7) & ~7;
-  const bool has_walls = levels.cells > 0;
-  return field::in_vectors(sampler_.set(), [&] {
-    using detail::where;
-    const LaneMask all = field::first_lanes(count);
-    const LaneMask jumping = lanes & where(count, [&](LaneMask i) { return horizontal[i] > 0; });
-    const LaneMask rising =
-        has_walls ? lanes & where(count, [&](LaneMask i) { return vertical[i] != 0; }) : 0;
-    LaneMask done = lanes;
-    if (radius() == 0 && !(axes_checked_[0] && axes_checked_[1])) done &= ~jumping;
-    if (pascals == 0 && !axes_checked_[2]) done &= ~rising;
+  const Medium medium{field_.vertical,
+                      sampler_.levels(),
+                      *air_lanes_,
+                      degrees_per_metre(),
+                      radius() != 0 || (axes_checked_[0] && axes_checked_[1]),
+                      pascals_per_unit() != 0 || axes_checked_[2]};
+  return TW_IN_VECTORS(sampler_.set(),
+                       diffuse(medium, lanes, positions, times, dt, horizontal, vertical, randoms));
+}
 
-    alignas(64) Vecs to;
-    copy_lanes(positions, to);
-    alignas(64) Lanes<double> east, north, up, tops, grounds;
-    alignas(64) Lanes<Random> drawn;
-    std::copy_n(randoms, count, drawn.begin());
-    if (jumping != 0) {
-      draw_normals(sampler_.set(), jumping | (all & ~lanes), count, drawn.data(), east);
-      draw_normals(sampler_.set(), jumping | (all & ~lanes), count, drawn.data(), north);
-      for (LaneMask i = 0; i < static_cast<LaneMask>(count); ++i) {
-        const bool jumps = (jumping >> i & 1) != 0;
-        const double variance = 2 * horizontal[i] * std::abs(dt[i]), metres = std::sqrt(jumps ? variance : 0);
-        const Vec there = moved({to[0][i], to[1][i], to[2][i]}, {metres * east[i], metres * north[i], 0});
-        east[i] = there[0], north[i] = there[1], up[i] = there[2];
-      }
-      take(jumping, count, east, to[0]), take(jumping, count, north, to[1]), take(jumping, count, up, to[2]);
-    }
-
-    if (has_walls && has_ground()) {
-      air_lanes_.grounds(all, to, times, grounds);
-      for (int i = 0; i < count; ++i) tops[i] = levels.walls(grounds[i]).low;
-    } else {
-      tops.fill(levels.z_of(0, 0)), grounds.fill(levels.z_of(levels.cells, 0));
-    }
-    if (has_walls)
-      done &=
-          where(count, [&](LaneMask i) -> bool { return (to[2][i] >= tops[i]) & (to[2][i] <= grounds[i]); });
-
-    if (rising != 0) {
-      draw_normals(sampler_.set(), rising | (all & ~lanes), count, drawn.data(), up);
-      const auto metres = [&](LaneMask i) { return std::sqrt(2 * vertical[i] * std::abs(dt[i])); };
-      if (pascals == 0) {
-        for (int i = 0; i < count; ++i) up[i] = to[2][i] + metres(i) * up[i];
-      } else {
-        done &= ~rising | where(count, [&](LaneMask i) -> bool {
-          return (metres(i) <= detail::short_jump_max) & (to[2][i] > 0);
-        });
-        alignas(64) Vecs above;
-        copy_lanes(to, above);
-        for (int i = 0; i < count; ++i) above[2][i] *= detail::just_above;
-        Lanes<double>&densities = east, &densities_above = north;
-        air_lanes_.densities(all, to, times, densities);
-        air_lanes_.densities(all, above, times, densities_above);
-        for (int i = 0; i < count; ++i) {
-          up[i] = to[2][i] + detail::jump_along(
-                                 to[2][i], detail::spread_in(dt[i], vertical[i], densities[i], pascals),
-                                 detail::spread_in(dt[i], vertical[i], densities_above[i], pascals), up[i]);
-        }
-      }
-      done &= ~rising |
-              where(count, [&](LaneMask i) { return std::abs(up[i]) <= std::numeric_limits<double>::max(); });
-      LaneMask bouncing = done & rising & where(count, [&](LaneMask i) -> bool {
-                            return (up[i] < tops[i]) | (up[i] > grounds[i]);
-                          });
-      for (; bouncing != 0; bouncing &= bouncing - 1) {
-        const int i = std::countr_zero(bouncing);
-        up[i] = rebound(up[i], {tops[i], grounds[i]}, field_.vertical);
-      }
-      take(rising, count, up, to[2]);
-    }
-
-    for (LaneMask rest = all & ~done; rest != 0; rest &= rest - 1) {
-      const int i = std::countr_zero(rest);
-      set_lane(to, i, lane_of(positions, i));
-      drawn[i] = randoms[i];
-    }
-    copy_lanes(to, positions);
-    std::copy_n(drawn.begin(), count, randoms);
-    return lanes & ~done;
-  });
+LaneMask FieldView::drawing_below(LaneMask lanes, double chance, Random* randoms) const {
+  return TW_IN_VECTORS(sampler_.set(), draw_below(in_batch(lanes), chance, randoms));
 }
 
 double hops_in(double metres) { return std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max); }

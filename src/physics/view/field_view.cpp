@@ -67,7 +67,7 @@ LaneMask FieldView::try_answers(const Turns::Topic& topic, LaneMask lanes, const
   const auto& [positions, times, heights] = asked;
   const int count = std::bit_width(lanes);
   for (const Lanes<double>* each : {&positions[0], &positions[1], &positions[2], &times})
-    lanes &= ~field::beyond(*each, finite);
+    lanes &= ~field::beyond(sampler_.set(), *each, finite);
   if (lanes == 0 || !std::isfinite(topic.dt)) return 0;
   if (topic.kind == Kind::wind_or_scheme) {
     const auto question = static_cast<detail::Question>(topic.which);
@@ -80,7 +80,7 @@ LaneMask FieldView::try_answers(const Turns::Topic& topic, LaneMask lanes, const
     sampler_.try_scalar(topic.which, count, positions, times, values[0]);
   else
     try_air(static_cast<OfAir>(topic.which), lanes, positions, times, heights, values[0]);
-  return lanes & ~field::beyond(values[0], finite);
+  return lanes & ~field::beyond(sampler_.set(), values[0], finite);
 }
 
 void FieldView::for_seeds() {
@@ -211,12 +211,11 @@ void FieldView::scalar(LaneMask lanes, std::string_view name, const Vecs& positi
   const double lag = lag_of(field_, variable);
   const bool few = lag != 0 || has_at_most(4, lanes);
   if (!few) sampler_.try_scalar(variable, std::bit_width(lanes), positions, times, results);
-  LaneMask undone = 0;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const int lane = std::countr_zero(lanes);
-    if (few) results[lane] = sampler_.try_scalar(variable, lane_of(positions, lane), times[lane] - lag);
-    undone |= LaneMask{!std::isfinite(results[lane])} << lane;
+  for (LaneMask rest = few ? lanes : 0; rest != 0; rest &= rest - 1) {
+    const int lane = std::countr_zero(rest);
+    results[lane] = sampler_.try_scalar(variable, lane_of(positions, lane), times[lane] - lag);
   }
+  const LaneMask undone = lanes & field::beyond(sampler_.set(), results, std::numeric_limits<double>::max());
   read_undone(
       undone, positions, times,
       [&](const Vec& position, double time) { return Vec{sampler_.scalar(variable, position, time - lag)}; },
@@ -278,11 +277,11 @@ void FieldView::check_air(OfAir question) const {
 void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
                         const Lanes<double>& heights, Lanes<double>& values) const {
   switch (question) {
-    case OfAir::temperature: return air_lanes_.temperatures(lanes, positions, times, values);
-    case OfAir::density: return air_lanes_.densities(lanes, positions, times, values);
-    case OfAir::height: return air_lanes_.heights(lanes, positions, times, values);
-    case OfAir::z_at_height: return air_lanes_.z_at_heights(lanes, positions, times, heights, values);
-    default: return air_lanes_.grounds(lanes, positions, times, values);
+    case OfAir::temperature: return air_lanes_->temperatures(lanes, positions, times, values);
+    case OfAir::density: return air_lanes_->densities(lanes, positions, times, values);
+    case OfAir::height: return air_lanes_->heights(lanes, positions, times, values);
+    case OfAir::z_at_height: return air_lanes_->z_at_heights(lanes, positions, times, heights, values);
+    default: return air_lanes_->grounds(lanes, positions, times, values);
   }
 }
 
@@ -358,11 +357,11 @@ void FieldView::air(OfAir question, LaneMask lanes, const Vecs& positions, const
   LaneMask undone = lanes;
   if (!has_at_most(2, lanes)) {
     try_air(question, lanes, positions, times, values, results);
-    undone &= field::beyond(results, std::numeric_limits<double>::max());
+    undone &= field::beyond(sampler_.set(), results, std::numeric_limits<double>::max());
   }
   if (question == OfAir::z_at_height && use_ != Use::records && progress_.one_is_missing == 0) {
     if (const LaneMask wrong =
-            lanes & ~progress_.missing & field::beyond(values, std::nextafter(height_max, 0)))
+            lanes & ~progress_.missing & field::beyond(sampler_.set(), values, std::nextafter(height_max, 0)))
       complaint_.misuse(bad_height(values[std::countr_zero(wrong)]));
   }
   for (; undone != 0; undone &= undone - 1) {

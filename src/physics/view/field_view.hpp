@@ -24,7 +24,7 @@ class FieldView final : public Field {
         lookahead_(sampler, cue()),
         scalars_(field, sampler),
         air_(field, sampler),
-        air_lanes_(field, sampler) {}
+        air_lanes_(field::AirLanes::of(field, sampler)) {}
 
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
@@ -40,7 +40,7 @@ class FieldView final : public Field {
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
   void for_records_of_a_batch(
       const detail::Bunch& bunch);  // by the engine's own code, which may read for all
-  field::AirLanes& air_lanes() { return air_lanes_; }
+  field::AirLanes& air_lanes() { return *air_lanes_; }
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
 
@@ -54,6 +54,7 @@ class FieldView final : public Field {
   LaneMask try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<double>& times, const Lanes<double>& dt,
                        const Lanes<double>& horizontal, const Lanes<double>& vertical,
                        Random* randoms) const override;
+  LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const override;
   LaneMask missing() const override { return progress_.missing; }
   double scalar(std::string_view name, const Vec& position, double time) const override;
   double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
@@ -120,7 +121,7 @@ class FieldView final : public Field {
   mutable Lookahead lookahead_;
   mutable ScalarLookahead scalars_;
   const field::Air air_;
-  mutable field::AirLanes air_lanes_;
+  const std::unique_ptr<field::AirLanes> air_lanes_;
   alignas(64) mutable Vecs results_{};
 };
 

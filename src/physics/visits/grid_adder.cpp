@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/vectors.hpp"
 #include "field/air.hpp"
 #include "job/grid_reach.hpp"
 
@@ -13,51 +14,15 @@ namespace {
 using field::beyond;
 using AirSum = job::Grid::AirSum;
 
-// The lanes whose numbers are not whole, from 0 and below `classes`.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask without_class(
-    const Lanes<double>& numbers, double classes) {
-  LaneMask lanes = 0;
-  for (LaneMask i = 0; i < field::lanes_max; ++i) {
-    const bool is_class =
-        (numbers[i] >= 0) & (numbers[i] < classes) & (field::nearest_whole(numbers[i]) == numbers[i]);
-    lanes |= LaneMask{!is_class} << i;
-  }
-  return lanes;
-}
-
-// Gives each lane's term for the grid's air sums, or 0 outside its layers. Returns those that have none.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask weigh_air(
-    const job::Grid& grid, const std::vector<double>& edges, const Lanes<double>& z,
-    const Lanes<double>* weights, const Lanes<double>& densities, Lanes<double>& terms) {
-  static constexpr Lanes<double> ones = [] {
-    Lanes<double> all{};
-    all.fill(1);
-    return all;
-  }();
-  // Clang cannot link the iterators of front() and back() into a cloned function.
-  const double low = edges[0],
-               high = edges[edges.size() - 1], *const given = (weights ? *weights : ones).data();
-  if (grid.air_sum == AirSum::times_density)
-    for (int i = 0; i < field::lanes_max; ++i) terms[i] = given[i] * densities[i];
-  else
-    for (int i = 0; i < field::lanes_max; ++i) terms[i] = given[i] / densities[i];
-  LaneMask lanes = 0;
-#pragma GCC ivdep
-  for (LaneMask i = 0; i < field::lanes_max; ++i) {
-    const LaneMask is_outside = LaneMask{z[i] < low} | LaneMask{z[i] >= high};  // a choice would stay scalar
-    const auto term = std::bit_cast<double>(std::bit_cast<LaneMask>(terms[i]) & (is_outside - 1));
-    terms[i] = term;
-    lanes |= LaneMask{!(std::abs(term) <= 1e10 * sums::term_max)} << i;
-  }
-  return lanes;
-}
+#define TW_VECTOR_LOOPS "physics/visits/grid_adder_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
 GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(runner) {
   picks_.reserve(3 * job.grids.size());  // so that none moves
   for (const job::Grid& grid : job.grids) {
-    grids_.push_back({grid, sums::Binner(job, grids_.size()), pick_named(grid.weight),
+    grids_.push_back({grid, sums::Binner(job, grids_.size(), set_), pick_named(grid.weight),
                       pick_named(grid.vertical), pick_named(grid.class_column),
                       job::is_layered_by_z(job, grid), job::counting_edges(job, grid)});
     needs_heights_ |= !grid.vertical.empty() && !grids_.back().verticals;
@@ -83,7 +48,7 @@ Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left
     TW_TRY(runner_.read([&](field::Sampler& sampler) {
       const field::Air air(job_.field, sampler);
       const auto finish = [&](Lanes<double>& values, auto sample) {
-        for (LaneMask rest = lanes & beyond(values, std::numeric_limits<double>::max()); rest != 0;
+        for (LaneMask rest = lanes & beyond(set_, values, std::numeric_limits<double>::max()); rest != 0;
              rest &= rest - 1) {
           const int lane = std::countr_zero(rest);
           values[lane] = (air.*sample)(lane_of(bunch.position, lane), bunch.time[lane]);
@@ -159,16 +124,17 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const
                            : plan.verticals                      ? *plan.verticals
                                                                  : heights_;
   if (!grid.vertical.empty()) {
-    const LaneMask unknown = lanes & beyond(z, std::numeric_limits<double>::max());
+    const LaneMask unknown = lanes & beyond(set_, z, std::numeric_limits<double>::max());
     if (unknown != 0 && grid.vertical != "height")
       return refuse(unknown, z, grid.vertical, "it must be finite");
     if (unknown != 0) TW_TRY(check_heightless(plan, bunch, unknown));
     lanes &= ~unknown;
   }
-  if (const LaneMask wrong = plan.weights ? lanes & beyond(*plan.weights, sums::term_max) : 0)
+  if (const LaneMask wrong = plan.weights ? lanes & beyond(set_, *plan.weights, sums::term_max) : 0)
     return refuse(wrong, *plan.weights, grid.weight,
                   "a weight must be a number of at most 1e250, or its sum could overflow");
-  if (const LaneMask wrong = plan.classes ? lanes & without_class(*plan.classes, grid.classes) : 0)
+  if (const LaneMask wrong =
+          plan.classes ? lanes & TW_IN_VECTORS(set_, without_class(*plan.classes, grid.classes)) : 0)
     return refuse(wrong, *plan.classes, grid.class_column,
                   fmt::format("a class must be a whole number from 0 to {}", grid.classes - 1));
 
@@ -180,8 +146,10 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const
                           plan.classes,
                           plan.weights,
                           has_air ? &air_weights_ : nullptr};
-  for (LaneMask wrong =
-           has_air ? lanes & weigh_air(grid, plan.layers, z, plan.weights, densities_, air_weights_) : 0;
+  for (LaneMask wrong = has_air
+                            ? lanes & TW_IN_VECTORS(set_, weigh_air(grid.air_sum, plan.layers, z,
+                                                                    plan.weights, densities_, air_weights_))
+                            : 0;
        wrong != 0; wrong &= wrong - 1) {
     const int lane = std::countr_zero(wrong);
     if (plan.binner.has_cell_for(lane, terms) && !(plan.weights && (*plan.weights)[lane] == 0))

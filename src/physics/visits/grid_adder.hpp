@@ -36,7 +36,8 @@ class GridAdder {
 
   const job::Job& job_;
   Runner& runner_;
-  sums::Accumulator sums_{2 * job_.grids.size()};
+  const InstructionSet set_ = runner_.set();
+  sums::Accumulator sums_{2 * job_.grids.size(), set_};
   std::vector<detail::Pick> picks_;
   std::vector<Plan> grids_;
   bool needs_position_ = false, needs_heights_ = false, needs_densities_ = false;

@@ -49,6 +49,7 @@ TEST(Binner, PutsEachTermWhereTheEdgesSay) {
       {true, {even(-360, -1, 5), even(10, 20, 3), {1, 2}}, 3},
       {false, {even(1e9, 1e9 + 1e-4, 50), even(-1e-9, 3e-9, 9), even(0, 1, 3)}, 49}};
   std::mt19937_64 random(1);
+  int turn = 0;
   for (const auto& [is_sphere, edges, every] : cases) {
     for (const bool is_weighted : {false, true}) {
       job::Job job;
@@ -56,9 +57,11 @@ TEST(Binner, PutsEachTermWhereTheEdgesSay) {
       job.field.members = 3;
       job.timeline.steps = 1000;
       const job::Grid& grid = job.grids.emplace_back(job::Grid{.edges = edges, .every = every, .classes = 2});
-      Binner binner(job, 0);
+      const auto set =
+          static_cast<InstructionSet>(std::min<int>(turn++ % 3, static_cast<int>(best_instruction_set())));
+      Binner binner(job, 0, set);
       binner.begin(2);
-      Accumulator sums(2);
+      Accumulator sums(2, set);
       Table wanted, got;
       field::Vecs at;
       Lanes<double> classes, weights;

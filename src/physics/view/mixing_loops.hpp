@@ -1,0 +1,114 @@
+// The loops of field_mixing.cpp, for one instruction set (base/vectors.hpp).
+
+#include "field/vectors/lanes.hpp"
+#include "field/vectors/maths.hpp"
+#include "field/vectors/randoms.hpp"
+
+[[gnu::flatten]] inline LaneMask draw_below(LaneMask lanes, double chance, Random* randoms) {
+  return lanes & lanes_where(std::bit_width(lanes), [&](auto i) {
+           Randoms these(randoms + i);
+           const Doubles number = these.uniform(lanes, i);
+           these.store(randoms + i);
+           return number < chance;
+         });
+}
+
+// As FieldView::try_diffuse(). It takes the lanes that are between the walls after their horizontal jump, and
+// whose reads the kernels can make.
+[[gnu::flatten]] inline LaneMask diffuse(const Medium& medium, LaneMask lanes, Vecs& positions,
+                                         const Lanes<double>& times, const Lanes<double>& dt,
+                                         const Lanes<double>& horizontal, const Lanes<double>& vertical,
+                                         Random* randoms) {
+  const field::Levels& levels = medium.levels;
+  const double pascals = medium.vertical.pascals_per_unit;
+  const int count = static_cast<int>(std::bit_width(lanes) + 7) & ~7;
+  const bool has_walls = levels.cells > 0;
+  const LaneMask all = field::first_lanes(count);
+  const LaneMask jumping = lanes & lanes_where(count, [&](auto i) { return get(horizontal, i) > 0; });
+  const LaneMask rising =
+      has_walls ? lanes & lanes_where(count, [&](auto i) { return get(vertical, i) != 0; }) : 0;
+  LaneMask done = lanes & ~(medium.may_jump ? 0 : jumping) & ~(medium.may_rise ? 0 : rising);
+  const auto metres = [&](LaneMask moving, const Lanes<double>& diffusivities, auto i) {
+    return square_root(if_in(moving, i, 2 * get(diffusivities, i) * magnitude(get(dt, i)), Doubles{}));
+  };
+
+  alignas(64) Vecs to;
+  alignas(64) Lanes<double> east, north, up, lows, highs;
+  alignas(64) Lanes<Random> drawn;
+  for (int a = 0; a < 3; ++a) fill(field::lanes_max, to[a], [&](auto i) { return get(positions[a], i); });
+  each(count, [&](auto i) { std::memcpy(&drawn[i], randoms + i, 2 * sizeof(Doubles)); });
+  if (jumping != 0) {
+    draw_normals(jumping, count, drawn.data(), east);
+    draw_normals(jumping, count, drawn.data(), north);
+    each(count, [&](auto i) {
+      const Doubles length = metres(jumping, horizontal, i);
+      put(east, i, length * get(east, i)), put(north, i, length * get(north, i));
+    });
+    each(count, [&](auto i) {  // as Field::moved()
+      const Doubles x = get(to[0], i), y = get(to[1], i), z = get(to[2], i),
+                    rate = all_of(medium.degrees_per_metre);
+      put(to[0], i, if_in(jumping, i, detail::moved_x(x, y, get(east, i), get(north, i), rate), x));
+      put(to[1], i, if_in(jumping, i, detail::moved_y(y, get(east, i), get(north, i), rate), y));
+      put(to[2], i, if_in(jumping, i, z + 0, z));
+    });
+  }
+
+  if (has_walls && medium.vertical.has_ground()) {
+    medium.air.grounds(all, to, times, highs);
+    fill(count, lows, [&](auto i) {  // as Levels::walls()
+      const Doubles ground = get(highs, i), top = levels.top_ap + levels.top_b * ground;
+      return ground < top ? ground : top;
+    });
+  } else {
+    each(count, [&](auto i) {
+      put(lows, i, all_of(levels.z_of(0, 0))), put(highs, i, all_of(levels.z_of(levels.cells, 0)));
+    });
+  }
+  const auto between_walls = [&](const Lanes<double>& zs) {
+    return lanes_where(count,
+                       [&](auto i) { return (get(zs, i) >= get(lows, i)) & (get(zs, i) <= get(highs, i)); });
+  };
+  if (has_walls) done &= between_walls(to[2]);
+
+  if (rising != 0) {
+    draw_normals(rising, count, drawn.data(), up);
+    if (pascals == 0) {
+      fill(count, up, [&](auto i) { return get(to[2], i) + metres(rising, vertical, i) * get(up, i); });
+    } else {
+      // A variance that is a rounding above this goes alone.
+      done &= ~rising | lanes_where(count, [&](auto i) {
+        const Doubles variance = 2 * get(vertical, i) * magnitude(get(dt, i));
+        return (variance >= 0) & (variance <= detail::short_jump_max * detail::short_jump_max) &
+               (get(to[2], i) > 0);
+      });
+      Lanes<double>&densities = east, &densities_above = north;
+      alignas(64) Lanes<double> zs;
+      medium.air.densities(all, to, times, densities);
+      each(count, [&](auto i) { put(zs, i, get(to[2], i)), put(to[2], i, get(zs, i) * detail::just_above); });
+      medium.air.densities(all, to, times, densities_above);
+      each(count, [&](auto i) {  // as detail::spread_in() and detail::jump_along()
+        const auto spread_in = [&](Doubles density) {
+          const Doubles weight = field::gravity * density,
+                        per_metre = pascals == 1 ? weight : weight / pascals;
+          return get(vertical, i) * magnitude(get(dt, i)) * per_metre * per_metre;
+        };
+        const Doubles z = get(zs, i), here = spread_in(get(densities, i)),
+                      above = spread_in(get(densities_above, i));
+        put(up, i, z + ((here - above) / (0.001 * z) + square_root(2 * here) * get(up, i)));
+        put(to[2], i, z);
+      });
+    }
+    done &= ~rising | lanes_where(count, [&](auto i) { return is_finite(get(up, i)); });
+    each_of(done & rising & ~between_walls(up), [&](int i) {
+      up[i] = rebound(up[i], {lows[i], highs[i]}, medium.vertical);
+    });
+    fill(count, to[2], [&](auto i) { return if_in(rising, i, get(up, i), get(to[2], i)); });
+  }
+
+  each_of(lanes & ~done, [&](int i) { drawn[i] = randoms[i]; });
+  each(count, [&](auto i) {
+    for (int a = 0; a < 3; ++a) put(positions[a], i, if_in(done, i, get(to[a], i), get(positions[a], i)));
+    std::memcpy(randoms + i, &drawn[i], 2 * sizeof(Doubles));
+  });
+  return lanes & ~done;
+}
