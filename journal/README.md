@@ -159,6 +159,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [A map's zero is clean air, and a release has its mean time](maps-and-releases.md)
+- [Particles are drawn from a flux map at submission](flux-maps.md)
 - [Auditing the finished field](auditing-the-field.md)
 - [A snapshot without wind is a gap, and one bound replaces the shapes of jets](judging-values.md)
 - [Python's types in compiled physics](python-types.md), and [a keyword has its declared type between steps](keywords-have-their-declared-type.md)

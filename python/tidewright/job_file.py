@@ -15,6 +15,7 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
+from .fluxes import is_flux_map, write_fluxes
 from .inputs import arrays_in, names_in, note_inputs, note_sources
 from .language.loading import load, python_file
 from .language.physics import Physics
@@ -133,7 +134,7 @@ def _note_attributes(table: dict[str, Any], key: str, value: Any) -> None:
     if key == "physics" or key.startswith("physics."):
         if not isinstance(physics := table.get("physics"), dict) or physics.get("name") != "atmosphere":
             return
-    elif key.partition(".")[0] not in ("", "time", "particles", "release", "grid"):
+    elif key.partition(".")[0] not in ("", "time", "particles", "release", "grid") or is_flux_map(key, value):
         return
     if isinstance(value, Mapping):
         for name, each in value.items():
@@ -188,6 +189,7 @@ def write_job(
 ) -> None:
     """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
     _anchor_paths(table, home)
+    write_fluxes(table, path.parent)
     if program:
         path.with_name("physics.json").write_text(program, encoding="utf-8")
         others = {key: value for key, value in table["physics"].items() if key not in ("name", "parameters")}
@@ -217,6 +219,7 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
         rf"particles\.file: {seeds} has no column (\w+);[\s\S]*", r"seeds: the field has levels; give \1", message
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
+    message = re.sub(rf"{folder}/flux-\d+\.nc", "the flux map", message)
     message = re.sub(seeds, "seeds", re.sub(rf"particles\.file: (?={seeds}: )", "", message))
     message = _with_keywords(message, arguments) if arguments else message
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key
@@ -270,7 +273,9 @@ def _load(path: Path) -> dict[str, Any]:
 
 
 def _plain(value: Any, key: str) -> Any:
-    """A copy made of the types that TOML has. A physics stays an object."""
+    """A copy made of the types that TOML has. A physics and a flux map stay objects."""
+    if is_flux_map(key, value):
+        return value
     value = bare(value)
     if key in ("physics", "physics.source") and not isinstance(value, Mapping | str | os.PathLike):
         return value if isinstance(value, Physics) else physics_of(value)
@@ -333,6 +338,8 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
     for release in table["release"] if isinstance(table.get("release"), list) else ():
         if isinstance(release, dict) and "file" in release:
             release["file"] = anchored(release["file"], str(folder))
+        if isinstance(release, dict) and isinstance(flux := release.get("flux"), dict) and "files" in flux:
+            flux["files"] = anchored(flux["files"], escaped(str(folder)))
     if "inputs" in table:
         table["inputs"] = as_input(table["inputs"])
     # A physics may open what a parameter names. The text itself is the physics' own, and stays.

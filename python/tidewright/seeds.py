@@ -45,12 +45,13 @@ class SeedTable(Columns):
             for (ours, (name, _)), heading in zip(given.items(), self.headings)
             if heading in ALIASES.values() and (name in arguments or name.lower() != heading or heading.upper() in given)
         ]
+        self.chosen += ["height"] * ("height" in arguments)
         self.attributes: dict[str, dict[str, str]] = {}
         for (ours, (_, values)), heading in zip(given.items(), self.headings):
             # A coordinate's zero is zero in any units, though not from any datum. A value's may be 0 degC.
             has_units = columns[ours].any() if ours in ("x", "y", "z") else ours != "time"
             for attributes in map(attributes_of, _parts_of(values)) if has_units or ours == "z" else ():
-                if kept := {key: text for key, text in attributes.items() if (ours == "z" if key in _MEANINGS else has_units)}:
+                if kept := {key: text for key, text in attributes.items() if (ours in ("z", "height") if key in _MEANINGS else has_units)}:
                     add_attributes(self.attributes, heading, kept)
         # pandas gives each column the attributes of its table, which may speak of any.
         shared = [each.attrs.get("units") for _, each in given.values() if isinstance(each, pd.Series)]
@@ -98,8 +99,9 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]
     # An index of another name may be a mere label, so only its capitals make it a near miss.
     named += [(name, each) for name, each in _labels(seeds) if name not in dict(named) and _alike(name, lacking)]
-    for name, values in named:
-        ours = name if name in keywords else ALIASES.get(name.lower())
+    heights = _heights_in(named, _labels(seeds), more)
+    for name, values in named + [each for each in heights.items() if each[0] not in dict(named)]:
+        ours = name if name in keywords or name in heights else ALIASES.get(name.lower())
         if not ours:
             if near := _alike(name, lacking) or difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
                 raise BadInput(f"seeds: the physics has no `{name}`; did you mean `{near[0]}`? If not, drop the column")
@@ -119,6 +121,20 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
         raise BadInput("seeds: there are none")
     flat = {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
     return SeedTable(flat, given, more)
+
+
+def _heights_in(named: list[tuple[str, Any]], labels: list[tuple[str, Any]], arguments: Collection[str]) -> Columns:
+    """Without a z, the program takes such a column for metres above the ground, if the field has levels and a ground."""
+    if any(ALIASES.get(name.lower()) == "z" for name, _ in named):
+        if "height" in arguments:
+            raise BadInput("seeds: both z and `height` say where they start; remove one")
+        return {}
+    sizes = {1, *(np.size(each) for name, each in named if name.lower() in ALIASES)}
+    return {
+        name: each
+        for name, each in labels + named
+        if name.lower() == "height" and (name in arguments or np.size(each) in sizes and _holds_numbers(each))
+    }
 
 
 def unused_columns(seeds: Any, columns: SeedTable) -> dict[str, list[str]]:

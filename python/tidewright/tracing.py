@@ -238,7 +238,9 @@ def _sorted(
                 f"`{name}` could mean the physics' keyword or the job's key; "
                 f'give the first as a column of `seeds`, or the second as changes={{"{section}.{name}": ...}}'
             )
-        if section:
+        if name == "height" and has_seeds:
+            values[name] = value
+        elif section:
             sections[section][name] = value
         elif name in keywords or name in ALIASES:
             values[name] = value

@@ -16,11 +16,8 @@ constexpr std::pair<const char*, const char*> units_of_keys[] = {
     {"time.runtime", "s"},
     {"time.record_every", "s"},
     {"grid.every", "s"},
-    {"particles.height", "m"},
-    {"release.height", "m"},
     {"release.mass", "kg"},
     {"release.rate", "kg s-1"},
-    {"grid.vertical.height", "m"},
     {"physics.parameters.boundary_layer_height", "m"},
     {"physics.parameters.cloud_top_height", "m"},
     {"physics.parameters.horizontal_diffusivity", "m2 s-1"},
@@ -106,10 +103,15 @@ void check_along_axis(const Section& particles, const std::string& name, const f
   }
 }
 
+void check_height(const Section& particles, const std::string& name) {
+  check_units(particles, name, "m");
+  check_datum(particles, name, field::Datum::ground);
+}
+
 void check_attributes_of_keys(const Section& particles, const field::Description& field) {
   for (const auto& [key, units] : units_of_keys) check_units(particles, key, units);
   for (const char* key : {"particles.height", "release.height", "grid.vertical.height"})
-    check_datum(particles, key, field::Datum::ground);
+    check_height(particles, key);
   for (const char* key : {"particles.region", "release.region", "release.place"})
     for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("{}[{}]", key, a), field, a);
   for (int a = 0; a < 3; ++a) check_along_axis(particles, fmt::format("grid.{}", "xyz"[a]), field, a);

@@ -14,6 +14,7 @@ std::string units_given(const Section& particles, const std::string& name);
 void check_units(const Section& particles, const std::string& name, const std::string& units);
 void check_along_axis(const Section& particles, const std::string& name, const field::Description& field,
                       int axis);
+void check_height(const Section& particles, const std::string& name);  // in metres above the ground
 // Of the job's own keys, such as "release.place[2]".
 void check_attributes_of_keys(const Section& particles, const field::Description& field);
 

@@ -2,12 +2,25 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "base/ids.hpp"
 
 namespace tidewright::job {
+
+// The rows of a [[sample]], as a job carries them.
+struct PackedSamples {
+  std::uint32_t count = 0;
+  Bytes bytes;
+
+  void fields(auto& visit) {
+    visit(1, count);
+    visit(2, bytes);
+  }
+};
 
 struct Grid {
   // A cell has a volume or a mass of air by its shape alone. A second sum gives the other one.
@@ -29,6 +42,7 @@ struct Grid {
   // These two are set once the physics' columns are known.
   std::string vertical_units;
   AirSum air_sum = AirSum::none;
+  std::optional<PackedSamples> samples;  // if set, they are its cells along x, and it has no edges
 
   static std::vector<double> even_edges(double from, double to, double cells) {
     std::vector<double> edges;
@@ -36,7 +50,9 @@ struct Grid {
     edges.push_back(to);
     return edges;
   }
-  std::uint64_t cells(int axis) const { return edges[axis].empty() ? 1 : edges[axis].size() - 1; }
+  std::uint64_t cells(int axis) const {
+    return samples && axis == 0 ? samples->count : edges[axis].empty() ? 1 : edges[axis].size() - 1;
+  }
   std::uint64_t layer_cells() const { return cells(0) * cells(1); }
   std::uint64_t cells() const { return layer_cells() * cells(2) * classes; }  // of one member and time bin
 
@@ -52,6 +68,7 @@ struct Grid {
     visit(9, air_sum);
     visit(10, weight_is);
     visit(11, class_is);
+    visit(12, samples);
   }
 };
 

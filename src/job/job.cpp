@@ -37,13 +37,22 @@ std::vector<Seed> Submission::rows_of(TrajectoryRange range) const {
   while (seeding.listed && rows.size() < range.size()) {
     const Trajectory next = range.first + rows.size();
     const std::uint64_t member = next / seeding.count, id = next % seeding.count;
-    if (seeding.continued == 0) {
+    if (seeding.continued == 0 && seeding.releases.empty()) {
       rows.push_back(seeds.at(id));
     } else if (id < seeding.continued) {
       const std::uint64_t count = std::min(range.end - next, seeding.continued - id);
       std::ranges::move(carried->read(member * seeding.continued + id, count), std::back_inserter(rows));
     } else {
-      rows.push_back({.values = std::vector<double>(seeding.columns.size())});
+      Seed& row = rows.emplace_back(Seed{.values = std::vector<double>(seeding.columns.size())});
+      const auto after = drawn.upper_bound(id);
+      if (after == drawn.begin()) continue;
+      const auto& [first, emissions] = *std::prev(after);
+      if (id - first >= emissions.particles.size()) continue;
+      const auto [x, y, step] = emissions.particles[id - first];
+      row.position = {x, y, 0};
+      row.release = step;
+      row.values.at(std::ranges::find(seeding.columns, "mass") - seeding.columns.begin()) =
+          emissions.mass_of(id - first);
     }
   }
   return rows;

@@ -50,8 +50,10 @@ struct Outsiders {
 struct Seeding {
   std::uint64_t count = 0;  // for each member
   std::uint64_t seed = 0;
+  std::optional<bool> same_randoms;  // if set, every member draws the numbers of the first
   Region region{};
-  bool listed = false;  // positions come from a seed file
+  bool listed = false;  // each particle has a row: of a seed file, an earlier job or a flux map
+  std::optional<bool> rows_have_heights;  // if set, its z are metres above the ground
   // Particles leave over this period, by id: see release_times.hpp. Otherwise all leave at the start.
   std::optional<std::array<double, 2>> release;
   std::vector<std::string> columns;  // those of the seed file that give each particle a starting value
@@ -83,6 +85,8 @@ struct Seeding {
     visit(11, earlier_sources);
     visit.long_list(12, releases);
     visit(13, outsiders);
+    visit(14, rows_have_heights);
+    visit(15, same_randoms);
   }
 };
 
@@ -311,9 +315,10 @@ struct Submission {
   // units. They have the units as given, or none. physics::prepare() checks them.
   std::map<std::string, std::string> undeclared_units;
   std::shared_ptr<const CarriedRows> carried;  // that job's particles, member by member
+  std::map<std::uint64_t, Emissions> drawn;    // by their release's first id
 
   // The rows of these trajectories; none unless seeding.listed. A release's particle has one that says
-  // nothing.
+  // nothing, unless it was drawn.
   std::vector<Seed> rows_of(TrajectoryRange range) const;
 };
 

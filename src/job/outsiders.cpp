@@ -27,7 +27,7 @@ void note_outsider(Job& job, const Seed& seed, std::optional<std::uint32_t> memb
     release = std::min(job.timeline.release_step((*seeding.release)[0]).value_or(0),
                        job.timeline.release_step((*seeding.release)[1]).value_or(0));
   outsiders.first_release = std::min(outsiders.first_release, release);
-  if (!outsiders.is_past_the_levels)
+  if (!outsiders.is_past_the_levels && !seeding.rows_have_heights)
     outsiders.is_past_the_levels = is_past_the_levels(job.field, seed.position[2], buried);
 }
 

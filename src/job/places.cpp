@@ -132,7 +132,7 @@ void read_height(const Section& section, const field::Description& field, std::o
   const toml::node& node = section.value("height", "");
   const std::optional<double> one = finite_number(node);
   height = one ? Span{*one, *one} : pair_of(node, finite_number);
-  if (!height || (*height)[0] < 0 || (*height)[0] > (*height)[1] || (*height)[1] > 100'000)
+  if (!height || (*height)[0] < 0 || (*height)[0] > (*height)[1] || (*height)[1] > start_height_max)
     section.refuse("height", "must be metres above the ground, such as 100 or [0, 500]");
   if (!field.vertical.has_ground())
     section.refuse("height", fmt::format("the field has no ground; name it in {}, or give z",

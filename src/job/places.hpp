@@ -7,6 +7,7 @@
 namespace tidewright::job {
 
 constexpr std::int64_t trajectories_max = std::int64_t{1} << 40;
+constexpr double start_height_max = 100'000;  // in metres above the ground
 inline constexpr std::array axis_names = {"x", "y", "z"};
 
 // Where there is a ground, z reaches as deep as that could lie.

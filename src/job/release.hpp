@@ -5,6 +5,9 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "base/ids.hpp"
 
 namespace tidewright::job {
 
@@ -23,6 +26,9 @@ struct Release {
   Span period{};
   double mass = 0;     // of them all, in kg
   double phase = 0.5;  // see release_times.hpp
+  // If set, its particles were drawn from a flux map at submission. Their rows give x, y, the step and the
+  // mass.
+  std::optional<bool> is_drawn;
 
   void fields(auto& visit) {
     visit(1, name);
@@ -33,6 +39,24 @@ struct Release {
     visit(6, period);
     visit(7, mass);
     visit(8, phase);
+    visit(9, is_drawn);
+  }
+};
+
+// The particles that were drawn from one flux map.
+struct Emissions {
+  struct Particle {
+    double x = 0, y = 0;
+    Step step = 0;
+  };
+  std::vector<Particle> particles;
+  std::uint64_t positive =
+      0;  // so many come first, and share what is emitted. The rest share what is taken up
+  std::array<double, 2> masses{};  // those two, in kg
+
+  double mass_of(std::uint64_t nth) const {
+    return nth < positive ? masses[0] / static_cast<double>(positive)
+                          : -masses[1] / static_cast<double>(particles.size() - positive);
   }
 };
 

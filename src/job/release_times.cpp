@@ -47,7 +47,7 @@ void stagger(std::span<Release> releases) {
   std::map<std::pair<Span, std::uint64_t>, std::vector<std::uint64_t>> alike;
   for (std::size_t i = 0; i < releases.size(); ++i) {
     const Release& release = releases[i];
-    if (release.mass > 0 && release.period[0] != release.period[1])
+    if (release.mass > 0 && !release.is_drawn && release.period[0] != release.period[1])
       alike[{release.period, release.count}].push_back(i);
   }
   for (auto& [key, rows] : alike) {

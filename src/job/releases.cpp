@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "job/flux/release.hpp"
 #include "job/places.hpp"
 #include "job/release_table.hpp"
 #include "job/release_times.hpp"
@@ -37,14 +38,20 @@ bool is_utf8(const std::string& text) {
 // Its mass is 0 if it has none, and so is its count.
 Release release_in(const Section& section, const Job& job) {
   section.allow_only(
-      {"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count", "file"});
+      {"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count", "file", "flux"});
   const job::Timeline& timeline = job.timeline;
-  Release release{.name = section.text("name", "\"ruhr\""), .period = {timeline.start, timeline.start}};
+  const bool has_flux = section.has("flux");
+  if (has_flux && !section.value("flux", "").is_table())
+    section.refuse("flux", R"(must be a table, such as flux = { files = ["edgar_*.nc"], variable = "co2" })");
+  Release release{.name = has_flux && !section.has("name")
+                              ? section.section("flux").text("variable", "\"co2\"")
+                              : section.text("name", "\"ruhr\""),
+                  .period = {timeline.start, timeline.start}};
   if (release.name.find('\n') != std::string::npos ||
       release.name.find_first_not_of(" \t\r") == std::string::npos)
     section.refuse("name", "must be one line of text, since exports list the names a line each");
   if (!is_utf8(release.name)) section.refuse("name", "is not in UTF-8; save the table as CSV in UTF-8");
-  if (section.has("place") == section.has("region"))
+  if (!has_flux && section.has("place") == section.has("region"))
     section.refuse("place", "give either this or a region, such as place = [7.0, 51.5]");
   for (int a = 0; a < 3; ++a) release.region[a] = extent_of(job.field, a);
   if (section.has("place")) read_place(section, job.field, release.region);
@@ -53,7 +60,7 @@ Release release_in(const Section& section, const Job& job) {
   read_height(section, job.field, release.height);
   read_uniform(section, job.field, release.uniform);
 
-  if (section.has("rate")) release.period[1] = timeline.time_at(timeline.steps);
+  if (section.has("rate") || has_flux) release.period[1] = timeline.time_at(timeline.steps);
   if (section.has("period")) release.period = period_in(section, "period", job);
   if (section.has("mass") && section.has("rate"))
     section.refuse("rate", "the mass is given too; remove one or the other");
@@ -85,7 +92,8 @@ void share_out(std::uint64_t particles, std::span<Release* const> releases) {
 }  // namespace
 
 void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,
-                   Job& job) {
+                   Submission& submission) {
+  Job& job = submission.job;
   Seeding& seeding = job.seeding;
   std::set<std::string> names;
   const auto add = [&](const Section& section) {
@@ -96,8 +104,15 @@ void read_releases(const Section& root, const Section& particles, const std::fil
     if (!names.insert(seeding.releases.back().name).second)
       section.refuse("name", "is another release's too; change one");
   };
-  for (const Section& section : root.sections("release"))
+  std::map<std::size_t, std::pair<Section, flux::Inventory>> inventories;  // by their release
+  for (const Section& section : root.sections("release")) {
+    if (section.has("file") && section.has("flux"))
+      section.refuse("flux", "the file places them too; remove one or the other");
     section.has("file") ? for_each_row(section, folder, job, add) : add(section);
+    if (section.has("flux"))
+      inventories.try_emplace(seeding.releases.size() - 1, section,
+                              flux::read_inventory(section, folder, job, seeding.releases.back()));
+  }
   std::uint64_t counted = 0;
   std::vector<Release*> uncounted;
   for (Release& release : seeding.releases) {
@@ -118,6 +133,12 @@ void read_releases(const Section& root, const Section& particles, const std::fil
   stagger(seeding.releases);
   for (Release& release : seeding.releases)
     if (release.mass == 0) release.mass = static_cast<double>(release.count);
+  for (std::uint64_t nth = 0, first = seeding.continued; Release & release : seeding.releases) {
+    if (const auto found = inventories.extract(nth++))
+      submission.drawn[first] = flux::draw(found.mapped().second, found.mapped().first, job, release);
+    first += release.count;
+  }
+  seeding.listed |= !submission.drawn.empty();
   for (const char* column : {"mass", "source"}) {
     if (std::ranges::count(seeding.columns, column) > 0) continue;
     if (seeding.continued > 0)

@@ -10,6 +10,6 @@ namespace tidewright::job {
 
 // The job has its field and timeline. Adds to its count of particles, and to its columns of starting values.
 void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,
-                   Job& job);
+                   Submission& submission);
 
 }  // namespace tidewright::job

@@ -176,4 +176,13 @@ bool are_convertible(const std::string& one, const std::string& other) {
   return first && second && ut_is_dimensionless(own(ut_divide(first.get(), second.get())).get());
 }
 
+std::optional<double> ratio_of_units(const std::string& from, const std::string& to) {
+  const std::lock_guard lock(udunits_mutex);
+  const Unit first = parse(boost::trim_copy(from)), second = parse(to);
+  if (!first || !second) return std::nullopt;
+  const Converter converter(
+      ut_get_converter(own(ut_divide(first.get(), second.get())).get(), parse("1").get()), cv_free);
+  return converter ? std::optional(cv_convert_double(converter.get(), 1)) : std::nullopt;
+}
+
 }  // namespace tidewright::job

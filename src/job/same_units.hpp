@@ -2,6 +2,7 @@
 // them, and may be of kinds that no wind has.
 #pragma once
 
+#include <optional>
 #include <string>
 
 namespace tidewright::job {
@@ -12,5 +13,7 @@ bool are_same_units(const std::string& one, const std::string& other);
 bool are_units_of_axis(const std::string& given, const std::string& axis);
 // Whether they are known to measure the same thing.
 bool are_convertible(const std::string& one, const std::string& other);
+// What a value in `from` is multiplied by to be in `to`. Nothing, unless they measure the same thing.
+std::optional<double> ratio_of_units(const std::string& from, const std::string& to);
 
 }  // namespace tidewright::job

@@ -131,9 +131,36 @@ std::optional<std::string> column_for(int role, const Section& particles, const 
                                  path, near[0], extent_text(job.field, role), line_naming(role, near[0])));
   particles.refuse("file",
                    fmt::format("{} has no column {}; add one. If another has values for {}, in those "
-                               "units, name it under [particles]:{}",
+                               "units, name it under [particles]:{}{}",
                                path, axis_names[role], extent_text(job.field, role),
-                               lines_naming(role, near.empty() ? Table::Names{"its heading"} : near)));
+                               lines_naming(role, near.empty() ? Table::Names{"its heading"} : near),
+                               role == 2 && job.field.vertical.has_ground()
+                                   ? "\nor, for metres above the ground,\n  columns.height = \"its heading\""
+                                   : ""));
+}
+
+// The job's choice, or else `height`, if the table has nothing for z and the physics no such keyword.
+std::optional<std::string> column_of_heights(const Section& particles, const std::string& path,
+                                             const Table::Names& names, const Job& job) {
+  const Section columns = particles.section("columns");
+  const field::Vertical& vertical = job.field.vertical;
+  if (columns.has("height")) {
+    const std::string named = columns.text("height", "\"the column's heading\"");
+    if (columns.has("z")) columns.refuse("height", "columns.z gives z too; remove one or the other");
+    if (!has(names, named))
+      columns.refuse("height",
+                     fmt::format("{} has no column {}; it has {}", path, named, fmt::join(names, ", ")));
+    if (!vertical.has_ground())
+      columns.refuse("height", fmt::format("the field has no ground; name it in {}, or give z",
+                                           vertical.key_of_ground()));
+    return named;
+  }
+  Table::Names free = free_names(2, particles, names, job);
+  if (columns.has("z") || !vertical.has_ground() || job.field.axes[2].points.size() == 1 ||
+      std::ranges::any_of(free, [](const std::string& name) { return is_heading(stem_of(name), 2); }))
+    return std::nullopt;
+  std::erase_if(free, [](const std::string& name) { return !boost::iequals(name, "height"); });
+  return free.size() == 1 ? std::optional(free[0]) : std::nullopt;
 }
 
 // Other columns are ignored, but "Mass" or "mass [kg]" is surely meant for "mass". "R" and "r" often differ.
@@ -155,7 +182,7 @@ void refuse_near_misses(const Section& particles, const std::string& path, const
 }  // namespace
 
 Table open_seed_file(const Section& particles, const std::string& path) {
-  particles.section("columns").allow_only({"x", "y", "z", "time"});
+  particles.section("columns").allow_only({"x", "y", "z", "height", "time"});
   const auto is_header = [&](const Table::Names& names) {
     const auto gives = [&](int role) {
       const std::optional<std::string> named = named_by_the_job(particles, role);
@@ -191,16 +218,23 @@ SeedColumns choose_columns(const Section& particles, const std::string& path, Ta
     const std::optional<std::string> name = column_for(role, particles, path, table.names(), job);
     return name ? table.use(*name, content) : std::nullopt;
   };
-  for (int a = 0; a < 3; ++a) columns.place[a] = use(a, a < 2 && job.field.radius > 0 ? degrees : numbers);
+  for (int a = 0; a < 2; ++a) columns.place[a] = use(a, job.field.radius > 0 ? degrees : numbers);
+  const std::optional<std::string> heights = column_of_heights(particles, path, table.names(), job);
+  columns.place[2] = heights ? table.use(*heights, numbers) : use(2, numbers);
   columns.time = use(time_role, job.field.flow == field::Flow::files ? text : numbers);
   if (columns.time && job.seeding.release)
     particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
   refuse_near_misses(particles, path, table, keywords);
 
   const field::Description& field = job.field;
-  for (int a = 0; a < 3; ++a) {
+  for (int a = 0; a < (heights ? 2 : 3); ++a) {
     if (const std::optional<std::size_t> column = columns.place[a])
       check_along_axis(particles, table.names()[*column], field, a);
+  }
+  if (heights) {
+    check_height(particles, *heights);
+    job.seeding.rows_have_heights = true;
+    return columns;
   }
   if (const std::optional<std::size_t> z = columns.place[2])
     columns.z_may_lack = field.axes[2].points.size() == 1 && table.names()[*z] != "z";

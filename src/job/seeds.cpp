@@ -38,8 +38,8 @@ constexpr std::size_t releases_max = 1 << 18;
 // To ask the grid about each seed takes longer than to read it, and most are plainly inside.
 class Bounds {
  public:
-  explicit Bounds(const field::Description& field)
-      : field_(field), has_axes_(field::Grid::of(field)->has_axes()) {
+  Bounds(const field::Description& field, bool has_z)
+      : field_(field), has_z_(has_z), has_axes_(field::Grid::of(field)->has_axes()) {
     for (int a = 0; a < 3; ++a) {
       const Span extent = extent_of(field, a), turned = {extent[0] - 360, extent[1] + 360};
       covered_[a] = covers(field, a, turned) ? turned : covers(field, a, extent) ? extent : Span{NAN, NAN};
@@ -48,7 +48,7 @@ class Bounds {
 
   // Empty if it is inside the grid.
   std::string why_outside(const field::Vec& at) const {
-    for (int a = 0; a < 3; ++a) {
+    for (int a = 0; a < (has_z_ ? 3 : 2); ++a) {
       const bool is_plain = has_axes_ && at[a] >= covered_[a][0] && at[a] <= covered_[a][1];
       if (!is_plain && !covers(field_, a, {at[a], at[a]}))
         return fmt::format("{} is outside {}", at[a], extent_text(field_, a));
@@ -58,7 +58,7 @@ class Bounds {
 
  private:
   const field::Description& field_;
-  const bool has_axes_;
+  const bool has_z_, has_axes_;
   Region covered_{};
 };
 
@@ -224,7 +224,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     Table table = open_seed_file(particles, path);
     const SeedColumns columns = choose_columns(particles, path, table, job);
     Releases known;
-    const Bounds bounds(job.field);
+    const Bounds bounds(job.field, !job.seeding.rows_have_heights);
     UnusedColumns unused(particles, table, columns, job);
     Totals totals;
     const auto refuse_summary = [&](std::uint32_t line) {
@@ -237,6 +237,10 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const auto add = [&](Result<Seed> seed, std::uint32_t line) {
       if (!seed) table.refuse(line, seed.error().message);
       if (const std::string why = why_unfit_for_atmosphere(job, *seed); !why.empty()) table.refuse(line, why);
+      if (const double metres = seed->position[2];
+          job.seeding.rows_have_heights && !(metres >= 0 && metres <= start_height_max))
+        table.refuse(line, fmt::format("the height is {}; make it metres above the ground, from 0 to {}",
+                                       metres, start_height_max));
       if (suspect &&
           (seed->position[0] != seeds.back().position[0] || seed->position[1] != seeds.back().position[1]))
         refuse_summary(*suspect);
@@ -291,7 +295,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
   } catch (const Table::Malformed& malformed) {
     particles.refuse("file", malformed.message);
   }
-  if (job.field.vertical.has_uneven_walls())
+  if (job.field.vertical.has_uneven_walls() && !job.seeding.rows_have_heights)
     refuse_or_drop_buried(particles, path, job, std::move(lines_and_numbers), seeds, dropped);
   if (seeds.empty() && !dropped.empty())
     particles.refuse("outside", fmt::format("every seed was dropped; look at {}", extent_text(job.field, 0)));
@@ -313,7 +317,7 @@ void read_sources(const Section& root, const std::filesystem::path& folder, cons
         particles, folder, submission.job,
         read_continuation(particles, folder, read_job, has_releases, drops_outsiders(particles), submission));
   if (has_releases) {
-    read_releases(root, particles, folder, submission.job);
+    read_releases(root, particles, folder, submission);
   } else if (particles.has("count") &&
              std::cmp_not_equal(particles.whole("count", 1, trajectories_max), seeding.count)) {
     particles.refuse("count", fmt::format("that job has {}; leave it out", seeding.count));

@@ -151,7 +151,7 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   const auto blame = [&](const Error& error) { return blamed_on(physics, error); };
   const Result<Findings> findings = probe_first(submission, confinement, bricks, source).map_error(blame);
   TW_TRY(findings);
-  TW_TRY(check_releases(submission.job, bricks, source));
+  TW_TRY(check_releases(submission, bricks, source));
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
   const auto first_released = [&](const job::Submission& of) {

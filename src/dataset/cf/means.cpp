@@ -41,46 +41,6 @@ bool is_mean(const Variable& variable, const Array& dates) {
                      });
 }
 
-// xarray drops the attribute `bounds` when dates are replaced, and keeps the array. Null if there is none.
-const Array* bounds_of(const Variable& variable, const Array& dates) {
-  const Array* bounds = variable.container().find(dates.text("bounds"));
-  for (const char* ending : {"_bnds", "_bounds", "_bound"})
-    if (bounds == nullptr && !dates.has("bounds")) bounds = variable.container().find(dates.name + ending);
-  return bounds && bounds->type != Type::other && bounds->refusal.empty() ? bounds : nullptr;
-}
-
-// A beginning and an end for each time, or nothing. xarray turns and masks bounds as it does the wind, and
-// repeats them along its other dimensions, so the copies that are read must agree.
-Result<std::vector<double>> pairs_in(const Variable& variable, const Array& bounds, std::size_t times) {
-  constexpr std::uint64_t values_max = 1 << 18;
-  const auto& dimensions = bounds.dimensions;
-  const Dimension* along = variable.dimension(time);
-  const auto is_pair = [&](const Dimension& d) { return d.length == 2 && !spans(variable.array(), &d); };
-  const auto pair = std::ranges::find_if(dimensions, is_pair) - dimensions.begin(),
-             record = along ? std::ranges::find(dimensions, *along) - dimensions.begin() : -1;
-  if (std::ranges::count_if(dimensions, is_pair) != 1 || values_in(bounds.shape()) == 0 ||
-      (record == std::ssize(dimensions) && times > 1))
-    return {};
-  Shape count = bounds.shape(), start(count.size());
-  std::size_t to_end = 1, to_next = 1;
-  for (std::ptrdiff_t d = 0; d < std::ssize(count); ++d) {
-    if (d != pair && d != record && values_in(count) > values_max) start[d] = std::exchange(count[d], 1) / 2;
-    if (d > pair) to_end *= count[d];
-    if (d > record) to_next *= count[d];
-  }
-  const Result<std::vector<double>> values = variable.exact_box_of(bounds, start, count);
-  if (!values && values.error().kind == Error::Kind::unavailable) return values;
-  std::vector<double> pairs(2 * times, NAN);
-  for (std::size_t n = 0; values && n < values->size(); ++n) {
-    const double value = (*values)[n];
-    if (!(std::abs(value) < 9e18)) continue;  // NumPy's "not a time" too
-    const double before = std::exchange(pairs[2 * (n / to_next % times) + n / to_end % 2], value);
-    if (!std::isnan(before) && before != value) return {};
-  }
-  if (std::ranges::any_of(pairs, [](double value) { return std::isnan(value); })) return {};
-  return pairs;
-}
-
 // xarray may give bounds other units than their times, or leave them in the calendar `own`. Nothing if they
 // cannot be read so.
 std::vector<Times::Bounds> periods_in(const std::string& units, Calendar own,
@@ -106,7 +66,7 @@ std::vector<Times::Bounds> periods_in(const std::string& units, Calendar own,
 // Nothing if the bounds make no sense.
 Result<std::vector<Times::Bounds>> read_periods(const Variable& variable, const Array& dates,
                                                 const Array& bounds, const Times& times) {
-  Result<std::vector<double>> pairs = pairs_in(variable, bounds, times.seconds.size());
+  Result<std::vector<double>> pairs = pairs_in(variable, bounds, variable.dimension(time));
   TW_TRY(pairs);
   if (pairs->empty()) return {};
   for (std::size_t n = 0; n < pairs->size(); n += 2)
@@ -199,6 +159,63 @@ Result<> date_gribs_means(const Variable& variable, Times& times) {
 }
 
 }  // namespace
+
+const Array* bounds_of(const Variable& variable, const Array& coordinate) {
+  const Array* bounds = variable.container().find(coordinate.text("bounds"));
+  for (const char* ending : {"_bnds", "_bounds", "_bound"})
+    if (bounds == nullptr && !coordinate.has("bounds"))
+      bounds = variable.container().find(coordinate.name + ending);
+  return bounds && bounds->type != Type::other && bounds->refusal.empty() ? bounds : nullptr;
+}
+
+Result<std::vector<double>> pairs_in(const Variable& variable, const Array& bounds, const Dimension* along) {
+  constexpr std::uint64_t values_max = 1 << 18;
+  const auto& dimensions = bounds.dimensions;
+  const std::size_t count_along = along ? along->length : 1;
+  const auto is_pair = [&](const Dimension& d) { return d.length == 2 && !spans(variable.array(), &d); };
+  const auto pair = std::ranges::find_if(dimensions, is_pair) - dimensions.begin(),
+             record = along ? std::ranges::find(dimensions, *along) - dimensions.begin() : -1;
+  if (std::ranges::count_if(dimensions, is_pair) != 1 || values_in(bounds.shape()) == 0 ||
+      (record == std::ssize(dimensions) && count_along > 1))
+    return {};
+  Shape count = bounds.shape(), start(count.size());
+  std::size_t to_end = 1, to_next = 1;
+  for (std::ptrdiff_t d = 0; d < std::ssize(count); ++d) {
+    if (d != pair && d != record && values_in(count) > values_max) start[d] = std::exchange(count[d], 1) / 2;
+    if (d > pair) to_end *= count[d];
+    if (d > record) to_next *= count[d];
+  }
+  const Result<std::vector<double>> values = variable.exact_box_of(bounds, start, count);
+  if (!values && values.error().kind == Error::Kind::unavailable) return values;
+  std::vector<double> pairs(2 * count_along, NAN);
+  for (std::size_t n = 0; values && n < values->size(); ++n) {
+    const double value = (*values)[n];
+    if (!(std::abs(value) < 9e18)) continue;  // NumPy's "not a time" too
+    const double before = std::exchange(pairs[2 * (n / to_next % count_along) + n / to_end % 2], value);
+    if (!std::isnan(before) && before != value) return {};
+  }
+  if (std::ranges::any_of(pairs, [](double value) { return std::isnan(value); })) return {};
+  return pairs;
+}
+
+Result<Times> read_labels_and_bounds(const Variable& variable) {
+  const Array& dates = *time_coordinate(variable);
+  Result<Times> times = read_times(variable, /*as_labelled=*/true);
+  const Array* bounds = bounds_of(variable, dates);
+  if (!times || !bounds) return times;
+  Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, *bounds, *times);
+  TW_TRY(periods);
+  const auto encloses = [slack_s = 1 + times->rounding_s](const Times::Bounds& period, double label) {
+    return period.begin - slack_s <= label && label <= period.end + slack_s && period.begin < period.end &&
+           std::abs(period.begin) + std::abs(period.end) < seconds_max;
+  };
+  if (!std::ranges::equal(*periods, times->seconds, encloses))
+    return variable.refuse(
+        fmt::format(R"("{}" does not give each of its times a period that holds it; correct or remove it)",
+                    bounds->name));
+  times->means = std::move(*periods);
+  return times;
+}
 
 Result<> check_not_gribs_mean(const Variable& variable, const Times& times, const std::string& line) {
   if (times.are_named || !times.means.empty() || !is_wind(variable) || !was_a_mean_in_grib(variable.array()))

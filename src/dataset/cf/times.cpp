@@ -499,7 +499,7 @@ std::optional<double> unit_s_of(const std::string& units) {
 
 const Array* time_coordinate(const Variable& variable) { return Candidates(variable).any(); }
 
-Result<Times> read_times(const Variable& variable) {
+Result<Times> read_times(const Variable& variable, bool as_labelled) {
   const Candidates found(variable);
   const Result<Choice> choice = judge(variable, found);
   TW_TRY(choice);
@@ -514,7 +514,7 @@ Result<Times> read_times(const Variable& variable) {
       TW_TRY(check_not_starts(variable, found, *reading.dates));
       TW_TRY(check_written_dates(variable, *reading.dates, *times));
     }
-    TW_TRY(date_means(variable, *reading.dates, *times));
+    if (!as_labelled) TW_TRY(date_means(variable, *reading.dates, *times));
   }
   TW_TRY(check_not_gribs_mean(variable, *times, reading.line()));
   if (!times->centred.empty())

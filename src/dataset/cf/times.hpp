@@ -36,7 +36,8 @@ struct Times {
 const Array* time_coordinate(const Variable& variable);
 
 // There must be a time_coordinate(). All that may give its times must agree, unless the job chooses.
-Result<Times> read_times(const Variable& variable);
+// Unless they are wanted `as_labelled`, means are dated at their middles.
+Result<Times> read_times(const Variable& variable, bool as_labelled = false);
 
 // Whether its only snapshot holds at all times.
 bool is_steady(const Variable& variable);

@@ -90,11 +90,17 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
   const job::Release& release = release_of(id);
   const std::size_t nth = &release - seeding.releases.data();
   const std::size_t source = sources_.empty() ? nth : sources_[nth];
-  job::Seed seed{
-      draw_on_grid(release, id),
-      job::release_step_in(job_.timeline, release.period, id - firsts_[nth], release.count, release.phase)};
+  job::Seed seed =
+      release.is_drawn
+          ? job::Seed{{row->position[0], row->position[1], between(release.region[2], fraction(id, 2, 0))},
+                      row->release}
+          : job::Seed{draw_on_grid(release, id),
+                      job::release_step_in(job_.timeline, release.period, id - firsts_[nth], release.count,
+                                           release.phase)};
   for (const std::string& column : seeding.columns) {
-    seed.values.push_back(column == "mass"     ? release.mass / static_cast<double>(release.count)
+    seed.values.push_back(column == "mass"
+                              ? (release.is_drawn ? row->values[seed.values.size()]
+                                                  : release.mass / static_cast<double>(release.count))
                           : column == "source" ? static_cast<double>(source)
                                                : NAN);
   }
@@ -104,7 +110,7 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
 bool Placer::needs_ground(std::uint64_t id) const {
   const job::Seeding& seeding = job_.seeding;
   return job_.field.vertical.has_uneven_walls() &&
-         (!seeding.listed || (!firsts_.empty() && id >= seeding.continued));
+         (!seeding.listed || seeding.rows_have_heights || (!firsts_.empty() && id >= seeding.continued));
 }
 
 // Where the field has a gap, the particle is left as it was placed.
@@ -112,10 +118,11 @@ Placer::Fit Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampl
   const job::Release& release = release_of(id);
   const double time = job_.timeline.time_at(seed.release);
   double& z = seed.position[2];
-  if (release.height) {
+  if (const std::optional<job::Span> height =
+          job_.seeding.rows_have_heights ? job::Span{z, z} : release.height) {
     const field::Air air(job_.field, sampler);
     const auto z_at = [&](double metres) { return air.z_at_height(seed.position, time, metres); };
-    const auto [low, high] = *release.height;
+    const auto [low, high] = *height;
     const double part = fraction(id, 2, 0);
     const double found = release.uniform == Uniform::air_mass ? between({z_at(low), z_at(high)}, part)
                                                               : z_at(between({low, high}, part));

@@ -29,7 +29,14 @@ struct Source {
   std::uint64_t first, count;
 };
 
-std::vector<Source> sources_of(const job::Seeding& seeding) {
+std::vector<Source> sources_of(const job::Submission& submission) {
+  const job::Seeding& seeding = submission.job.seeding;
+  if (const std::vector<job::Seed>& seeds = submission.seeds; seeding.rows_have_heights) {
+    const std::uint64_t highest =
+        std::ranges::max_element(seeds, {}, [](const job::Seed& seed) { return seed.position[2]; }) -
+        seeds.begin();
+    return {{fmt::format("particles.file: seed {}", highest), highest, 1}};
+  }
   if (seeding.height) return {{"particles.height", 0, seeding.count}};
   std::vector<Source> sources;
   for (std::uint64_t id = seeding.continued; const job::Release& release : seeding.releases)
@@ -40,7 +47,9 @@ std::vector<Source> sources_of(const job::Seeding& seeding) {
 
 }  // namespace
 
-Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source) try {
+Result<> check_releases(const job::Submission& submission, const field::Bricks& bricks,
+                        field::BrickProvider& source) try {
+  const job::Job& job = submission.job;
   if (!job.field.vertical.has_uneven_walls()) return {};
   std::set<field::BrickKey> keys;
   field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
@@ -55,7 +64,8 @@ Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field:
   const auto finds_no_air = [&](const Placer& placer, std::uint64_t id, std::uint32_t member) {
     if (is_spent()) return false;
     ++placed;
-    job::Seed seed = placer.place(id, nullptr);
+    const std::vector<job::Seed> rows = submission.rows_of({id, id + 1});
+    job::Seed seed = placer.place(id, rows.empty() ? nullptr : rows.data());
     sampler.focus_on(member, bricks.containing(seed.position),
                      windows.snapshots(windows.containing(seed.release)));
     return placer.fit(id, seed, sampler) == Placer::Fit::no_air;
@@ -66,7 +76,7 @@ Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field:
                      "or give a height that is between them");
   };
 
-  const std::vector<Source> sources = sources_of(job.seeding);
+  const std::vector<Source> sources = sources_of(submission);
   const job::Job highest = lifted(job, 1), doubled = lifted(job, 2);
   const Placer as_given(job), at_the_top(highest), twice_as_high(doubled);
   for (const Source& each : sources)

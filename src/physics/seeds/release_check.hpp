@@ -7,6 +7,7 @@
 namespace tidewright::physics {
 
 // It reads a bounded part of the field. A particle that it misses fails the job when it is seeded.
-Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source);
+Result<> check_releases(const job::Submission& submission, const field::Bricks& bricks,
+                        field::BrickProvider& source);
 
 }  // namespace tidewright::physics

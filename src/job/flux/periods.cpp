@@ -1,0 +1,225 @@
+#include "job/flux/periods.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "dataset/cf/means.hpp"
+#include "job/times.hpp"
+
+namespace tidewright::job::flux {
+namespace {
+
+using namespace dataset::cf;
+using field::Calendar;
+using Per = Meaning::Per;
+
+constexpr double day_s = 86'400;
+constexpr const char* how_to_date =
+    R"(give the records' times in the job, as in start = 2020-01-01, every = "month")";
+
+std::string text_of(double time, Calendar calendar) { return to_string(date_at(time, calendar)); }
+
+// The start of the month or year that holds the time, or of one `later`. `months` is 1 or 12.
+double start_of(double time, int months, int later, Calendar calendar) {
+  const field::Date date = date_at(time, calendar);
+  const int nth = ((date.month - 1) / months + later) * months;
+  return seconds_since_1970({date.year + nth / 12, nth % 12 + 1, 1}, calendar).value_or(NAN);
+}
+
+// By the keys `start` and `every`.
+void count_off(std::vector<Period>& records, Calendar calendar, const Section& keys) {
+  keys.value("start", "2020-01-01");
+  const std::optional<double> start =
+      seconds_since_1970(date_in(keys, "start").value_or(field::Date()), calendar);
+  if (!start) keys.refuse("start", fmt::format("must be a day of the {} calendar", name_of(calendar)));
+  const std::string word = keys.value("every", "\"month\"").value_or("");
+  const int months = word == "month" ? 1 : word == "year" ? 12 : 0;
+  if (months > 0 && start_of(*start, 1, 0, calendar) != *start)
+    keys.refuse("start", "must be the start of a month, since the records are whole months");
+  if (months == 0 && has_any_of(word, {"month", "year"}))
+    keys.refuse("every", R"(must be "month", "year" or a duration)");
+  const double length = months > 0 ? 0 : seconds_in(keys, "every");
+  if (length < 0) keys.refuse("every", "must be above 0");
+  const auto edge = [&](int n) {
+    return months > 0 ? start_of(*start, 1, n * months, calendar) : *start + n * length;
+  };
+  for (int n = 0; Period & record : records) record.time = {edge(n), edge(n + 1)}, ++n;
+}
+
+// Each record has only its label so far. They are in order.
+void widen(std::vector<Period>& records, Calendar calendar, double slack, const std::string& path,
+           const Section& keys) {
+  if (records.size() == 1)
+    keys.refuse("start", fmt::format("{} has one time and no bounds, so its period is not known; {}", path,
+                                     how_to_date));
+  if (!keys.has("dated")) {
+    keys.refuse(
+        "dated",
+        fmt::format(R"(the times of {} have no bounds, and begin {}, {}; say what part of its period )"
+                    R"(each marks, by dated = "start", "middle" or "end")",
+                    path, text_of(records[0].time[0], calendar), text_of(records[1].time[0], calendar)));
+  }
+  const std::string word = keys.text("dated", "\"start\"");
+  const double part = word == "start" ? 0 : word == "middle" ? 0.5 : 1;
+  double least = INFINITY;
+  for (std::size_t i = 1; i < records.size(); ++i)
+    if (const double step = records[i].time[0] - records[i - 1].time[0]; step > 0)
+      least = std::min(least, step);
+  const auto lasts = [&](double from_days, double to_days) {
+    return least >= from_days * day_s && least <= to_days * day_s;
+  };
+  const int months = lasts(28, 31) ? 1 : lasts(360, 366) ? 12 : 0;
+  const double first = records[0].time[0];
+  for (Period& record : records) {
+    const double label = record.time[0];
+    if (months > 0) {
+      const double within = label - (part == 1 ? 1 : 0);
+      record.time = {start_of(within, months, 0, calendar), start_of(within, months, 1, calendar)};
+      // An end is often given as the last day, and a middle as the 15th.
+      if (std::abs(label - std::lerp(record.time[0], record.time[1], part)) <=
+          (part == 0.5 ? 2.5 : 1) * day_s)
+        continue;
+      keys.refuse("dated",
+                  fmt::format("{} is not the {} of a {}; correct it, or {}", text_of(label, calendar), word,
+                              months == 1 ? "month" : "year", how_to_date));
+    }
+    const double nth = std::round((label - first) / least);
+    if (std::isfinite(least) && std::abs(label - first - nth * least) > slack)
+      keys.refuse("dated", fmt::format("the times are uneven at {}; give them bounds, or {}",
+                                       text_of(label, calendar), how_to_date));
+    if (std::isfinite(least)) record.time = {first + (nth - part) * least, first + (nth + 1 - part) * least};
+  }
+}
+
+// By the files' own times.
+void date(std::vector<Period>& records, std::span<const Dates> files, Calendar ours, const Section& keys) {
+  const auto has_bounds = [](const Dates& file) { return !file.times->means.empty(); };
+  double slack = 1;
+  for (const Dates& file : files) {
+    if (!file.times)
+      keys.refuse("files",
+                  fmt::format("{} has no times, and is one of several; list each file by its name, and {}",
+                              file.path, how_to_date));
+    if (counted(file.times->calendar) != counted(files[0].times->calendar) ||
+        has_bounds(file) != has_bounds(files[0]))
+      keys.refuse(
+          "files",
+          fmt::format(
+              "the times of {} and {} differ in their calendars, or only one has bounds; make them alike",
+              files[0].path, file.path));
+    slack = std::max(slack, 2 * file.times->rounding_s);
+  }
+  const Calendar theirs = files[0].times->calendar;
+  for (Period& record : records) {
+    const Times& times = *files[record.file].times;
+    if (has_bounds(files[0]))
+      record.time = {std::round(times.means[record.record].begin),
+                     std::round(times.means[record.record].end)};
+    else
+      record.time.fill(times.seconds[record.record]);
+  }
+  std::ranges::stable_sort(records, {}, [](const Period& record) { return record.time[0]; });
+  if (!has_bounds(files[0]))
+    widen(records, theirs, slack, files[0].path, keys);
+  else if (keys.has("dated"))
+    keys.refuse("dated",
+                fmt::format("the times of {} have bounds, which say that; remove it", files[0].path));
+  // Bounds may be rounded, or end at 23:59:59.
+  for (std::size_t i = 1; i < records.size(); ++i)
+    if (std::abs(records[i].time[0] - records[i - 1].time[1]) <= slack)
+      records[i - 1].time[1] = records[i].time[0];
+  if (std::fmod(records.back().time[1] + 1, 60) == 0) records.back().time[1] += 1;
+  if (counted(theirs) == counted(ours)) return;
+  for (Period& record : records)
+    for (double& edge : record.time) {
+      // A day that the wind's calendar lacks takes no time.
+      const field::Date day = date_at(edge, theirs);
+      edge = seconds_since_1970(day, ours).value_or(
+          start_of(seconds_since_1970({day.year, day.month, 1}, ours).value_or(0), 1, 1, ours));
+    }
+}
+
+}  // namespace
+
+Result<Dates> read_dates(Variable variable, const dataset::Dimension* along, const Section& keys) {
+  Dates dates{variable.path(), along ? along->length : 1};
+  if (keys.has("start") || keys.has("every")) return dates;
+  // The reasons hold for any variable, but the remedies are the wind's keys.
+  const auto with_remedy = [&](Error error) {
+    if (error.kind == Error::Kind::bad_input)
+      error.message =
+          fmt::format("{}; correct the file, or {}",
+                      error.message.substr(0, error.message.find("; ", dates.path.size())), how_to_date);
+    return error;
+  };
+  if (along && variable.role_of(*along) != time)
+    return variable.refuse(
+        fmt::format(R"(its dimension "{}" has no dates; select or sum along it, or if it is time, {})",
+                    along->name, how_to_date));
+  TW_TRY(variable.find_roles().map_error(with_remedy));
+  if (is_steady(variable)) return dates;
+  if (!time_coordinate(variable))
+    return variable.refuse(fmt::format("its records have no dates; {}", how_to_date));
+  Result<Times> times = read_labels_and_bounds(variable).map_error(with_remedy);
+  TW_TRY(times);
+  if (times->seconds.size() != dates.records)
+    return variable.refuse(fmt::format("it has not one time for each record; {}", how_to_date));
+  dates.times = std::move(*times);
+  return dates;
+}
+
+std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Per per, Calendar calendar,
+                                   const Section& keys) {
+  std::vector<Period> records;
+  for (std::size_t file = 0; file < files.size(); ++file)
+    for (std::uint64_t record = 0; record < files[file].records; ++record)
+      records.push_back({file, record, wanted});
+  if (records.empty()) keys.refuse("files", fmt::format("{} has no records; fetch it again", files[0].path));
+  if (keys.has("dated") && !is_any_of(keys.text("dated", "\"start\""), {"start", "middle", "end"}))
+    keys.refuse("dated", R"(must be "start", "middle" or "end")");
+  if (keys.has("start") || keys.has("every")) {
+    if (keys.has("dated")) keys.refuse("dated", "start and every give the times; remove one or the other");
+    count_off(records, calendar, keys);
+  } else if (files.size() > 1 || files[0].times) {
+    date(records, files, calendar, keys);
+  } else if (per == Per::record) {
+    keys.refuse("units",
+                fmt::format(R"({} has an amount, and no time over which it is emitted; give a rate, such as )"
+                            R"(units = "t year-1", or {})",
+                            files[0].path, how_to_date));
+  }
+
+  std::vector<Period> periods;
+  double reached = wanted[0];
+  for (const Period& record : records) {
+    const double begin = std::max(record.time[0], wanted[0]), end = std::min(record.time[1], wanted[1]);
+    if (!(begin < end)) continue;
+    if (begin > reached) break;
+    if (begin < reached)
+      keys.refuse(
+          "files",
+          fmt::format(
+              "{} is in {}, and also in {}; narrow the pattern, or give each sector a [[release]] of its own",
+              text_of(begin, calendar), files[periods.back().file].path, files[record.file].path));
+    while (reached < end) {
+      Span unit = per == Per::second ? Span{0, 1} : record.time;
+      const int months = per == Per::month ? 1 : per == Per::year ? 12 : 0;
+      if (months > 0) unit = {start_of(reached, months, 0, calendar), start_of(reached, months, 1, calendar)};
+      const double until = months > 0 && unit[1] > reached ? std::min(end, unit[1]) : end;
+      periods.push_back(
+          {record.file, record.record, {reached, until}, (until - reached) / (unit[1] - unit[0])});
+      reached = until;
+    }
+  }
+  if (reached < wanted[1]) {
+    keys.refuse("files", fmt::format("no record holds the time just after {}, and they run from {} to {}; "
+                                     "add the missing file, or give "
+                                     "the release a shorter period",
+                                     text_of(reached, calendar), text_of(records.front().time[0], calendar),
+                                     text_of(records.back().time[1], calendar)));
+  }
+  return periods;
+}
+
+}  // namespace tidewright::job::flux

@@ -1,0 +1,16 @@
+// A [[release]] with the key `flux`.
+#pragma once
+
+#include "job/flux/inventory.hpp"
+
+namespace tidewright::job::flux {
+
+// Checks the release's other keys, and reads its map once. The release has its region and period. It becomes
+// drawn, and its mass the sum of both signs' sizes. The map's files join the job's inputs.
+Inventory read_inventory(const Section& section, const std::filesystem::path& folder, Job& job,
+                         Release& release);
+
+// Once the release has its count. It then gets its net mass.
+Emissions draw(const Inventory& inventory, const Section& section, const Job& job, Release& release);
+
+}  // namespace tidewright::job::flux
