@@ -32,7 +32,7 @@ struct Adaptive {
     alignas(64) tw::Vecs winds[6], at, errors;
     alignas(64) tw::Lanes<double> left, h{}, t, when;
     left.fill(dt);
-    for (std::uint32_t going = ~0U >> (lanes - batch.size); going != 0;) {
+    for (tw::LaneMask going = ~tw::LaneMask{0} >> (lanes - batch.size); going != 0;) {
       for (int i = 0; i < batch.size; ++i) h[i] = std::min(batch.state[i].h, left[i]);
       for (int i = 0; i < lanes; ++i) t[i] = batch.time[i] + (dt - left[i]);
       field.wind(going, batch.position, t, winds[0]);
@@ -48,8 +48,8 @@ struct Adaptive {
       }(std::make_integer_sequence<int, 5>());
       weigh<6>(E, winds, errors);
       weigh<6>(B, winds, at);
-      for (std::uint32_t rest = going; rest != 0; rest &= rest - 1) {
-        const int i = __builtin_ctz(rest);
+      for (tw::LaneMask rest = going; rest != 0; rest &= rest - 1) {
+        const int i = __builtin_ctzll(rest);
         State& s = batch.state[i];
         const double u = errors[0][i], v = errors[1][i], w = errors[2][i];
         const double error = h[i] * tw::sqrt(u * u + v * v + w * w);
@@ -61,7 +61,7 @@ struct Adaptive {
           s.h = h[i] / 2;
         }
         s.tries += 1;
-        if (!(left[i] > 0)) going ^= 1U << i;
+        if (!(left[i] > 0)) going ^= tw::LaneMask{1} << i;
       }
     }
   }

@@ -6,7 +6,7 @@ struct Argo {
   static constexpr double drift = 0.5, deep = 0.3, top = 0.7, speed = 4, drift_time = 0.3, cycle = 0.6;
 
   void step(tw::Batch<State>& batch, const tw::Field& field, double dt) const {
-    std::uint32_t rising = 0;
+    tw::LaneMask rising = 0;
     for (int i = 0; i < batch.size; ++i) {
       State& s = batch.state[i];
       double& z = batch.position[2][i];
@@ -18,7 +18,7 @@ struct Argo {
         if ((z -= speed * dt) <= deep) z = deep, s.phase = 3;
       } else if (s.phase == 3) {
         z += speed * dt;
-        rising |= 1U << i;
+        rising |= tw::LaneMask{1} << i;
       } else if (s.age > cycle && batch.random(i).uniform() < 0.01) {
         s.age = 0, s.phase = 0;
       }
@@ -27,7 +27,7 @@ struct Argo {
     alignas(64) tw::Lanes<double> u;
     if (rising != 0) field.scalar(rising, "u", batch.position, batch.time, u);
     for (; rising != 0; rising &= rising - 1) {
-      const int i = __builtin_ctz(rising);
+      const int i = __builtin_ctzll(rising);
       batch.state[i].seen = u[i];
       if (batch.position[2][i] >= top) batch.position[2][i] = top, batch.state[i].phase = 4;
     }

@@ -12,7 +12,7 @@ struct Kicked {
     }
     tw::rk4(batch, field, dt);
     alignas(64) tw::Lanes<double> u;
-    field.scalar(~0U >> (32 - batch.size), "u", batch.position, batch.time, u);
+    field.scalar(~tw::LaneMask{0} >> (tw::batch_size_max - batch.size), "u", batch.position, batch.time, u);
     for (int i = 0; i < batch.size; ++i) {
       if ((batch.state[i].mass *= tw::exp(-tw::fabs(u[i]) * dt)) < 0.05) batch.stop(i);
     }
