@@ -14,6 +14,7 @@
 #include "deploy/process.hpp"
 #include "export/csv.hpp"
 #include "export/export.hpp"
+#include "physics/compile/forms.hpp"
 #include "physics/prepare.hpp"
 #include "platform/real/files.hpp"
 
@@ -61,6 +62,9 @@ Result<> reference(const Options& options) {
                                 physics::Confinement::none, options.converses);
   TW_TRY(submission);
   const job::Job job = submission->job;
+  if (const std::string_view remark = physics::remark_in(job.physics.library);
+      options.fast && !options.progress && !remark.empty())
+    fmt::print(stderr, "the step is not vectorised, since {}\n", remark);
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
   sums::Table sums;

@@ -1,6 +1,6 @@
 """Random C++ physics, compiled as a user's is for each instruction set, gives the bits of -O0.
 
-`TIDEWRIGHT_KERNELS=0:200` tries more files. The compiler is the first g++ on PATH.
+`TIDEWRIGHT_KERNELS=0:200` tries more files. The compilers are the first g++ and clang++-19 on PATH.
 """
 
 import os
@@ -13,10 +13,17 @@ from harness import tidewright, write_job
 SEEDS = range(*map(int, os.environ.get("TIDEWRIGHT_KERNELS", "0:4").split(":")))
 
 
-def with_compiler(folder, script):
+USUAL, ABSENT = 'exec $real "$@"', "exit 1"
+UNOPTIMISED = 'case "$*" in *-mavx*) exit 1; esac; exec $real "$@" -O0'
+GCC_AVX2 = 'case "$*" in *-mavx512f*) exit 1; esac; exec $real "$@"'
+CLANG_AVX2 = """exec $real $(echo "$@" | sed 's/-mavx512f.*width=512/-mavx2/; s/2-steps.ll/1-steps.ll/')"""
+
+
+def with_compilers(folder, gcc, clang):
     folder.mkdir()
-    (folder / "g++").write_text(f"#!/bin/sh\nreal={shutil.which('g++')}\n{script}\n")
-    (folder / "g++").chmod(0o755)
+    for name, script in ("g++", gcc), ("clang++-19", clang):
+        (folder / name).write_text(f"#!/bin/sh\nreal={shutil.which(name)}\n{script}\n")
+        (folder / name).chmod(0o755)
     return {"PATH": f"{folder}:{os.environ['PATH']}", "XDG_CACHE_HOME": str(folder)}
 
 
@@ -24,12 +31,21 @@ def with_compiler(folder, script):
 def test_optimising_changes_no_bit(tmp_path, seed):
     time = {"end": 0.04, "record_every": 0.04}
     job = write_job(tmp_path, code=random_kernels.physics(seed), time=time, particles={"count": 200})
-    unoptimised = with_compiler(tmp_path / "unoptimised", 'case "$*" in *-mavx*) exit 1; esac; exec $real "$@" -O0')
-    usual = with_compiler(tmp_path / "usual", 'exec $real "$@"')
-    avx2 = with_compiler(tmp_path / "avx2", 'case "$*" in *-mavx512f*) exit 1; esac; exec $real "$@"')
-    right = tidewright("reference", job, env=unoptimised).stdout.splitlines()
+    right = tidewright(
+        "reference", job, env=with_compilers(tmp_path / "right", UNOPTIMISED, ABSENT)
+    ).stdout.splitlines()
     assert len(right) == 401
-    for env, options in ((usual, []), (usual, ["--fast"]), (avx2, ["--fast"])):
-        found = tidewright("reference", job, *options, env=env).stdout.splitlines()
-        assert [line for line, other in zip(found, right, strict=True) if line != other][:1] == []
+    for name, gcc, clang, runs in (
+        ("gcc", USUAL, ABSENT, [[], ["--fast"]]),
+        ("gcc-avx2", GCC_AVX2, ABSENT, [["--fast"]]),
+        ("clang", USUAL, USUAL, [["--fast"]]),
+        ("clang-avx2", USUAL, CLANG_AVX2, [["--fast"]]),
+    ):
+        env = with_compilers(tmp_path / name, gcc, clang)
+        for options in runs:
+            done = tidewright("reference", job, *options, env=env)
+            assert clang == ABSENT or "not vectorised" not in done.stderr
+            assert [line for line, other in zip(done.stdout.splitlines(), right, strict=True) if line != other][
+                :1
+            ] == []
     shutil.rmtree(tmp_path)

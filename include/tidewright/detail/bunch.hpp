@@ -64,7 +64,10 @@ Batch<State>::Batch(detail::Bunch& bunch)
       id(bunch.id),
       member(bunch.member),
       state(static_cast<State*>(bunch.states)),
-      bunch_(bunch) {}
+      bunch_(bunch) {
+  // Then an index below `size` needs no check, which would keep its loop from being vectorised.
+  if (size < 0 || size > batch_size_max) __builtin_unreachable();
+}
 
 template <class State>
 void Batch<State>::stop(int i) {

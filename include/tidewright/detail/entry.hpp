@@ -322,7 +322,7 @@ struct Adapter {
   static void step_ahead(const void* physics, Bunch& bunch, const Vecs& ahead, const Field& field,
                          double dt) {
     if constexpr (!steps_batch && steps_one) {
-      for (int i = 0, size = bunch.size; i < size; ++i) {
+      for (int i = 0, size = Engine::batch_of<State>(bunch).size; i < size; ++i) {
         One one = take(bunch, i);
         one.ahead_ = {true, one.position[0], one.position[1], one.position[2], one.time,
                       dt,   ahead[0][i],     ahead[1][i],     ahead[2][i]};

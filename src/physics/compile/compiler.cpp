@@ -16,6 +16,8 @@
 
 #include "base/c_strings.hpp"
 #include "base/threads.hpp"
+#include "physics/compile/ambiguity.hpp"
+#include "physics/compile/clang.hpp"
 #include "physics/compile/compile_cache.hpp"
 #include "physics/compile/forms.hpp"
 #include "physics/compile/kit.hpp"
@@ -51,12 +53,14 @@ auto lack_of_compiler(const std::string& found) {
       oldest_compiler, found));
 }
 
-Result<fs::path> find_compiler() {
+// The first of these that is on PATH.
+std::optional<fs::path> find_program(const std::vector<std::string>& names) {
   const char* folders = std::getenv("PATH");
-  for (const fs::path folder : split(folders ? folders : "/usr/bin", ":")) {
-    if (access((folder / "g++").c_str(), X_OK) == 0) return folder / "g++";
+  for (const std::string& name : names) {
+    for (const fs::path folder : split(folders ? folders : "/usr/bin", ":"))
+      if (access((folder / name).c_str(), X_OK) == 0) return folder / name;
   }
-  return lack_of_compiler("there is none on PATH");
+  return std::nullopt;
 }
 
 constexpr char cannot_write[] = "cannot write to the temporary folder; free some space, or set TMPDIR";
@@ -220,7 +224,7 @@ bool write_kit(const fs::path& folder, std::string_view text) {
   bool written =
       !folder.empty() && write_file(folder / copy_name, text) &&
       write_file(folder / "exports",
-                 fmt::format("{{ global: tidewright_physics; {}*; local: *; }};", sharing_nothing));
+                 fmt::format("{{ global: tidewright_physics*; {}*; local: *; }};", sharing_nothing));
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   return written;
@@ -230,21 +234,26 @@ bool write_kit(const fs::path& folder, std::string_view text) {
 std::string recipe() {
   std::string all =
       fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
-  all += sharing_nothing;
+  all += fmt::format("{} {} {} {} {}", sharing_nothing, TIDEWRIGHT_VERSION, *clang::source_from(""),
+                     fmt::join(clang::front_end_options(), " "), fmt::join(clang::back_end_options(), " "));
   for (const Form& form : forms) all += form.options;
   for (const kit::File& file : kit::files()) all += hash_of(file.contents);
   return all;
 }
 
 // It is named after the preprocessor's output, so after every header too, wherever that was found.
-std::optional<std::string> entry_for(const fs::path& compiler, const std::string& preprocessed) {
+std::optional<std::string> entry_for(const std::array<fs::path, 2>& compilers,
+                                     const std::string& preprocessed) {
   const bool assembler_reads_files =
       preprocessed.find(".incbin") != preprocessed.npos || preprocessed.find(".include") != preprocessed.npos;
   if (assembler_reads_files) return std::nullopt;
+  std::string all = recipe() + hash_of(preprocessed);
   std::error_code ignored;
-  return hash_of(fmt::format("{} {} {}{}", fs::canonical(compiler, ignored).string(),
-                             fs::last_write_time(compiler, ignored).time_since_epoch().count(), recipe(),
-                             hash_of(preprocessed)));
+  for (const fs::path& compiler : compilers) {
+    all += fmt::format(" {} {}", fs::canonical(compiler, ignored).string(),
+                       fs::last_write_time(compiler, ignored).time_since_epoch().count());
+  }
+  return hash_of(all);
 }
 
 Bytes bytes_in(std::string_view text) {
@@ -255,7 +264,7 @@ Bytes bytes_in(std::string_view text) {
 struct Run {
   using Files = std::array<std::string, forms.size()>;
 
-  fs::path compiler;
+  fs::path compiler, clang;  // the second is empty if there is none
   std::string path;
   ScratchFolder scratch;
   std::array<pid_t, forms.size()> children{};  // the first also does all that is not compiling a form
@@ -332,21 +341,68 @@ struct Run {
 
   // The headers are not read again: one may have been saved since, and no form may see other macros than the
   // rest.
-  Result<Files> compile() {
-    return make("physics.o", [&](std::size_t form) {
+  Result<Files> compile(const std::function<bool()>& needs_wide_forms) {
+    return make("physics.o", [&](std::size_t form) -> std::vector<std::string> {
+      if (form > 0 && !needs_wide_forms()) return {};
       std::vector<std::string> arguments = {"-c", scratch.path() / "physics.ii"};
       if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
       return arguments;
     });
   }
 
-  Result<std::string> link(const Files& objects, bool with_own_libstdcxx) {
+  // What it prints is left in the folder, as `log`.
+  std::optional<pid_t> start_clang(std::vector<std::string> command,
+                                   const std::vector<std::string>& arguments, const std::string& log) const {
+    command.insert(command.begin(), clang);
+    command.insert(command.end(), arguments.begin(), arguments.end());
+    return spawn(command, scratch.path() / log);
+  }
+
+  // Makes steps.o for each wide form, or else says why not.
+  std::optional<std::string> compile_steps(const std::string& preprocessed) const {
+    const fs::path &folder = scratch.path(), source = folder / "steps.cpp";
+    const std::optional<std::string> text = clang::source_from(preprocessed);
+    if (!text) return "it has a pragma, or the word `optimize`";
+    if (!write_file(source, *text)) return cannot_write;
+    const auto all_succeed = [](const auto& started) {
+      return std::ranges::count_if(started, [](auto child) { return !child || !succeeds(*child); }) == 0;
+    };
+    const std::vector<std::string> reading = clang::front_end_options();
+    if (!all_succeed(std::array{
+            start_clang(reading, {source, "-fsyntax-only", "-Xclang", "-ast-dump"}, "tree"),
+            start_clang(
+                reading,
+                {source, "-S", "-emit-llvm", "-Xclang", "-disable-llvm-passes", "-o", folder / "steps.ll"},
+                "clang-log")}))
+      return fmt::format("{} cannot read it:{}", clang.string(),
+                         summary_of(read_file(folder / "clang-log"), folder));
+    if (const auto found = ambiguity_in_step(SyntaxTree(read_file(folder / "tree"))))
+      return "it has " + *found;
+    const std::string ir = read_file(folder / "steps.ll");
+    std::vector<std::optional<pid_t>> started;
+    for (std::size_t form = 1; form < forms.size(); ++form) {
+      const fs::path input = folder / named("steps.ll", form);
+      std::vector<std::string> arguments = split(forms[form].options, " ");
+      arguments.insert(arguments.end(), {"-c", input, "-o", folder / named("steps.o", form)});
+      started.push_back(write_file(input, clang::ir_for(forms[form], ir))
+                            ? start_clang(clang::back_end_options(), arguments, named("clang-log", form))
+                            : std::nullopt);
+    }
+    if (all_succeed(started)) return std::nullopt;
+    return "clang cannot compile it:" +
+           summary_of(read_file(folder / named("clang-log", forms.size() - 1)), folder);
+  }
+
+  // With clang's steps, each wide form has the first form's object too.
+  Result<Files> link(const Files& objects, bool with_steps, bool with_own_libstdcxx) {
     const fs::path& folder = scratch.path();
     const auto arguments_for = [&](std::size_t form) -> std::vector<std::string> {
-      if (objects[form].empty()) return {};
-      std::vector<std::string> arguments = {folder / named("physics.o", form), folder / "formulas.o",
+      const std::size_t own = with_steps ? 0 : form;
+      if (objects[own].empty()) return {};
+      std::vector<std::string> arguments = {folder / named("physics.o", own), folder / "formulas.o",
                                             folder / "maths.o", "-Wl,--version-script", folder / "exports"};
-      if (shares_nothing(objects[form]))
+      if (own != form) arguments.emplace_back(folder / named("steps.o", form));
+      if (shares_nothing(objects[own]))
         arguments.push_back(fmt::format("-Wl,--defsym={}=1", sharing_nothing));
       if (with_own_libstdcxx) arguments.emplace_back("-l:libstdc++.a");
       std::ranges::copy(linking_options(), std::back_inserter(arguments));
@@ -354,22 +410,31 @@ struct Run {
       if (with_own_libstdcxx) arguments.emplace_back("-lm");
       return arguments;
     };
-    return make("physics.so", arguments_for).map(joined);
+    return make("physics.so", arguments_for);
   }
 
-  Result<std::string> make_library() {
-    const Result<Files> objects = compile();
+  // `obstacle` says why the step is left to g++, if that is known already.
+  Result<std::string> make_library(const std::string& preprocessed, std::optional<std::string> obstacle) {
+    bool has_tried = obstacle.has_value();
+    // Clang works while g++ makes the first form.
+    const Result<Files> objects = compile([&] {
+      if (!std::exchange(has_tried, true)) obstacle = compile_steps(preprocessed);
+      return obstacle.has_value();
+    });
     TW_TRY(objects);
-    Result<std::string> library = link(*objects, false);
-    if (library && needs_later_libstdcxx(*library)) library = link(*objects, true);
-    return library;
+    Result<Files> libraries = link(*objects, !obstacle, false);
+    TW_TRY(libraries);
+    if (!obstacle && std::ranges::count(*libraries, "") > 0)
+      return make_library(preprocessed, "clang's code for it cannot be linked");
+    if (needs_later_libstdcxx(joined(*libraries))) libraries = link(*objects, !obstacle, true);
+    return libraries.map([&](const Files& all) { return joined(all) + obstacle.value_or(""); });
   }
 };
 
 Result<Bytes> compile_with(std::string_view macros, const std::string& source, const std::string& path) {
-  const Result<fs::path> compiler = find_compiler();
-  TW_TRY(compiler);
-  Run run{*compiler, path};
+  const std::optional<fs::path> compiler = find_program({"g++"});
+  if (!compiler) return lack_of_compiler("there is none on PATH");
+  Run run{*compiler, find_program(clang::program_names()).value_or(""), path};
   const std::string text = (std::ostringstream() << macros << prelude << unequal_instructions() << "#line 1 "
                                                  << fs::path(path) << '\n'
                                                  << source << '\n')
@@ -377,11 +442,12 @@ Result<Bytes> compile_with(std::string_view macros, const std::string& source, c
   if (!write_kit(run.scratch.path(), text)) return failure(cannot_write);
   const Result<std::string> preprocessed = run.preprocess();
   TW_TRY(preprocessed);
-  const std::optional<std::string> entry = entry_for(*compiler, *preprocessed);
+  const std::optional<std::string> entry = entry_for({run.compiler, run.clang}, *preprocessed);
   if (const std::optional<std::string> library = entry ? recall_library(*entry) : std::nullopt;
       library && !needs_later_libstdcxx(*library))
     return bytes_in(*library);
-  const Result<std::string> library = run.make_library();
+  const Result<std::string> library =
+      run.make_library(*preprocessed, run.clang.empty() ? std::optional(clang::lack) : std::nullopt);
   if (library && entry) keep_library(*entry, *library);
   return library.map(bytes_in);
 }

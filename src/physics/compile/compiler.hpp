@@ -1,5 +1,5 @@
 // Compiles a physics file into libraries, one for each instruction set (forms.hpp), that give the same bits.
-// It needs g++ and nothing else: the header and the maths are inside this program.
+// It needs g++ and nothing else: the header and the maths are inside this program. See also clang.hpp.
 #pragma once
 
 #include <future>

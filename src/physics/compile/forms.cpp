@@ -8,6 +8,14 @@ namespace {
 // A physics with large tables has only the first form, so that it still fits in a job.
 constexpr std::size_t library_bytes_max = 512 * KiB;
 
+ByteView take_library(ByteView& all) {
+  if (all.size() < sizeof(std::uint64_t)) return {};
+  const ByteView rest = all.subspan(sizeof(std::uint64_t));
+  const ByteView library = rest.first(std::min(load<std::uint64_t>(all.data()), rest.size()));
+  all = rest.subspan(library.size());
+  return library;
+}
+
 }  // namespace
 
 std::string unequal_instructions() {
@@ -43,13 +51,15 @@ std::string joined(std::array<std::string, forms.size()> libraries) {
 ByteView form_for(field::InstructionSet set, ByteView all) {
   ByteView widest;
   for (const Form& form : forms) {
-    if (form.set > set || all.size() < sizeof(std::uint64_t)) break;
-    const ByteView rest = all.subspan(sizeof(std::uint64_t));
-    const ByteView library = rest.first(std::min(load<std::uint64_t>(all.data()), rest.size()));
-    if (!library.empty()) widest = library;
-    all = rest.subspan(library.size());
+    if (form.set > set) break;
+    if (const ByteView library = take_library(all); !library.empty()) widest = library;
   }
   return widest;
+}
+
+std::string_view remark_in(ByteView all) {
+  for (std::size_t form = 0; form < forms.size(); ++form) take_library(all);
+  return {reinterpret_cast<const char*>(all.data()), all.size()};
 }
 
 }  // namespace tidewright::physics

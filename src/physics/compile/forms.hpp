@@ -11,7 +11,7 @@ namespace tidewright::physics {
 
 struct Form {
   field::InstructionSet set;
-  std::string_view options;  // for g++
+  std::string_view options;  // for either compiler
 };
 inline constexpr std::array forms = {
     Form{field::InstructionSet::plain, ""},
@@ -28,5 +28,7 @@ std::string unequal_instructions();
 std::string joined(std::array<std::string, forms.size()> libraries);
 // The widest library that this instruction set can run.
 ByteView form_for(field::InstructionSet set, ByteView all);
+// Any text after the libraries says why their step is not vectorised.
+std::string_view remark_in(ByteView all);
 
 }  // namespace tidewright::physics

@@ -13,6 +13,7 @@
 #include "base/shared_memory.hpp"
 #include "base/wire.hpp"
 #include "physics/calls/float_mode.hpp"
+#include "physics/compile/clang.hpp"
 #include "physics/compile/sharing.hpp"
 #include "physics/seeds/seeding.hpp"
 #include "physics/visits/stint.hpp"
@@ -148,7 +149,9 @@ Result<Loaded> load_physics(const Start& start, Progress& progress) {
     const std::string message = fmt::format("cannot load the physics: {}", dlerror());
     return start.job.physics.columns.empty() ? failure(message) : unavailable(message);
   }
-  const auto entry = reinterpret_cast<const detail::Entry* (*)()>(dlsym(library, "tidewright_physics"));
+  void* const wide = dlsym(library, clang::entry_name);
+  const auto entry =
+      reinterpret_cast<const detail::Entry* (*)()>(wide ? wide : dlsym(library, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
   return Loaded{entry(), has_stacks && dlsym(library, sharing_nothing) != nullptr};
 }

@@ -124,6 +124,11 @@ std::string for_one(std::string text) {
 
 TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
   for (unsigned seed = 0; seed < 6; ++seed) {
+    // Two draws in one product leave the step to g++.
+    const bool is_for_clang = seed % 2 == 0;
+    const std::string written =
+        boost::replace_all_copy(Writer(seed).physics(), "r.uniform() * r.normal()",
+                                is_for_clang ? "u * r.normal()" : "r.uniform() * r.normal()");
     Case test =
         gridded({even_axis(0, 10, 36, 360), even_axis(-90, 10, 19), even_axis(0, 1, 3)}, {0, 1e5},
                 {0, 1800, 20, 5}, [](const Vec& p, double) {
@@ -132,12 +137,13 @@ TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
     test.job().field.radius = seed % 3 == 0 ? 0 : 6.4e6;
     test.job().timeline.dt = seed % 3 == 0 ? 0.01 : 1800;
     test.job().seeding.count = 300;
-    test.use_physics(Writer(seed).physics());
+    test.use_physics(written);
     Case definition = test;
     definition.pace = Pace::plain;
     const Outcome wanted = trace(definition);
-    for (const std::string& physics : {Writer(seed).physics(), for_one(Writer(seed).physics())}) {
+    for (const std::string& physics : {written, for_one(written)}) {
       test.use_physics(physics);
+      EXPECT_EQ(is_for_clang ? remark_in(test.job().physics.library) : "", "");
       for (const Form& form : forms) {
         if (form.set > field::best_instruction_set()) continue;
         test.set = form.set;

@@ -1,0 +1,48 @@
+# Clang compiles the step, where it must give g++'s bits
+
+**The problem.** [Without g++'s vectorisers](passes-that-miscompile.md), a user's loop over a batch is scalar. It was 19 of the 51 ns of the main job's step.
+A prototype had clang 19 stand in for g++ altogether. It gave g++'s digests, but only because its jobs happened not to show where the two differ. A job's bits must not depend on which compilers its submitter has, and must stay those of 0.13.0.
+
+They do differ. `apart(r.uniform(), r.normal())` draws from the right in g++, and from the left in clang. The main job's own `seed` has `450 * random.uniform() * random.uniform()`, whose order C++ leaves open too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Clang alone, if it is there | No. It changes the bits of sound sources, and refuses some that g++ takes. |
+| Run both on some particles, and compare | No. A rare branch escapes, and then the result is wrong in silence. |
+| Rewrite the source into g++'s order | No. g++ has no stated order: it folds `-a() + b()` into `b() - a()`. |
+| Look for the danger in clang's IR, as a value that lives across a call | No. The IR has lost the expressions, and `f((g(), 1), h())` leaves no such value. |
+| libclang | No. It would load 100 MB into `submit`, and it hides the implicit nodes. |
+| **Read clang's dump of its syntax tree, and use clang only where nothing is open** | Chosen. The dump costs 0.25 s, beside g++'s work. |
+
+**The rule: g++ is the definition, and clang a short cut.** g++ preprocesses, gives all error messages, and makes the first form, which `reference` runs. Clang makes only `step`, for AVX2 and AVX-512.
+Its object is linked beside g++'s, so the constructor, `seed` and `record` stay g++'s, and may be as ambiguous as they like. Any doubt, and any failure of clang, gives the wide forms to g++, as before. `reference --fast` prints the reason.
+
+## What could differ, and why it does not
+
+| | |
+|---|---|
+| Macros such as `__clang__`, another libstdc++, a header saved meanwhile | Clang reads g++'s preprocessed text. A few macros stand in for g++'s built-ins. That works for the headers of g++ 12 to 15. |
+| The order of operands | `ambiguity.cpp` follows all that the step can call, the C++ library included, and sums what each operand may read and write. Two operands in conflict are a doubt. So is any kind of node that it does not know, a virtual or indirect call, a `try`, or a destructor of the user's. |
+| Orders that C++17 fixes | They are trusted only for draws within braces. g++ may put off a load, so both sides of `=` count as unordered. |
+| Statics | Each object has its own copy. So the step may use only constants that are made from constants, and must not take the address of one whose address other functions take too. |
+| Inexact maths of constants | Both get `-fno-builtin-` for each function, and hidden arguments. g++ still folds `const double k = std::sin(22)` with MPFR, which clang cannot: a doubt. So is `pow` of floats, for which each has short cuts. |
+| `fmin(0.0, -0.0)` | Clang's own gives another zero than musl's. It gets an inline copy of musl's rule, which also vectorises. |
+| Complex numbers, `_Float16`, unions, pragmas, `optimize` | Doubts |
+| A negative number made unsigned | A doubt. The banned instructions stay banned too: clang's output goes through GNU `as`. |
+| Bounds | Clang lets `a[n]++` and `(a[n]) = x` pass with n one too large, and stops `rows[0] + all`, which g++ lets pass. All are doubts. |
+| `long double` | The same x87 instructions. Its inexact functions link with neither. |
+| The sign of a NaN; undefined behaviour | Not covered, as between 0.13.0's own forms. Records have one NaN, and repeated steps forgive its sign. |
+| Layouts | Both follow the Itanium ABI. If they see other sizes, the step stays g++'s. |
+
+The dump is no stable format. A later clang that prints otherwise should give a doubt, since only known kinds of node pass. Only clang 19 was tried.
+
+**Wrong guesses.** The first plan compiled everything with clang, and would have given the main job to g++ for its `seed`. The second kept a physics object for each compiler, which would have built tables twice.
+The first check of addresses looked for an entry point that a macro had renamed, and so passed everything. The test with a pointer into a constant table caught it.
+With one bit for all memory, `++p.state.steps * p.position[0]` was a doubt. Numbers that are members, and those in arrays, now have bits of their own.
+
+## Vectors
+
+Clang ignores `gnu::simd`, so the vector forms of our maths are named in its IR, between its front end and its back end. The same pass over the text makes every symbol private, so that the linker never mixes the two compilers' inline functions.
+One front end serves both forms. A bounds check is an exit from its loop, so `Batch` now tells the compiler that its size is at most 64.

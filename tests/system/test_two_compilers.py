@@ -1,0 +1,159 @@
+"""Clang compiles a step only where it must give g++'s bits. `reference` without --fast runs g++'s code alone."""
+
+import os
+from pathlib import Path
+
+import pytest
+from harness import ROOT, tidewright, write_job
+
+PHYSICS = """
+#include <algorithm>
+#include <complex>
+#include <numeric>
+#include <random>
+#include <string>
+#include <vector>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct State {{ double a = 0.3, b = 0.7, cells[4] = {{}}, rows[2][2] = {{}}; int n = 0; unsigned long word = 1; }};
+inline double next(State& s) {{ return (s.word = s.word * 6364136223846793005u + 1) >> 11; }}
+inline double apart(double x, double y) {{ return x - 2 * y; }}
+{outside}
+struct P {{
+  using State = ::State;
+  {members}
+  void seed(tw::Particle<State>& p, tw::Random& r) const {{ p.state.a = apart(r.uniform(), r.uniform()); }}
+  void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& r) const {{
+    tw::rk4(p, field, dt);
+    State& s = p.state;
+    {step}
+  }}
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {{
+    const State& s = p.state;
+    out.position(p), out("a", s.a), out("b", s.b), out("cell", s.cells[1]), out("row", s.rows[1][1]);
+  }}
+}};
+TIDEWRIGHT_PHYSICS(P)
+"""
+ORDER = "operands whose order may matter"
+TABLE = "constexpr double table[3] = {1, 2, 4};"
+
+# A part of the reason for which each is left to g++, if it is; its step; and what else it needs.
+CASES: dict[str, tuple[str, str, dict[str, str]]] = {
+    "draws as arguments": (ORDER, "s.a = apart(r.uniform(), r.normal());", {}),
+    "draws in a difference": (ORDER, "s.a = -r.uniform() + r.normal();", {}),
+    "draws in a lambda": (ORDER, "auto u = [&] { return r.uniform(); }; s.a = apart(u(), (u(), 1) * u());", {}),
+    "a copy of the generator": (
+        ORDER,
+        "s.a = [](tw::Random c, double x) { return c.uniform() - x; }(r, r.uniform());",
+        {},
+    ),
+    "draws of its own": (ORDER, "s.a = apart(next(s), next(s));", {}),
+    "a read beside a write": (ORDER, "s.a = apart(s.word % 9, next(s));", {}),
+    "an index beside a write": (ORDER, "s.cells[s.word % 4] = next(s);", {}),
+    "a captured variable": (ORDER, "double x = s.b; auto f = [&] { return x += 1; }; s.a = apart(x, f());", {}),
+    "a default argument": (
+        ORDER,
+        "s.a = f(&r);",
+        {
+            "outside": "double f(tw::Random* r) { struct L { tw::Random* r; double x = apart(r->uniform(), r->uniform()); }; return L{r}.x; }"
+        },
+    ),
+    "a constructor": (
+        ORDER,
+        "s.a = Kick(r).x;",
+        {"outside": "struct Kick { double x; Kick(tw::Random& r) : x(apart(r.uniform(), r.uniform())) {} };"},
+    ),
+    "a destructor": (
+        "a destructor",
+        "{ Late late{r, s}; }",
+        {"outside": "struct Late { tw::Random& r; State& s; ~Late() { s.a = apart(r.uniform(), r.uniform()); } };"},
+    ),
+    "a distribution": ("it has", "std::mt19937_64 e(r.bits()); s.a = std::student_t_distribution<>(3)(e);", {}),
+    "a virtual call": (
+        "a virtual call",
+        "s.a = this->kick(r);",
+        {"members": "virtual double kick(tw::Random& r) const { return apart(r.uniform(), r.uniform()); }"},
+    ),
+    "a table that the constructor fills": (
+        "the static `rates`",
+        "s.a += rates[p.id % 2];",
+        {"outside": "static double rates[2];", "members": "P() { rates[1] = 0.5; }"},
+    ),
+    "a pointer into a constant": (
+        "the address of `table`",
+        "s.a += chosen - table;",
+        {"outside": TABLE, "members": "const double* chosen = &table[2];"},
+    ),
+    "a folded constant": (
+        "inexact maths",
+        "s.a += k;",
+        {"outside": "const double k = std::tgamma(7.3f) + std::sin(22);"},
+    ),
+    "complex numbers": ("complex", "s.a = (std::complex(s.a, s.b) / std::complex(0.1, 3.0)).real();", {}),
+    "powers of floats": ("std::pow of floats", "s.a = std::pow(float(r.uniform()), 0.5f);", {}),
+    "an offset past a row": ("an offset", "std::fill(s.rows[0], s.rows[0] + 4, s.b);", {}),
+    "a pragma": ("a pragma", "s.a = s.a * s.b + 0.1;", {"outside": "#pragma STDC FP_CONTRACT ON"}),
+    "an extension of g++": ("cannot read it", "constexpr double k = __builtin_exp(0.3); s.a += k;", {}),
+    "draws in braces": ("", "p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});", {}),
+    "draws of its own in turn": (
+        "",
+        "s.a += rate * next(s); s.b = ++s.n * p.position[0];",
+        {"members": "double rate = 3;"},
+    ),
+    "signed zeros": (
+        "",
+        "const double z = s.b - s.b; s.a = 1 / tw::fmin(z, -z) < 0; s.cells[1] = 1 / std::fmax(float(-z), float(z)) < 0;",
+        {},
+    ),
+    "maths of constants": (
+        "",
+        "s.a = std::exp(0.7) + std::tan(1e22) + std::sinh(2.5f) + std::pow(s.b, 0.5) + std::pow(2, s.b) + std::erf(1) + k;",
+        {"outside": "const double k = std::log(2.0) / 3;"},
+    ),
+    "long doubles": ("", "s.a = double((1.0L / 3 + s.a) * s.b);", {}),
+    "tables and the library": (
+        "",
+        """for (double x : table) s.a += std::clamp(x * s.b, 0.1, 2.0);
+        const auto [u, v, w] = field.wind(p.position, p.time);
+        s.b = std::accumulate(rates.begin(), rates.end(), u);
+        s.b *= field.scalar(name, p.position, p.time) + rates.at(1);
+        if (s.b > 1e9) throw std::runtime_error("at " + std::to_string(s.b));""",
+        {"outside": TABLE, "members": 'std::vector<double> rates{0.1, table[1]}; std::string name = "u";'},
+    ),
+}
+
+
+def job_for(folder: Path, step: str, outside: str = "", members: str = "") -> Path:
+    code = PHYSICS.format(step=step, outside=outside, members=members)
+    return write_job(folder, code=code, time={"end": 0.1, "record_every": 0.05}, particles={"count": 70})
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_step_has_the_bits_of_gcc(tmp_path: Path, name: str) -> None:
+    reason, step, more = CASES[name]
+    job = job_for(tmp_path, step, **more)
+    fast = tidewright("reference", "--fast", job)
+    assert fast.stdout == tidewright("reference", job).stdout
+    assert reason in fast.stderr and ("not vectorised" in fast.stderr) == bool(reason)
+
+
+@pytest.mark.parametrize(
+    "step",
+    ["s.cells[{}] = 1;", "s.cells[{}]++;", "(s.cells[{}]) = 1;", "s.a += s.cells[{}];", "s.rows[0][{} - 2] += 1;"],
+)
+def test_an_index_that_is_one_too_large_fails_the_job(tmp_path: Path, step: str) -> None:
+    job = job_for(tmp_path, step.format("(p.id == 9 && p.time > 0.05 ? 4 : 2)"))
+    assert "particle 9" in tidewright("reference", "--fast", job, expect=1).stderr
+
+
+def test_the_main_job_is_vectorised_but_needs_no_clang(tmp_path: Path) -> None:
+    code = (ROOT / "bench/fleet/co2.cpp").read_text().replace("5e4", "1e-6")
+    job = write_job(tmp_path, code=code, physics={"parameters": {"uneven": False}}, particles={"count": 70})
+    with_clang = tidewright("reference", "--fast", job)
+    assert "not vectorised" not in with_clang.stderr
+    (tmp_path / "bin").mkdir()
+    for name in "g++", "as", "ld":
+        (tmp_path / "bin" / name).symlink_to(f"/usr/bin/{name}")
+    without = tidewright("reference", "--fast", job, env={"PATH": os.fspath(tmp_path / "bin")})
+    assert "there is no clang++ 19" in without.stderr and without.stdout == with_clang.stdout
