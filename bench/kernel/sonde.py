@@ -5,14 +5,14 @@ import tidewright as tw
 
 
 @tw.physics(age=0.0, ozone=1.0)
-def sonde(p, field, dt):
+def sonde(p: tw.Particle, field: tw.Field, dt: float) -> None:
     tw.rk4(p, field, dt)
     p.age += dt
     p.ozone *= np.exp(-dt * (1e-6 if p.z < 500 else 4e-6))
 
 
 @sonde.record
-def readings(p, field):
+def readings(p: tw.Particle, field: tw.Field) -> dict[str, object]:
     u, v, _ = field.wind(p)
     return {
         "age": (p.age, "s"),
