@@ -42,12 +42,9 @@ Left open: text parameters of over 1 MiB in all are refused.
 The changed tests are as strict, under the new rule. The Slurm test pinned the guess above, and now asks for the refusal.
 Of other changes, the two that pass `time_coordinate` lose nothing. The hourly inventory's test is weaker, since it no longer has a count of 1. An hour's burden is off by up to 48% of the whole mass with that count, 15% with 3, and 8% with 5. We took that for the price of each row's own mean time, but [it is so only with 1](maps-and-releases.md#odd-counts).
 
-A later test, of twenty minutes shared with units and keywords, tried meshes, release files, unused winds, links, several grids, `Job.export` and `export_grid`, and ran the footprint and Marrowfield examples twice. No input that a job names was replaced. It left four things, and 0.15.0 mends three:
+A later test, of twenty minutes shared with units and keywords, tried meshes, release files, unused winds, links, several grids, `Job.export` and `export_grid`, and ran the footprint and Marrowfield examples twice. No input that a job names was replaced. It left four things, which 0.15.0 mends:
 
 - `inputs` took names and no patterns, so `"table*.nc"` protected nothing. It is now matched as the job is read, unless a file has that very name. One that matches nothing is refused, as are `**` and a job file's `~`. A plain name may still be absent, as 0.13.0 allowed.
 - Python expands `~` in a job's paths, in `Job.export` and `export_grid`, and in the names of job and cluster files.
 - `particles.dropped` could name the output, which then replaced the list. The list is now kept like an input.
-
-Left open:
-
-- A Zarr `mesh` beside NetCDF winds is refused with advice about `field.files`.
+- A Zarr `mesh` beside NetCDF winds was refused, since its format was guessed from its name. It is now told by its bytes, as is that of `field.files`.

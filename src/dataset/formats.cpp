@@ -48,8 +48,10 @@ Format format_of(platform::Objects& objects, const std::string& path) {
       object && *object ? signature_of(objects, **object).value_or(Signature::none) : Signature::none;
   if (signature == Signature::classic || signature == Signature::hdf5) return Format::netcdf;
   // A web server's page for a store may well mention GRIB.
-  if (zarr::is_store(objects, path.substr(0, path.find_last_not_of('/') + 1)).value_or(false))
+  if (zarr::is_store(objects, path.substr(0, path.find_last_not_of('/') + 1)).value_or(false)) {
+    if (!object) objects.allow_for(object.error());  // a server may answer anything about a folder
     return Format::zarr;
+  }
   return signature == Signature::grib ? Format::grib : Format::netcdf;
 }
 

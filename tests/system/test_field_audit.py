@@ -6,6 +6,7 @@ import mountains
 import numpy as np
 import pandas as pd
 import pytest
+import stores
 import xarray as xr
 from closed_forms import (
     DAY,
@@ -89,6 +90,20 @@ def test_nemos_levels_that_follow_the_sea_floor(bench, witness):
     mesh = bench.save(mesh.assign({witness: shelf if witness == "gdept_0" else np.int32(1)}))
     [key] = bench.refusal(f"{witness}.*follow the sea floor", [u, v], seed, mesh=mesh)
     assert bench.end([u, v], seed, mesh=mesh, **key) == blown_east(0.5, seed)
+
+
+@pytest.mark.parametrize("mesh_name, wind_name", [("mesh.zarr", "wind.nc"), ("mesh.nc4", "wind.zarr")])
+def test_a_mesh_may_be_in_another_format_than_its_winds(bench, mesh_name, wind_name):
+    def saved(data, name):
+        (data.to_zarr if name.endswith(".zarr") else data.to_netcdf)(path := bench.folder / name)
+        return str(path)
+
+    (u, v, mesh), seed = nemo(np.array([5.0, 50, 200, 500])), (*AT_SEA, 20)
+    winds = [saved(u, f"u{wind_name}"), saved(v, f"v{wind_name}")]
+    assert bench.end(winds, seed, mesh=saved(mesh, mesh_name)) == blown_east(0.5, seed)
+    with stores.unreliable(bench.folder) as server:  # which denies every folder
+        server.intercept = lambda request: (bench.folder / request.path[1:]).is_dir() and request.reply(403)
+        assert bench.end(winds, seed, mesh=f"{server.url}/{mesh_name}") == blown_east(0.5, seed)
 
 
 def test_heights_that_follow_the_ground(bench):

@@ -48,9 +48,7 @@ Result<> SheetFiles::open(bool with_mesh) {
   paths.push_back(wind_.path);
   for (const std::string& path : paths) {
     Buffered buffered(objects_);
-    // A store's mesh is often the model's own NetCDF file.
-    const field::Format format =
-        path != wind_.path && path.ends_with(".nc") ? field::Format::netcdf : request_.format;
+    const field::Format format = path == wind_.path ? request_.format : format_of(buffered, path);
     const Result<field::File> file = find_file(buffered, format, path);
     TW_TRY(file);
     const OpenContainer container = open_container(buffered, format, *file, {{wind_.name}, true});
