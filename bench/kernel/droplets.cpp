@@ -2,14 +2,15 @@
 #include <tidewright/physics.hpp>
 namespace tw = tidewright;
 
+#ifndef READS_UPDRAUGHT
+#define READS_UPDRAUGHT false
+#endif
+
 struct Droplets {
   struct State {
     double radius = 20e-6, mass = 1;
     int phase = 0;  // 0 while it is liquid, and then 1
   };
-  bool reads_updraught;  // after a jump, where no look-ahead can guess it
-
-  explicit Droplets(const tw::Parameters& p) : reads_updraught(p.has("reads_updraught")) {}
 
   void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
     tw::rk4(p, field, dt);
@@ -24,7 +25,7 @@ struct Droplets {
     }
     const double speed = s.phase == 0 ? 1.2e8 * s.radius * s.radius : 11.7 * std::pow(2 * s.radius, 0.41);
     p.position = field.moved(p.position, {130 * random.normal(), 130 * random.normal(), 0.1 * speed * dt / 60});
-    const double rain = reads_updraught ? -field.scalar("w", p.position, p.time) : p.position[2] * 1e-4 - 0.05;
+    const double rain = READS_UPDRAUGHT ? -field.scalar("w", p.position, p.time) : p.position[2] * 1e-4 - 0.05;
     if (rain > 0) s.mass *= std::exp(-1e-4 * std::pow(rain, 0.8) * dt);
     if (s.mass < 1e-3) p.stop();
   }
