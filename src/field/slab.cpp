@@ -10,6 +10,7 @@
 #include "field/omega.hpp"
 #include "field/rings/ring_parts.hpp"
 #include "field/rings/spread.hpp"
+#include "field/weave.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -117,23 +118,6 @@ void fill_empty_copies(const Bricks& bricks, BrickIndex brick, std::uint32_t var
       const float other = others[(z + 1) * box.size[0] - 1 - x];
       if (is_empty(own) && has_other(x) && (std::isnan(own) || !is_empty(other))) own = twice->sign * other;
     }
-}
-
-template <std::size_t components>
-[[gnu::always_inline]] inline void interleave(const float* __restrict from, std::size_t points,
-                                              float* __restrict to) {
-  for (std::size_t point = 0; point < points; ++point)
-#pragma GCC unroll 3
-    for (std::size_t c = 0; c < components; ++c) to[point * components + c] = from[c * points + point];
-}
-
-[[gnu::target_clones("avx2", "default")]] void interleave_two(const float* from, std::size_t points,
-                                                              float* to) {
-  interleave<2>(from, points, to);
-}
-[[gnu::target_clones("avx2", "default")]] void interleave_three(const float* from, std::size_t points,
-                                                                float* to) {
-  interleave<3>(from, points, to);
 }
 
 }  // namespace
@@ -368,9 +352,7 @@ void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
     std::copy_n(level, apart.size(), apart.begin());
     for (std::size_t c = 0; c < 2 && is_turned_round; ++c)
       for (float& value : std::span(apart).first((c + 1) * points).last(box.size[0])) value = -value;
-    if (bricks.field().variables[0].fill == Fill::still)
-      for (float& value : apart) value = std::isnan(value) ? 0 : value;
-    (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, level);
+    interleave(bricks.field(), apart.data(), points, level);
   }
   turn_w_into_omega(bricks, brick, values);
 }

@@ -8,6 +8,7 @@
 #include "dataset/cf/request.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/variable.hpp"
+#include "dataset/numbers.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -21,18 +22,12 @@ struct Limits {
 constexpr Limits of_the_air{90, 250}, of_the_sea{5, 15}, of_anywhere{90, 3e8};
 constexpr double pascals_per_metre = 12;  // of height, near the ground
 
-[[gnu::target_clones("avx2", "default")]] bool are_all_small(const float* values, float least_large) {
-  int large = 0;
-  for (std::size_t i = 0; i < block; ++i) large |= static_cast<int>(std::abs(values[i]) >= least_large);
-  return large == 0;
-}
-
 // The value that is furthest from 0, or 0 if none is as far as `least`.
 float extreme_of(std::span<const float> values, float least) {
   float extreme = 0;
   for (std::size_t first = 0; first < values.size(); first += block) {
     const std::span some = values.subspan(first, std::min(block, values.size() - first));
-    if (some.size() == block && are_all_small(some.data(), least)) continue;
+    if (const float most = largest_magnitude(some); most < least || most <= std::abs(extreme)) continue;
     for (const float value : some)
       if (std::abs(value) >= least && std::abs(value) > std::abs(extreme)) extreme = value;
   }
@@ -84,7 +79,7 @@ bool is_small_mark(float value) {
 }
 
 Result<> check_speeds(const field::Description& field, std::uint32_t variable, const Array& array,
-                      std::span<const float> values) {
+                      std::span<const float> values, float largest) {
   const std::string& units = field.variables[variable].units;
   const std::optional<double> to_metres = conversion_to_rate(units, "m"),
                               to_pascals = conversion_to_rate(units, "Pa");
@@ -96,7 +91,8 @@ Result<> check_speeds(const field::Description& field, std::uint32_t variable, c
                fastest =
                    field.fastest.value_or(to_metres || to_pascals ? limits.fastest : of_anywhere.fastest) *
                    (to_pascals ? pascals_per_metre : 1) / unit;
-  const float extreme = extreme_of(values, static_cast<float>(std::min(weather, fastest)));
+  const auto least = static_cast<float>(std::min(weather, fastest));
+  const float extreme = largest < least ? 0 : extreme_of(values, least);
   if (extreme == 0) return {};
 
   const auto may_be_mark = [&](float value) { return std::abs(value) > weather && looks_like_a_mark(value); };
@@ -151,15 +147,16 @@ double usual_difference(std::span<const float> values) {
 // Averaging leaves little of an islet's mark. But no wind falls by more than any weather, from one point to
 // the next, all round a spot.
 Result<> check_spikes(const field::Description& field, std::uint32_t variable, std::span<const float> values,
-                      Rows rows) {
+                      Rows rows, float largest) {
   if (rows.length < 3 || rows.count < 3 || field.rings || !is_the_earth(field)) return {};
   const std::string& units = field.variables[variable].units;
   const std::optional<double> to_metres = conversion_to_rate(units, "m");
   if (!to_metres) return {};
   const auto weather = static_cast<float>(of_the_air.weather / *to_metres);
+  if (largest < weather) return {};
   float leap = weather, spike = 0;
   for (std::size_t first = 0; first < values.size(); first += block) {
-    if (first + block <= values.size() && are_all_small(&values[first], weather)) continue;
+    if (largest_magnitude(values.subspan(first, std::min(block, values.size() - first))) < weather) continue;
     for (std::size_t n = first; n < std::min(first + block, values.size()); ++n)
       for (std::ptrdiff_t reach = 1; reach <= 2 && std::abs(values[n]) >= weather; ++reach)
         if (const float its = leap_at(n, reach, values, rows, weather); its > leap)
@@ -184,8 +181,9 @@ Result<> unpack_and_vet(const Packing& packing, const std::byte* raw, std::span<
 
 Result<> judge_wind(const Array& array, std::span<const float> values, Rows rows,
                     const field::Description& field, std::uint32_t variable) {
-  TW_TRY(check_speeds(field, variable, array, values));
-  return check_spikes(field, variable, values, rows);
+  const float largest = largest_magnitude(values);
+  TW_TRY(check_speeds(field, variable, array, values, largest));
+  return check_spikes(field, variable, values, rows, largest);
 }
 
 }  // namespace tidewright::dataset::cf

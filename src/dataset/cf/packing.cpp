@@ -8,12 +8,11 @@
 #include <cmath>
 #include <limits>
 
-#include "base/bytes.hpp"
+#include "dataset/numbers.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
 
-constexpr std::size_t block = 512;  // values
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
 bool is_signed(Type type) {
@@ -57,16 +56,6 @@ std::vector<std::string> names_of_marks(const Array& array) {
       if (letters == known) names.push_back(name);
   }
   return names;
-}
-
-// Whether all these floats lie in [least, most], and none is `fill` or `other_fill`.
-[[gnu::target_clones("avx2", "default")]] bool all_valid(const float* values, float least, float most,
-                                                         float fill, float other_fill) {
-  int valid = -1;
-  for (std::size_t i = 0; i < block; ++i)
-    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill) &
-                               (values[i] != other_fill));
-  return valid != 0;
 }
 
 }  // namespace
@@ -225,54 +214,9 @@ double Packing::unpack(double stored) const {
   return valid && std::ranges::none_of(missing_, matches) ? value * scale_ + offset_ : NAN;
 }
 
-// Each pass is a plain loop over a block that stays in cache, so that the compiler can vectorise it.
-template <class Raw>
-[[gnu::always_inline]] inline void Packing::unpack_as(const std::byte* raw, std::size_t count,
-                                                      float* to) const {
-  using Wide = std::conditional_t<sizeof(Raw) <= 2 || std::is_same_v<Raw, float>, float, double>;
-  constexpr float nan = std::numeric_limits<float>::quiet_NaN(), largest = std::numeric_limits<float>::max();
-  const Wide least = std::max<Wide>(valid_min_, -largest), most = std::min<Wide>(valid_max_, largest);
-  const double scale = scale_, offset = offset_;
-  // The usual case: plain floats, read to where they belong.
-  const bool unchanged = std::is_same_v<Raw, float> && raw == reinterpret_cast<std::byte*>(to) &&
-                         scale == 1 && offset == 0 && missing_.size() <= 2;
-  Raw packed[block] = {};
-  Wide values[block];
-  float unpacked[block];
-  for (std::size_t first = 0; first < count; first += block) {
-    const std::size_t size = std::min(block, count - first);
-    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front(), missing_.back()))
-      continue;
-    std::memcpy(packed, raw + first * sizeof(Raw), size * sizeof(Raw));
-    for (std::size_t i = 0; i < block; ++i) values[i] = static_cast<Wide>(packed[i]);
-    for (Wide& value : values) value = (value >= least) & (value <= most) ? value : nan;
-    for (const Wide fill : missing_)
-      for (Wide& value : values) value = value == fill ? nan : value;
-    if (missing_is_float_)
-      for (const float fill : missing_)
-        for (Wide& value : values) value = static_cast<float>(value) == fill ? nan : value;
-    if (scale == 1 && offset == 0)
-      for (std::size_t i = 0; i < block; ++i) unpacked[i] = static_cast<float>(values[i]);
-    else
-      for (std::size_t i = 0; i < block; ++i) unpacked[i] = static_cast<float>(values[i] * scale + offset);
-    std::memcpy(to + first, unpacked, size * sizeof(float));
-  }
-}
-
-[[gnu::target_clones("avx2", "default")]] void Packing::unpack(const std::byte* raw, std::size_t count,
-                                                               float* to) const {
-  switch (type_) {
-    case Type::i8: return unpack_as<std::int8_t>(raw, count, to);
-    case Type::i16: return unpack_as<std::int16_t>(raw, count, to);
-    case Type::u16: return unpack_as<std::uint16_t>(raw, count, to);
-    case Type::i32: return unpack_as<std::int32_t>(raw, count, to);
-    case Type::u32: return unpack_as<std::uint32_t>(raw, count, to);
-    case Type::i64: return unpack_as<std::int64_t>(raw, count, to);
-    case Type::u64: return unpack_as<std::uint64_t>(raw, count, to);
-    case Type::f32: return unpack_as<float>(raw, count, to);
-    case Type::f64: return unpack_as<double>(raw, count, to);
-    default: return unpack_as<std::uint8_t>(raw, count, to);
-  }
+void Packing::unpack(const std::byte* raw, std::size_t count, float* to) const {
+  dataset::unpack({valid_min_, valid_max_, missing_, missing_is_float_, scale_, offset_}, type_, raw, count,
+                  to);
 }
 
 }  // namespace tidewright::dataset::cf

@@ -38,8 +38,6 @@ class Packing {
   bool can_store(double value) const;
   void doubt_marks(const std::vector<double>& declared);
   void doubt_range(Type given_as);
-  template <class Raw>
-  void unpack_as(const std::byte* raw, std::size_t count, float* to) const;
 
   Type type_ = Type::other;
   bool sign_differs_ = false;  // from the array's own type, by _Unsigned

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "dataset/grib/asking.hpp"
+#include "dataset/grib/unpack.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "field/calendar.hpp"
@@ -216,13 +217,18 @@ class Messages final : public Container {
     const Data& data = data_[index_of(array)];
     const Shape places = places_of(array);
     const auto locate = [&](const Shape& place) {
-      if (data.fields.empty()) return Piece{.object = files_[0], .decoded = [&] { return data.values; }};
+      if (data.fields.empty())
+        return Piece{.object = files_[0], .decode = [&](std::span<std::byte> to) {
+                       return copy_decoded(data.values, to, files_[0].path);
+                     }};
       const Entry& field = data.fields[number_of(place, places)];
       const platform::Object& file = files_[field.file];
-      return Piece{.object = file, .decoded = [&]() -> Result<Bytes> {
+      return Piece{.object = file, .decode = [&](std::span<std::byte> to) -> Result<> {
                      const Result<Bytes> message = read_message(means.objects, file, field.ranges);
                      TW_TRY(message);
-                     return values_of(*message, values_in(array.piece), file.path);
+                     const std::span values(reinterpret_cast<float*>(to.data()), to.size() / sizeof(float));
+                     if (unpack_usual(*message, values)) return {};
+                     return copy_decoded(values_of(*message, values.size(), file.path), to, file.path);
                    }};
     };
     return read_pieces(means, array, std::endian::native, locate, selections,

@@ -10,6 +10,7 @@
 #include "dataset/grib/bits.hpp"
 #include "dataset/grib/ccsds.hpp"
 #include "dataset/grib/eccodes_tasks.hpp"
+#include "dataset/numbers.hpp"
 
 namespace tidewright::dataset::grib {
 namespace {
@@ -19,13 +20,14 @@ constexpr std::int64_t exponent_max = 200;
 
 // Offsets count from 0 within a section, so each is one less than the octet in the WMO's manual.
 
-// A packed number x stands for (x * binary + reference) * decimal.
-struct Scale {
-  double reference, binary, decimal;
-
+struct Scale : GribScale {
   float operator()(double packed) const {
     const double value = (packed * binary + reference) * decimal;
     return std::abs(value) < missing_from ? static_cast<float>(value) : NAN;
+  }
+  // Whether all numbers up to this one fit in an int, and none stands for what is missing.
+  bool is_plain_up_to(std::uint64_t most) const {
+    return most <= INT32_MAX && !std::isnan((*this)(0)) && !std::isnan((*this)(static_cast<double>(most)));
   }
 };
 
@@ -36,41 +38,30 @@ std::optional<Scale> scale_of(double reference, std::int64_t binary, std::int64_
   // One factor at a time, since that is how ecCodes rounds it.
   double power = 1;
   for (std::int64_t n = 0; n < std::abs(decimal); ++n) power = decimal > 0 ? power / 10 : power * 10;
-  return Scale{reference, std::ldexp(1.0, static_cast<int>(binary)), power};
+  return Scale{{reference, std::ldexp(1.0, static_cast<int>(binary)), power}};
 }
 
-[[gnu::target_clones("avx2", "default")]] void scale_pairs(const std::byte* __restrict from,
-                                                           std::size_t count, double reference, double binary,
-                                                           double decimal, float* __restrict to) {
-  for (std::size_t i = 0; i < count; ++i) {
-    const int packed = std::to_integer<int>(from[2 * i]) << 8 | std::to_integer<int>(from[2 * i + 1]);
-    to[i] = static_cast<float>((packed * binary + reference) * decimal);
-  }
-}
-
-[[gnu::target_clones("avx2", "default")]] void scale_words(const std::uint32_t* __restrict from,
-                                                           std::size_t count, double reference, double binary,
-                                                           double decimal, float* __restrict to) {
-  for (std::size_t i = 0; i < count; ++i)
-    to[i] = static_cast<float>((static_cast<std::int32_t>(from[i]) * binary + reference) * decimal);
+// Numbers wait in the room of their floats until they are scaled.
+void put(std::uint64_t number, float& room) {
+  const auto word = static_cast<std::uint32_t>(number);
+  std::memcpy(&room, &word, sizeof word);
 }
 
 // No number is over `most`.
-void scale_all(std::span<const std::uint32_t> packed, std::uint64_t most, Scale scale, float* to) {
-  if (most <= INT32_MAX && !std::isnan(scale(0)) && !std::isnan(scale(static_cast<double>(most))))
-    scale_words(packed.data(), packed.size(), scale.reference, scale.binary, scale.decimal, to);
-  else
-    std::ranges::transform(packed, to, scale);
+void scale_all(std::uint64_t most, Scale scale, std::span<float> values) {
+  if (scale.is_plain_up_to(most)) return scale_in_place(scale, values);
+  for (float& value : values) value = scale(load<std::uint32_t>(bytes_of(value).data()));
 }
 
 bool unpack_simple(ByteView data, std::uint64_t bits, Scale scale, std::span<float> to) {
   if (to.size() * bits > 8 * data.size()) return false;
-  if (bits == 16 && !std::isnan(scale(0)) && !std::isnan(scale(UINT16_MAX))) {
-    scale_pairs(data.data(), to.size(), scale.reference, scale.binary, scale.decimal, to.data());
+  if (bits == 16 && scale.is_plain_up_to(UINT16_MAX)) {
+    scale_big_endian_pairs(scale, data.data(), to);
     return true;
   }
   Bits packed(data);
-  for (float& value : to) value = scale(static_cast<double>(static_cast<std::int64_t>(packed.take(bits))));
+  for (float& value : to) put(packed.take(bits), value);
+  scale_all((std::uint64_t{1} << bits) - 1, scale, to);
   return true;
 }
 
@@ -80,14 +71,15 @@ bool unpack_ccsds(ByteView how, ByteView data, std::uint64_t bits, Scale scale, 
   if (how.size() != 25 || (number_in(how, 21, 1) | predictor_flag) != usual_flags) return false;
   const CcsdsOptions options{bits, number_in(how, 22, 1), number_in(how, 23, 2),
                              number_in(how, 21, 1) == usual_flags};
-  std::vector<std::uint32_t> packed(to.size());
-  if (!decode_ccsds(data, options, packed)) return false;
-  scale_all(packed, (std::uint64_t{1} << bits) - 1, scale, to.data());
+  if (!decode_ccsds(data, options, {reinterpret_cast<std::uint32_t*>(to.data()), to.size()})) return false;
+  scale_all((std::uint64_t{1} << bits) - 1, scale, to);
   return true;
 }
 
 // Templates 5.2 and 5.3. Values lie in groups, each with its own least value, width and length. They may be
 // differences of the first or second `order`; the first values and the least difference then come before all.
+// Few fields have a number that is negative or over 32 bits. Those are unpacked again, as `are_wide`.
+template <bool are_wide = false>
 bool unpack_complex(ByteView how, bool has_differences, ByteView data, std::uint64_t bits, Scale scale,
                     std::span<float> to) {
   if (how.size() != (has_differences ? 49 : 47)) return false;
@@ -111,22 +103,35 @@ bool unpack_complex(ByteView how, bool has_differences, ByteView data, std::uint
   Bits packed = next_list(0);
   // Unsigned, so that the sums of a damaged field may wrap round.
   const std::uint64_t least_of_all = has_differences ? signed_in(data, order * first_bytes, first_bytes) : 0;
-  std::uint64_t last = 0, slope = 0;
+  std::uint64_t last = 0, slope = 0, all_bits = 0;
   std::size_t at = 0;
+  const auto keep = [&](std::uint64_t number) {
+    all_bits |= number;
+    are_wide ? void(to[at] = scale(static_cast<double>(static_cast<std::int64_t>(number))))
+             : put(number, to[at]);
+  };
   for (std::uint64_t group = 0; group < groups; ++group) {
     const std::uint64_t least = least_of_all + leasts.take(bits), width = width_min + widths.take(width_bits);
     const std::uint64_t length =
         group + 1 == groups ? last_length : length_min + length_unit * lengths.take(length_bits);
     if (width > bits_max || length > to.size() - at) return false;
-    for (const std::size_t end = at + length; at < end; ++at) {
-      std::uint64_t value = least + packed.take(width) + (order > 0 ? last : 0) + (order > 1 ? slope : 0);
-      if (at < order) [[unlikely]]
-        value = number_in(data, at * first_bytes, first_bytes);
+    const std::size_t end = at + length;
+    for (; at < std::min<std::size_t>(order, end); packed.skip(width), ++at) {
+      const std::uint64_t value = number_in(data, at * first_bytes, first_bytes);
       slope = value - std::exchange(last, value);
-      to[at] = scale(static_cast<double>(static_cast<std::int64_t>(value)));
+      keep(value);
+    }
+    for (; at < end; ++at) {
+      slope = (order > 1 ? slope : 0) + least + packed.take(width);
+      last = (order > 0 ? last : 0) + slope;
+      keep(last);
     }
   }
-  return at == to.size() && !packed.has_overrun();
+  if (at != to.size() || packed.has_overrun()) return false;
+  if (are_wide) return true;
+  if (all_bits > UINT32_MAX) return unpack_complex<true>(how, has_differences, data, bits, scale, to);
+  scale_all(all_bits, scale, to);
+  return true;
 }
 
 bool unpack_edition_1(ByteView message, std::span<float> to) {
@@ -184,12 +189,15 @@ bool unpack_edition_2(ByteView message, std::span<float> to) {
 
 }  // namespace
 
-std::optional<Bytes> unpack_usual(ByteView message, std::size_t points) {
-  if (message.size() < 20) return std::nullopt;
+bool unpack_usual(ByteView message, std::span<float> to) {
+  if (message.size() < 20) return false;
   message = message.first(message.size() - 4);  // the end mark
+  return (message[7] == std::byte{1} ? unpack_edition_1 : unpack_edition_2)(message, to);
+}
+
+std::optional<Bytes> unpack_usual(ByteView message, std::size_t points) {
   Bytes floats(points * sizeof(float));
-  const std::span to(reinterpret_cast<float*>(floats.data()), points);
-  if (!(message[7] == std::byte{1} ? unpack_edition_1 : unpack_edition_2)(message, to)) return std::nullopt;
+  if (!unpack_usual(message, {reinterpret_cast<float*>(floats.data()), points})) return std::nullopt;
   return floats;
 }
 

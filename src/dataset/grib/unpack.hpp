@@ -8,8 +8,9 @@
 
 namespace tidewright::dataset::grib {
 
-// The floats of a message with one field of so many `points`. Nothing if the message is in any way unusual:
-// if it has another packing, missing values, only one value, or a flaw. It is then left to ecCodes.
+// Writes the floats of a message with one field of that size. False if the message is in any way unusual: if
+// it has another packing, missing values, only one value, or a flaw. It is then left to ecCodes.
+bool unpack_usual(ByteView message, std::span<float> to);
 std::optional<Bytes> unpack_usual(ByteView message, std::size_t points);
 
 }  // namespace tidewright::dataset::grib

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "dataset/numbers.hpp"
 #include "dataset/pieces/pieces.hpp"
 
 namespace tidewright::dataset::netcdf {

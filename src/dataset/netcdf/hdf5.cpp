@@ -82,10 +82,11 @@ class Hdf5 final : public Container {
       const std::optional<Codecs> codecs = codecs_applied(storage.codecs, chunk->filters_skipped);
       if (!codecs) return damaged(object_.path, fmt::format("a chunk of \"{}\" lacks a filter", array.name));
       if (!storage.needs_library) return Piece{object_, chunk->offset, chunk->bytes, *codecs};
-      return Piece{.object = object_, .decoded = [this, &objects, &array, number] {
+      return Piece{.object = object_, .decode = [this, &objects, &array, number](std::span<std::byte> to) {
                      Buffered buffered(objects);
-                     return helper::run(decode_chunk, wire::encode(question(array, number)), object_.path,
-                                        ranges_of(buffered, object_));
+                     return copy_decoded(helper::run(decode_chunk, wire::encode(question(array, number)),
+                                                     object_.path, ranges_of(buffered, object_)),
+                                         to, object_.path);
                    }};
     };
   }

@@ -9,6 +9,7 @@
 #include <boost/crc.hpp>
 
 #include "base/arithmetic.hpp"
+#include "dataset/numbers.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -28,7 +29,16 @@ std::uint32_t fletcher32(ByteView bytes) {
   return static_cast<std::uint32_t>(fold(high) << 16 | fold(low));
 }
 
+[[gnu::target("sse4.2")]] std::uint32_t crc32c_by_instruction(ByteView bytes) {
+  std::uint64_t sum = UINT32_MAX;
+  for (; bytes.size() >= sizeof sum; bytes = bytes.subspan(sizeof sum))
+    sum = __builtin_ia32_crc32di(sum, load<std::uint64_t>(bytes.data()));
+  for (const std::byte byte : bytes) sum = __builtin_ia32_crc32qi(sum, std::to_integer<std::uint8_t>(byte));
+  return ~static_cast<std::uint32_t>(sum);
+}
+
 std::uint32_t crc32c(ByteView bytes) {
+  if (__builtin_cpu_supports("sse4.2")) return crc32c_by_instruction(bytes);
   return boost::crc<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>(bytes.data(), bytes.size());
 }
 
@@ -63,41 +73,7 @@ std::optional<std::size_t> decompress(Codec codec, ByteView from, std::span<std:
   return made < 0 ? std::nullopt : std::optional<std::size_t>(made);
 }
 
-template <class Word>
-[[gnu::always_inline]] inline void unshuffle_as(const std::byte* __restrict from, std::size_t plane_bytes,
-                                                std::size_t count, std::byte* __restrict to) {
-  for (std::size_t i = 0; i < count; ++i)
-#pragma GCC unroll 8
-    for (std::size_t b = 0; b < sizeof(Word); ++b) to[i * sizeof(Word) + b] = from[b * plane_bytes + i];
-}
-
-template <class Word>
-[[gnu::always_inline]] inline void swap_as(std::byte* values, std::size_t count, Word swapped(Word)) {
-  for (std::size_t i = 0; i < count; ++i) {
-    const Word word = swapped(load<Word>(values + i * sizeof(Word)));
-    std::memcpy(values + i * sizeof(Word), &word, sizeof word);
-  }
-}
-
 }  // namespace
-
-[[gnu::target_clones("avx2", "default")]] void unshuffle(const std::byte* from, std::size_t plane_bytes,
-                                                         std::size_t value_bytes, std::size_t count,
-                                                         std::byte* to) {
-  switch (value_bytes) {
-    case 2: return unshuffle_as<std::uint16_t>(from, plane_bytes, count, to);
-    case 4: return unshuffle_as<std::uint32_t>(from, plane_bytes, count, to);
-    case 8: return unshuffle_as<std::uint64_t>(from, plane_bytes, count, to);
-    default: std::copy_n(from, count, to);
-  }
-}
-
-[[gnu::target_clones("avx2", "default")]] void swap_bytes(std::byte* values, std::size_t value_bytes,
-                                                          std::size_t count) {
-  if (value_bytes == 2) swap_as<std::uint16_t>(values, count, [](auto w) { return __builtin_bswap16(w); });
-  if (value_bytes == 4) swap_as<std::uint32_t>(values, count, [](auto w) { return __builtin_bswap32(w); });
-  if (value_bytes == 8) swap_as<std::uint64_t>(values, count, [](auto w) { return __builtin_bswap64(w); });
-}
 
 Access access_with(const Codecs& codecs) {
   return codecs.empty() ? Access::ranges : codecs == Codecs{Codec::blosc} ? Access::blocks : Access::whole;

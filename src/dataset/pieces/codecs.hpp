@@ -33,9 +33,4 @@ Result<ByteView> decode(std::span<const Codec> codecs, ByteView stored, std::siz
 Result<ByteView> decode_up_to(std::span<const Codec> codecs, ByteView stored, std::size_t decoded_bytes,
                               std::size_t value_bytes, Pages& pages, Scratch& room);
 
-// Gathers `count` values whose bytes lie `plane_bytes` apart.
-void unshuffle(const std::byte* from, std::size_t plane_bytes, std::size_t value_bytes, std::size_t count,
-               std::byte* to);
-void swap_bytes(std::byte* values, std::size_t value_bytes, std::size_t count);
-
 }  // namespace tidewright::dataset

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "dataset/numbers.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/runs.hpp"
 
@@ -98,7 +99,7 @@ class PieceReader {
     }
     if (piece.offset > piece.object.bytes || piece.bytes > piece.object.bytes - piece.offset)
       return bad(wanted, "lies beyond its end, so it may be truncated");
-    if (piece.codecs.empty() && !piece.decoded) {
+    if (piece.codecs.empty() && !piece.decode) {
       if (piece.bytes != piece_bytes_) return bad(wanted, "has the wrong size");
       return plain_.add(piece.object, piece.offset, piece_bytes_, runs_of(wanted));
     }
@@ -110,13 +111,16 @@ class PieceReader {
     if (std::max(piece_bytes_, piece.bytes) > whole_bytes_max)
       return failure(fmt::format("{}: variable \"{}\" has pieces of over 1 GiB; write it in smaller ones",
                                  piece.object.path, array_.name));
-    if (!piece.decoded) {
+    if (!piece.decode) {
       compressed_.push_back(std::move(wanted));
       return {};
     }
-    const Result<Bytes> decoded = piece.decoded();
-    TW_TRY(decoded);
-    return decode_and_copy(wanted, *decoded);
+    const Runs runs = runs_of(wanted);
+    if (std::byte* const to = runs.place_of_whole(piece_bytes_)) return piece.decode({to, piece_bytes_});
+    const Scratch decoded(means_.pages, piece_bytes_);
+    TW_TRY(piece.decode(decoded.bytes()));
+    runs.scatter(decoded.bytes(), 0);
+    return {};
   }
 
   Result<> read_compressed() {
@@ -185,6 +189,13 @@ Result<> read_pieces(Means means, const Array& array, std::endian order, const L
   if (order != std::endian::native)
     for (const Selection& selection : selections)
       swap_bytes(selection.to, size_of(array.type), values_in(selection.count));
+  return {};
+}
+
+Result<> copy_decoded(const Result<Bytes>& values, std::span<std::byte> to, const std::string& path) {
+  TW_TRY(values);
+  if (values->size() != to.size()) return damaged(path, "a piece has the wrong size");
+  std::copy_n(values->data(), to.size(), to.data());
   return {};
 }
 

@@ -16,9 +16,12 @@ struct Piece {
   Codecs codecs;
   // If it was never written: its every value.
   std::optional<double> fill;
-  // If only the format can decode it: gives all its values.
-  std::function<Result<Bytes>()> decoded;
+  // If only the format can decode it: writes all its values.
+  std::function<Result<>(std::span<std::byte> to)> decode;
 };
+
+// For Piece::decode, where a library has made the values elsewhere.
+Result<> copy_decoded(const Result<Bytes>& values, std::span<std::byte> to, const std::string& path);
 
 // `place` counts pieces along each dimension.
 using Locate = std::function<Result<Piece>(const Shape& place)>;

@@ -24,6 +24,10 @@ class Runs {
     for (const Box& box : boxes_) walk(box, 0, box.corner, first, end, visit);
   }
   void for_each(const auto& visit) const { within(0, UINT64_MAX, visit); }
+  // Where the piece goes, if they are all of it in one run. Else null.
+  std::byte* place_of_whole(std::uint64_t piece_bytes) const {
+    return boxes_.size() == 1 && boxes_[0].corner.bytes == piece_bytes ? boxes_[0].corner.to : nullptr;
+  }
   // Copies what they have in a window that begins at `first`.
   void scatter(ByteView window, std::uint64_t first) const;
 
