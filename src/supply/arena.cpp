@@ -17,27 +17,22 @@ Arena::Arena(std::size_t bytes, std::size_t brick_bytes)
       populated_(memory_->size() / page + 1) {}
 
 std::shared_ptr<float> Arena::allocate() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   std::set<std::size_t>& free = spare_.empty() ? trimmed_ : spare_;
   if (free.empty() && end_ + stride_ > memory_->size()) return nullptr;
   const std::size_t offset =
       free.empty() ? std::exchange(end_, end_ + stride_) : free.extract(free.begin()).value();
   spare_bytes_ = spare_.size() * stride_;
+  taken_bytes_ = end_ - trimmed_.size() * stride_;
+  lock.unlock();
+  populate(offset);
   return {reinterpret_cast<float*>(memory_->data() + offset),
           [arena = shared_from_this(), offset](float*) { arena->release(offset); }};
 }
 
-bool Arena::is_fresh(const float* values, std::size_t bytes) {
-  const std::size_t offset = memory_->offset_of(values);
-  const std::lock_guard lock(mutex_);
-  for (std::size_t index = offset / page; index * page < offset + bytes; ++index)
-    if (!populated_[index]) return true;
-  return false;
-}
-
-void Arena::populate(const float* values, std::size_t bytes) {
-  const std::size_t offset = memory_->offset_of(values);
-  for (std::size_t index = offset / page; index * page < offset + bytes; ++index) {
+// Another thread may write to the same page meanwhile.
+void Arena::populate(std::size_t offset) {
+  for (std::size_t index = offset / page; index * page < offset + stride_; ++index) {
     std::unique_lock lock(mutex_);
     if (populated_[index]) continue;
     populated_[index] = true;
@@ -61,6 +56,7 @@ void Arena::trim() {
       populated_[index] = false;
   }
   spare_bytes_ = 0;
+  taken_bytes_ = end_ - trimmed_.size() * stride_;
 }
 
 void Arena::release(std::size_t offset) {

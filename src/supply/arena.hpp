@@ -19,18 +19,17 @@ class Arena : public std::enable_shared_from_this<Arena> {
  public:
   Arena(std::size_t bytes, std::size_t brick_bytes);
 
-  // Null if it is full. The room is given back, on any thread, with the last pointer.
+  // Null if it is full. The room is given back, on any thread, with the last pointer. Each page that must be
+  // taken from the system costs a millisecond or so.
   std::shared_ptr<float> allocate();
-  // Whether any of this room is on pages that are yet to be taken from the system. Taking one costs a
-  // millisecond or so, which is why `allocate` leaves it to `populate`. The room may be written meanwhile.
-  bool is_fresh(const float* values, std::size_t bytes);
-  void populate(const float* values, std::size_t bytes);
+  std::size_t taken_bytes() const { return taken_bytes_; }  // in use, or spare
   // Of the room that was given back, and still takes memory.
   std::size_t spare_bytes() const { return spare_bytes_; }
   // Gives that to the system.
   void trim();
 
  private:
+  void populate(std::size_t offset);
   void release(std::size_t offset);
 
   const std::shared_ptr<SharedMemory> memory_;
@@ -39,7 +38,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::vector<bool> populated_;            // by huge page
   std::set<std::size_t> spare_, trimmed_;  // the offsets of free room before `end_`
   std::size_t end_ = 0;
-  std::atomic<std::size_t> spare_bytes_ = 0;
+  std::atomic<std::size_t> spare_bytes_ = 0, taken_bytes_ = 0;
 };
 
 }  // namespace tidewright::supply

@@ -17,6 +17,27 @@ bool in_use(const std::shared_ptr<Slot>& slot) { return slot.use_count() > 1; }
 
 }  // namespace
 
+float* Slot::room() {
+  std::call_once(taking_, [this] {
+    if (arena_) values_ = arena_->allocate();
+    if (values_) return;
+    const auto extra = std::make_shared<std::vector<float>>(bytes_ / sizeof(float));
+    values_ = {extra, extra->data()};
+  });
+  return values_.get();
+}
+
+std::size_t BrickCache::untouched_bytes() {
+  const std::lock_guard lock(mutex_);
+  std::size_t in_arenas = 0;
+  bool uses_heap = false;
+  for (const auto& [job, opened] : jobs_) {
+    in_arenas += opened.arena ? opened.arena->taken_bytes() : 0;
+    uses_heap |= opened.uses_heap;
+  }
+  return capacity_bytes_ - std::min(in_arenas + (uses_heap ? used_bytes_ : 0), capacity_bytes_);
+}
+
 void BrickCache::set_capacity(std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   capacity_bytes_ = bytes;
@@ -83,14 +104,8 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   // Only what is used takes memory. The rest is for excess.
   if (const std::size_t bytes = memory_bytes_ + memory_bytes_ / 8; !opened.arena && may_add_arena(bytes))
     opened.arena = std::make_shared<Arena>(bytes, opened.brick_bytes);
-  auto slot = std::make_shared<Slot>();
-  if (opened.arena) slot->values = opened.arena->allocate();
-  if (slot->values) {
-    slot->arena = opened.arena;
-  } else {
-    const auto extra = std::make_shared<std::vector<float>>(opened.brick_bytes / sizeof(float));
-    slot->values = {extra, extra->data()};
-  }
+  opened.uses_heap |= !opened.arena;
+  auto slot = std::make_shared<Slot>(opened.arena, opened.brick_bytes);
   index_[key] = &(entries_[key] = {slot, uses_.insert(uses_.end(), key), ++claims_});
   used_bytes_ += opened.brick_bytes;
   if (jobs_.size() > 1) trim_beyond_capacity(opened);

@@ -19,15 +19,29 @@
 
 namespace tidewright::supply {
 
+class KeptParts;
 struct Pin;
 
 // Room for one brick, which is in use for as long as anyone holds a pointer to it.
-struct Slot {
-  std::shared_ptr<float> values;
-  std::shared_ptr<Arena> arena;       // in which they lie, if they do
-  std::atomic<bool> fetched = false;  // all its parts are in place
-  std::once_flag finished;            // it has been generated, or its wind interleaved
-  std::weak_ptr<const Pin> pin;       // on the event loop only
+class Slot {
+ public:
+  // Without an arena, or if that is full, the values lie on the heap.
+  Slot(std::shared_ptr<Arena> arena, std::size_t bytes) : arena_(std::move(arena)), bytes_(bytes) {}
+
+  // The memory is taken by the first call, on any thread.
+  float* room();
+
+  std::atomic<bool> fetched = false;       // all its parts are in place, or in `parts`
+  std::shared_ptr<const KeptParts> parts;  // from just before it is fetched, until it is finished
+  std::once_flag finishing;                // it is generated, woven or interleaved
+  std::atomic<bool> is_finished = false;
+  std::weak_ptr<const Pin> pin;  // on the event loop only
+
+ private:
+  const std::shared_ptr<Arena> arena_;
+  const std::size_t bytes_;
+  std::once_flag taking_;
+  std::shared_ptr<float> values_;
 };
 
 class BrickCache {
@@ -40,6 +54,9 @@ class BrickCache {
   void close(JobId job);
   // As in JobSupply.
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
+
+  // Of the capacity, what takes no memory yet.
+  std::size_t untouched_bytes();
 
   // Null if it is not here.
   std::shared_ptr<Slot> find(JobId job, field::BrickKey key);
@@ -69,6 +86,7 @@ class BrickCache {
     std::size_t brick_bytes = 0;
     bool backward = false;
     std::shared_ptr<Arena> arena;  // from its first brick on
+    bool uses_heap = false;
     std::map<std::uint32_t, Progress> members;
     std::set<std::uint32_t> ended;  // those that need no more bricks, and may still have some
     std::int64_t kept_behind = 1;   // snapshots: as far as tracing has been seen to go back

@@ -36,31 +36,27 @@ void BrickRun::for_each_share(const field::Part& part, const auto& copy) const {
     share.box.first[0] += begin - part.place[0];
     share.box.size[0] = end - begin;
     share.place[0] = begin - offset;
-    copy(share.box, field::destination_of(bricks, first_.brick + i, share, pins_[i]->slot->values.get()));
+    copy(share.box, field::destination_of(bricks, first_.brick + i, share, pins_[i]->slot->room()));
   }
 }
 
 void BrickRun::fill_rings(const field::Part& part, const auto& source) const {
   std::vector<float*> values(size());
-  std::ranges::transform(pins_, values.begin(), [](const auto& pin) { return pin->slot->values.get(); });
+  std::ranges::transform(pins_, values.begin(), [](const auto& pin) { return pin->slot->room(); });
   field::fill_ring_part(shelf()->bricks, first_.brick, part, source, values);
 }
 
-void BrickRun::fill(const field::Part& part, const field::Slab& slab) const {
-  if (shelf()->field().rings) return fill_rings(part, slab);
-  for_each_share(part, [&](const field::Box& box, field::Destination to) { slab.cut(box, to); });
-}
-
-void BrickRun::fill(const field::Part& part, ByteView floats) const {
+void BrickRun::fill(const field::Part& part, const PartSource& source) const {
+  if (const auto* slab = std::get_if<field::SharedSlab>(&source)) {
+    if (shelf()->field().rings) return fill_rings(part, **slab);
+    return for_each_share(part, [&](const field::Box& box, field::Destination to) { (*slab)->cut(box, to); });
+  }
+  const ByteView floats = std::get<SharedView>(source).view();
   if (shelf()->field().rings) return fill_rings(part, floats);
   for_each_share(part, [&](const field::Box& box, field::Destination to) {
     field::paste(box, floats.data() + (box.first[0] - part.box.first[0]) * sizeof(float),
                  part.box.size[0] * sizeof(float), to);
   });
-}
-
-void BrickRun::mark_fetched() const {
-  for (const auto& pin : pins_) pin->slot->fetched = true;
 }
 
 void BrickRun::give_up() const {

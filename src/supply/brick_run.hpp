@@ -2,6 +2,7 @@
 // same slabs, and have together about as few parts as one of them has alone.
 #pragma once
 
+#include "supply/kept_parts.hpp"
 #include "supply/shelf.hpp"
 
 namespace tidewright::supply {
@@ -15,12 +16,11 @@ class BrickRun {
 
   field::BrickKey first() const { return first_; }
   const std::shared_ptr<Shelf>& shelf() const { return pins_.front()->shelf; }
+  std::span<const std::shared_ptr<const Pin>> pins() const { return pins_; }
   std::vector<field::Part> parts() const { return field::parts_of(shelf()->bricks, first_, size()); }
 
-  // These copy one of its parts into every brick that has a share in it. Any thread may.
-  void fill(const field::Part& part, const field::Slab& slab) const;
-  void fill(const field::Part& part, ByteView floats) const;
-  void mark_fetched() const;
+  // Copies one of its parts into every brick that has a share in it. Any thread may.
+  void fill(const field::Part& part, const PartSource& source) const;
   void give_up() const;
 
  private:

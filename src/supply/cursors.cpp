@@ -77,6 +77,18 @@ double Cursors::distance(Moment moment) const {
   return nearest;
 }
 
+std::pair<double, double> Cursors::times_needed(std::uint64_t member) const {
+  double earliest = never, latest = -never;
+  const platform::Instant since = clock_.now() - cursor_lifetime;
+  if (const auto cursors = members_.find(member); cursors != members_.end())
+    for (const auto& [name, cursor] : cursors->second) {
+      if (cursor.heard_at <= since) continue;
+      earliest = std::min(earliest, cursor.direction > 0 ? cursor.oldest : -never);
+      latest = std::max(latest, cursor.direction > 0 ? never : -cursor.oldest);
+    }
+  return earliest <= latest ? std::pair(earliest, latest) : std::pair(-never, never);
+}
+
 bool Cursors::is_active(std::uint64_t member) const {
   const auto cursors = members_.find(member);
   const platform::Instant since = clock_.now() - active_for;

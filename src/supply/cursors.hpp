@@ -55,6 +55,8 @@ class Cursors {
   // How far it is, in the field's time, beyond what the nearest asker that will come to it has asked for.
   // Or `never`.
   double distance(Moment moment) const;
+  // No asker will come to a time outside these, unless it goes back. With no askers, all times lie within.
+  std::pair<double, double> times_needed(std::uint64_t member) const;
   // Whether anybody has asked for that member just now.
   bool is_active(std::uint64_t member) const;
   OfMember& of(std::uint64_t member) { return members_[member]; }

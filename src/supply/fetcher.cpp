@@ -16,7 +16,6 @@ constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its
 constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
 constexpr std::uint8_t attempt_here = 2;
-constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // about a millisecond
 // A brick may have a part at each of a hundred readers, and a frame costs as much as 20 kB in it. So what is
 // wanted for later windows gathers for a while, which is longer the more requests went last time.
 constexpr std::uint8_t urgency_of_later_windows = 2;
@@ -31,8 +30,8 @@ constexpr NodeId here = no_node;
 
 Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
     : platform_(platform),
+      assembler_(platform, settings.threads, *this),
       server_(platform, settings, *this),
-      copier_(platform.background, settings.threads),
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
@@ -125,13 +124,11 @@ void Fetcher::begin_fetches(Job& job) {
   std::vector<Wanted> wanted = std::exchange(job.wanted, {});
   std::ranges::sort(wanted, {}, &Wanted::key);
   for (auto next = wanted.begin(); next != wanted.end();) {
-    const auto fetch = std::make_shared<Fetch>(Fetch{{next->key, next->pin}, next->urgency});
+    const auto fetch = std::make_shared<Fetch>(Fetch{{{next->key, next->pin}}, next->urgency});
     for (++next; next != wanted.end(); ++next)
       if (next->urgency != fetch->urgency || !fetch->run.extend(next->key, next->pin)) break;
-    const std::vector<field::Part> parts = fetch->run.parts();
-    fetch->parts_missing = parts.size();
     job.fetches[fetch->run.first()] = fetch;
-    for (const field::Part& part : parts) queue({fetch, part});
+    for (const field::Part& part : assembler_.begin(fetch)) queue({fetch, part});
     if (!ticker_->is_set()) ticker_->set(tick);
   }
 }
@@ -185,7 +182,6 @@ void Fetcher::work() {
   for (auto& [id, job] : jobs_) begin_fetches(job);
   awake_ = false;
   send_all(std::exchange(unsent_, {}));
-  if (!cuts_.empty() && copier_.has_room()) begin_cutting();
 }
 
 void Fetcher::send_gathered() {
@@ -269,48 +265,24 @@ void Fetcher::take_delivery(const Delivery& delivery, ByteView floats) {
     if (bytes > floats.size()) return;
     if (const std::optional<Need> need = take(ticket, bytes)) {
       need->fetch->run.shelf()->bytes_loaded += bytes;
-      cuts_.push_back({need->fetch, need->part, kept.keep(floats.first(bytes))});
-      wake();
+      assembler_.take(need->fetch, need->part, kept.keep(floats.first(bytes)));
     }
     floats = floats.subspan(bytes);
   }
 }
 
 void Fetcher::on_slab(Ticket ticket, field::SharedSlab slab) {
-  std::optional<Need> need = take(ticket, std::nullopt);
-  if (!need) return;
-  cuts_.push_back({std::move(need->fetch), need->part, std::move(slab)});
-  wake();
+  if (const std::optional<Need> need = take(ticket, std::nullopt))
+    assembler_.take(need->fetch, need->part, std::move(slab));
 }
 
-void Fetcher::begin_cutting() {
-  const auto cuts = std::make_shared<std::vector<Cut>>();
-  std::size_t bytes = 0;
-  for (; !cuts_.empty() && bytes < cutting_bytes_wanted; cuts_.pop_front())
-    bytes += cuts->emplace_back(std::move(cuts_.front())).part.bytes();
-  if (!cuts_.empty()) wake();
-  const auto cut_all = [cuts] {
-    for (Cut& cut : *cuts) {
-      const auto source = std::exchange(cut.source, {});
-      if (const auto* slab = std::get_if<field::SharedSlab>(&source))
-        cut.fetch->run.fill(cut.part, **slab);
-      else
-        cut.fetch->run.fill(cut.part, std::get<SharedView>(source).view());
-    }
-  };
-  copier_.run(bytes, cut_all, [this, cuts] {
-    for (const Cut& cut : std::exchange(*cuts, {})) count_part(*cut.fetch);
-    server_.wake();
-    if (!cuts_.empty()) wake();
-  });
-}
-
-void Fetcher::count_part(Fetch& fetch) {
+void Fetcher::on_placed(Assembly& assembly) {
+  auto& fetch = static_cast<Fetch&>(assembly);
   Job* job = --fetch.parts_missing == 0 || fetch.error ? job_of(fetch) : nullptr;
   if (job == nullptr) return;
   job->has_got_part |= fetch.error.has_value();
   if (fetch.parts_missing > 0) return;
-  fetch.is_given_up ? fetch.run.give_up() : fetch.run.mark_fetched();
+  fetch.is_given_up ? fetch.run.give_up() : assembler_.finish(fetch);
   ++job->shelf->fetches_ended;
   for (const auto& waiter : fetch.waiters) waiter->wake({});
   job->fetches.erase(fetch.run.first());
@@ -332,7 +304,7 @@ void Fetcher::on_refusal(const Refusal& refusal) {
     // No step may ever read a brick that is merely held, as when all particles end before a gap in the wind.
     if (need.fetch->urgency != Ask::a_step_waits) {
       need.fetch->is_given_up = true;
-      count_part(*need.fetch);
+      on_placed(*need.fetch);
     } else if (!job.trouble || job.trouble->kind == Error::Kind::unavailable) {
       job.trouble = refusal.error;
     }

@@ -3,13 +3,15 @@
 // here. That is held against nobody: the next request goes to the first reader again.
 #pragma once
 
-#include "supply/brick_run.hpp"
+#include "supply/assembler.hpp"
 #include "supply/readers.hpp"
 #include "supply/slab_server.hpp"
 
 namespace tidewright::supply {
 
-class Fetcher final : private SlabServer::Asker, private platform::Network::Receiver {
+class Fetcher final : private SlabServer::Asker,
+                      private Assembler::Listener,
+                      private platform::Network::Receiver {
  public:
   Fetcher(platform::Platform platform, const Settings& settings);
   ~Fetcher() override;
@@ -35,10 +37,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::shared_ptr<const Pin> pin;
     std::uint8_t urgency;
   };
-  struct Fetch {
-    BrickRun run;
+  struct Fetch : Assembly {
     std::uint8_t urgency;
-    std::size_t parts_missing = 0;
     std::vector<std::shared_ptr<Waiter>> waiters;
     int ticks = 0;
     std::optional<Error> error;  // the last that any of its parts met
@@ -81,11 +81,6 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     NodeId reader;
     auto operator<=>(const Batch&) const = default;
   };
-  struct Cut {
-    std::shared_ptr<Fetch> fetch;
-    field::Part part;
-    std::variant<field::SharedSlab, SharedView> source;  // read here, or the part as it was sent
-  };
   using Batches = std::map<Batch, std::vector<Need>>;
   using Requests = std::map<Ticket, Request>;
 
@@ -93,6 +88,9 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void on_broken(platform::Peer peer) override;
   void on_slab(Ticket ticket, field::SharedSlab slab) override;
   void on_refusal(const Refusal& refusal) override;
+  void on_short_of_room() override { assembler_.make_room(); }
+  void on_placed(Assembly& assembly) override;
+  void on_slabs_released() override { server_.wake(); }
 
   platform::Peer peer_of(NodeId node) const { return platform_.network.peer(view_->members[node].address); }
   Job* job_of(const Fetch& fetch);
@@ -105,10 +103,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void send_gathered();
   void send_all(Batches batches);
   void send(const Batch& batch, std::vector<Need> needs);
-  void begin_cutting();
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
   void take_delivery(const Delivery& delivery, ByteView floats);
-  void count_part(Fetch& fetch);
   std::vector<Need> withdraw(Ticket request);
   void repeat(Ticket request);
   void move_on(Ticket request, const std::optional<Error>& error = {});
@@ -119,8 +115,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void review(Job& job);
 
   platform::Platform platform_;
+  Assembler assembler_;
   SlabServer server_;
-  Copier copier_;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   NodeId self_ = no_node;
   std::map<JobId, Job> jobs_;
@@ -128,7 +124,6 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
   Ticket next_ticket_;
-  std::deque<Cut> cuts_;
   std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_;
   bool awake_ = false;
 };

@@ -5,6 +5,7 @@
 #include "dataset/formula/flows.hpp"
 
 #include "base/at_work.hpp"
+#include "supply/kept_parts.hpp"
 #include "supply/read_window.hpp"
 
 namespace tidewright::supply {
@@ -135,6 +136,21 @@ Result<dataset::GridTables> Shelf::read_grid_tables(Headway& headway) {
   return counting.without_cached_damage([&] { return dataset::read_grid_tables(counting, field()); });
 }
 
+bool Shelf::finish(field::BrickKey key, Slot& slot) const {
+  bool is_first = false;
+  std::call_once(slot.finishing, [&] {
+    if (!dataset)
+      dataset::generate_brick(bricks, key, slot.room());
+    else if (slot.parts)
+      slot.parts->weave(bricks, key.brick, slot.room());
+    else
+      field::interleave_wind(bricks, key.brick, slot.room());
+    slot.parts.reset();
+    slot.is_finished = is_first = true;
+  });
+  return is_first;
+}
+
 bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched || pin_->is_given_up; }
 
 Result<field::BrickValues> Provider::get(field::BrickKey key) {
@@ -146,35 +162,28 @@ Result<field::BrickValues> Provider::get(field::BrickKey key) {
 
   if (shelf.dataset && !slot->fetched) {
     // Without a loop to wait for, we read for ourselves, and must not write where a fetch does.
-    if (!shelf.await_loop && !slot->pin.expired()) {
-      const auto own = std::make_shared<std::vector<float>>(shelf.bricks.floats_max());
-      slot = std::make_shared<Slot>();
-      slot->values = {own, own->data()};
-    }
+    if (!shelf.await_loop && !slot->pin.expired())
+      slot = std::make_shared<Slot>(nullptr, shelf.brick_bytes());
     const platform::Instant began = shelf.clock.now();
     const Result<> got =
-        shelf.await_loop ? await_fetch(shelf_, key, slot) : read_directly(shelf, key, slot->values.get());
+        shelf.await_loop ? await_fetch(shelf_, key, slot) : read_directly(shelf, key, slot->room());
     time_loading_ += shelf.clock.now() - began;
     has_failed_ |= !got;
     TW_TRY(got);
     slot->fetched = true;
   }
 
-  std::call_once(slot->finished, [&] {
+  if (!slot->is_finished) {
     const platform::Instant began = shelf.clock.now();
-    if (shelf.dataset) {
-      field::interleave_wind(shelf.bricks, key.brick, slot->values.get());
-    } else {
-      if (slot->arena) slot->arena->populate(slot->values.get(), shelf.brick_bytes());
-      dataset::generate_brick(shelf.bricks, key, slot->values.get());
+    if (shelf.finish(key, *slot) && !shelf.dataset) {
       const std::size_t bytes =
           shelf.bricks.start_of(shelf.field().variables.size(), shelf.bricks.box(key.brick)) * sizeof(float);
       bytes_generated_ += bytes;
       shelf.bytes_loaded += bytes;
     }
     time_loading_ += shelf.clock.now() - began;
-  });
-  return field::BrickValues(slot, slot->values.get());
+  }
+  return field::BrickValues(slot, slot->room());
 }
 
 }  // namespace tidewright::supply

@@ -42,6 +42,8 @@ class Shelf {
   Result<dataset::JudgedSlabs> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
                                     Headway& headway);
   Result<dataset::GridTables> read_grid_tables(Headway& headway);  // likewise
+  // Makes a fetched brick's values, or a formula's, unless that has been done. Says whether this call did it.
+  bool finish(field::BrickKey key, Slot& slot) const;
 
   const JobId id;
   const job::SharedJob job;

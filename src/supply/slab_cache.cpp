@@ -6,7 +6,9 @@ namespace tidewright::supply {
 
 void SlabCache::resize(std::size_t bytes_max) {
   bytes_max_ = bytes_max;
-  if (make_room(0) || bytes_max > 0) return;
+  if (bytes_max > 0) return void(make_room(0));
+  dropped_.clear();
+  has_read_again_ = false;
   slabs_.clear();
   snapshots_.clear();
   bytes_ = 0;
@@ -21,12 +23,26 @@ field::SharedSlab SlabCache::use(const SlabId& id) {
 
 void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
   if (bytes_max_ == 0 || contains(id)) return;
+  has_read_again_ |= dropped_.contains(moment);
   Snapshot& snapshot = snapshots_[moment];
   snapshot.used_at = ++uses_;
   bytes_ += slab->bytes;
   snapshot.bytes += slab->bytes;
   snapshot.ids.push_back(id);
   slabs_[id] = {std::move(slab), moment};
+}
+
+void SlabCache::drop_passed(std::uint64_t member, double kept_time) {
+  constexpr std::size_t bytes_unfelt = 128 * MiB;  // so a small wind is never read twice
+  if (has_read_again_ || bytes_ <= bytes_unfelt) return;
+  const auto [earliest, latest] = cursors_.times_needed(member);
+  std::vector<Moment> passed;
+  for (auto next = snapshots_.lower_bound({member, -Cursors::never});
+       next != snapshots_.end() && next->first.member == member; ++next)
+    if (next->first.time < earliest - kept_time || next->first.time > latest + kept_time)
+      passed.push_back(next->first);
+  for (const Moment moment : passed)
+    while (evict_from(moment)) dropped_.insert(moment);
 }
 
 std::int64_t SlabCache::snapshots_that_fit(std::uint64_t member) const {
@@ -54,11 +70,11 @@ bool SlabCache::make_room(std::size_t bytes, double distance) {
     if (!ranked && (!may_go || evicted_since_ranked_ > bytes_max_ / 16)) {
       rank_victims();
       ranked = true;
-    } else if (!may_go) {
-      return false;
-    } else if (!evict_from(victims_.back().moment)) {
-      victims_.pop_back();
+      continue;
     }
+    if (!may_go || victims_.back().distance != Cursors::never) on_shortage_();
+    if (!may_go) return false;
+    if (!evict_from(victims_.back().moment)) victims_.pop_back();
   }
   return true;
 }

@@ -3,11 +3,15 @@
 // Tracing passes through the snapshots in order, so the cache can tell what will be wanted last. It evicts
 // first what every asker has left behind, and then what lies furthest ahead of the nearest asker. Evicting
 // the least recently used would throw out just what the next asker is about to want.
+// What every asker has left far behind goes even if there is room, since fresh memory costs more than
+// reading.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <map>
+#include <set>
 
 #include "dataset/dataset.hpp"
 #include "supply/cursors.hpp"
@@ -23,7 +27,9 @@ struct SlabIdHash {
 
 class SlabCache {
  public:
-  explicit SlabCache(const Cursors& cursors) : cursors_(cursors) {}
+  // `on_shortage` hears when it is not enough to evict what nobody will come to.
+  SlabCache(const Cursors& cursors, std::function<void()> on_shortage)
+      : cursors_(cursors), on_shortage_(std::move(on_shortage)) {}
 
   void resize(std::size_t bytes_max);
   std::size_t bytes_max() const { return bytes_max_; }
@@ -32,6 +38,10 @@ class SlabCache {
   // Null if it is not here. A slab is not evicted while the pointer is held.
   field::SharedSlab use(const SlabId& id);
   void add(const SlabId& id, Moment moment, field::SharedSlab slab);
+
+  // Evicts the member's slabs that all askers have passed by more than `kept_time`. Once one of those is read
+  // again, tracing evidently goes further back, and this does nothing until the cache has been emptied.
+  void drop_passed(std::uint64_t member, double kept_time);
 
   double distance(Moment moment) const { return cursors_.distance(moment); }
   // Of this member, beside as many of the others that are in use, to judge by the slabs that are here.
@@ -62,10 +72,13 @@ class SlabCache {
   bool evict_from(Moment moment);
 
   const Cursors& cursors_;
+  const std::function<void()> on_shortage_;
   std::size_t bytes_max_ = 0, bytes_ = 0;
   std::uint64_t uses_ = 0;
   boost::unordered_flat_map<SlabId, Entry, SlabIdHash> slabs_;
   std::map<Moment, Snapshot> snapshots_;
+  std::set<Moment> dropped_;
+  bool has_read_again_ = false;
   // Ranking takes a pass over all snapshots and askers, so one serves for a while. The first to go is last.
   std::vector<Victim> victims_;
   std::size_t evicted_since_ranked_ = 0;

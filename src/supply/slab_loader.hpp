@@ -41,7 +41,8 @@ class SlabLoader {
     std::size_t reads_max = 0, reads = 0, hung_reads = 0;
     std::uint32_t first_snapshot = 0, last_snapshot = 0;  // of the run
     int ticks_since_progress = 0;
-    std::uint64_t turn = 0;  // when it last began a read
+    std::uint64_t turn = 0;                             // when it last began a read
+    std::pair<std::uint32_t, std::uint32_t> last_read;  // its member and snapshot
     ReadWindow window;
     // By member, variable and slab: the furthest snapshot at which a good part of it was asked for.
     boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::uint32_t> in_demand_at;

@@ -59,7 +59,7 @@ SlabServer::SlabServer(platform::Platform platform, const Settings& settings, As
       asker_(asker),
       queued_bytes_max_(std::min(settings.memory_bytes / 16, 32 * MiB)),
       cursors_(platform.clock),
-      cache_(cursors_),
+      cache_(cursors_, [&asker] { asker.on_short_of_room(); }),
       pacer_(platform.clock, cursors_, cache_,
              [this](Peer to, const Watch& watch) {
                if (to != here) platform_.network.send(to, Channel::wind, wire::encode(Message{watch}));
@@ -292,11 +292,10 @@ void SlabServer::on_tick() {
       for (const auto& [place, request] : std::map(outbox.requests)) end(request);
       wake();
     }
-  if (!early_.empty()) {
-    cursors_moved_ = true;
-    wake();
-  }
-  if (!requests_.empty()) ticker_->set(tick);
+  cursors_moved_ |= !early_.empty();
+  if (requests_.empty()) return;
+  wake();  // a stepping thread may have let go of slabs
+  ticker_->set(tick);
 }
 
 }  // namespace tidewright::supply

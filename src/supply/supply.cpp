@@ -35,28 +35,6 @@ struct Supply::Parts {
     return shared;
   }
 
-  // Takes a brick's pages on another thread, while its parts are on their way.
-  void populate(const std::shared_ptr<Slot>& slot, std::size_t bytes) {
-    if (!slot->arena || !slot->arena->is_fresh(slot->values.get(), bytes)) return;
-    fresh.emplace_back(slot, bytes);
-    populate_some();
-  }
-
-  void populate_some() {
-    if (fresh.empty() || populating >= settings.threads) return;
-    ++populating;
-    platform.background.run(
-        [slots = std::exchange(fresh, {})] {
-          for (const auto& [room, bytes] : slots)
-            if (const auto slot = room.lock()) slot->arena->populate(slot->values.get(), bytes);
-        },
-        [this, still = std::weak_ptr(alive)] {
-          if (still.expired()) return;
-          --populating;
-          populate_some();
-        });
-  }
-
   // Jobs on one mesh share it.
   std::size_t memory_beside_meshes() const {
     std::map<std::uint64_t, std::size_t> meshes;
@@ -91,9 +69,6 @@ struct Supply::Parts {
   dataset::KnownGrids grids;
   std::size_t brick_bytes = 0;  // for all jobs
   std::int64_t last_pass = 0;
-  std::vector<std::pair<std::weak_ptr<Slot>, std::size_t>> fresh;
-  unsigned populating = 0;
-  std::shared_ptr<char> alive = std::make_shared<char>();
 };
 
 class Supply::Parts::Handle final : public JobSupply {
@@ -175,10 +150,8 @@ class Supply::Parts::Handle final : public JobSupply {
     std::shared_ptr<const Pin> its = slot->pin.lock();
     if (its && urgency != Ask::a_step_waits) return its;
     if (!its) slot->pin = its = std::make_shared<const Pin>(shelf_, slot);
-    if (shelf_->dataset && !slot->fetched && !std::exchange(its->is_being_fetched, true)) {
-      parts_.populate(slot, brick_bytes_);
+    if (shelf_->dataset && !slot->fetched && !std::exchange(its->is_being_fetched, true))
       parts_.fetcher.fetch(key, its, urgency);
-    }
     return its;
   }
 

@@ -60,10 +60,9 @@ TEST_F(FourBricks, BricksInUseKeepTheirRoomEvenIfTheCacheMustOverflow) {
   std::vector<std::shared_ptr<Slot>> held;
   for (std::uint32_t snapshot = 0; snapshot < 6; ++snapshot) {
     held.push_back(claim(snapshot));
-    std::fill_n(held.back()->values.get(), 256, static_cast<float>(snapshot));
+    std::fill_n(held.back()->room(), 256, static_cast<float>(snapshot));
   }
-  for (std::uint32_t snapshot = 0; snapshot < 6; ++snapshot)
-    EXPECT_EQ(held[snapshot]->values.get()[255], snapshot);
+  for (std::uint32_t snapshot = 0; snapshot < 6; ++snapshot) EXPECT_EQ(held[snapshot]->room()[255], snapshot);
   held.clear();
   claim(6);
   EXPECT_EQ(std::ranges::count_if(std::array{0, 1, 2, 3, 4, 5, 6}, [&](int at) { return holds(at); }), 4);
@@ -88,8 +87,7 @@ TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
       cache.open(job, brick_bytes, false);
       for (std::uint32_t brick = 0; brick < capacity / brick_bytes; ++brick) {
         const auto slot = cache.claim(job, {0, 0, brick});
-        slot->arena->populate(slot->values.get(), brick_bytes);
-        const std::span values(slot->values.get(), brick_bytes / sizeof(float));
+        const std::span values(slot->room(), brick_bytes / sizeof(float));
         std::ranges::fill(values, job);
         ASSERT_EQ(owners.try_emplace(SharedMemory::holding(std::as_bytes(values)), job).first->second, job);
         if (brick % 8 == 7) held.emplace_back(slot, job);  // so what is evicted is scattered
@@ -103,7 +101,7 @@ TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
       EXPECT_LE(resident, capacity + capacity / 8 + job * SharedMemory::huge_page_bytes) << brick_bytes;
     }
     for (const auto& [slot, job] : held) {
-      const std::span values(slot->values.get(), brick_bytes / sizeof(float));
+      const std::span values(slot->room(), brick_bytes / sizeof(float));
       ASSERT_EQ(std::ranges::count(values, job), std::ssize(values));
     }
   }
@@ -121,7 +119,8 @@ TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
   BrickCache cache(capacity);
   for (JobId job = 1; job <= 2; ++job) {
     cache.open(job, brick_bytes, false);
-    for (std::uint32_t brick = 0; brick < capacity / brick_bytes; ++brick) cache.claim(job, {0, 0, brick});
+    for (std::uint32_t brick = 0; brick < capacity / brick_bytes; ++brick)
+      cache.claim(job, {0, 0, brick})->room();
   }
   std::_Exit(0);
 }
