@@ -6,6 +6,7 @@
 #include <bit>
 #include <chrono>
 
+#include "base/vectors.hpp"
 #include "field/edges.hpp"
 #include "field/maths/randoms.hpp"
 #include "physics/calls/float_mode.hpp"
@@ -20,6 +21,9 @@ constexpr int twin_steps_max = 64;
 constexpr std::string_view differs =
     "is not deterministic: the results differ between runs. Use tw::Random, and keep all that changes in "
     "State";
+
+#define TW_VECTOR_LOOPS "physics/calls/copy_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 bool same_bits(double a, double b) {
   return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b) ||
@@ -102,8 +106,7 @@ inline void Runner::announce(Function function, const Bunch& bunch, int lane) {
   progress_.one_is_missing = 0;
   if (!trusted_) {
     progress_.member = bunch.member;
-    progress_.id = bunch.id;
-    progress_.step = bunch.step;
+    TW_IN_VECTORS(set_, copy_identities(bunch, progress_));
     std::atomic_ref(progress_.calls).store(progress_.calls + 1, std::memory_order_relaxed);
   }
   progress_.move_to(lane);
@@ -328,7 +331,7 @@ Result<LaneMask> Runner::step_each_alone(Bunch& bunch) {
 // Says whether Entry::step_ahead is to take this step.
 bool Runner::look_ahead(const Bunch& bunch) {
   if (steps_ahead_ == 0 || bunch.size == 1 || precautions_.one_at_a_time) return false;
-  copy_lanes(bunch.position, ahead_);
+  TW_IN_VECTORS(set_, copy_positions(bunch.position, ahead_));
   const bool is_whole =
       sampler_->try_advect(field::rk4_scheme, bunch.size, ahead_, bunch.time, job_.timeline.dt) == 0;
   steps_ahead_ = is_whole ? steps_ahead_ - 1 : 0;
@@ -485,7 +488,7 @@ Result<LaneMask> Runner::step(Bunch& bunch) {
   const std::optional<int> twins_lane = lane_of_twin(bunch);
   if (checks || twins_lane || is_ahead || takes_turns(bunch) || entry_.takes_batches ||
       precautions_.one_at_a_time) {  // the step may be taken again
-    copy_lanes(bunch.position, before_.position);
+    TW_IN_VECTORS(set_, copy_positions(bunch.position, before_.position));
     if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
   }
   const Result<LaneMask> missing =

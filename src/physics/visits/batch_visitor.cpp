@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/vectors.hpp"
 #include "physics/visits/grid_adder.hpp"
 #include "physics/visits/line_up.hpp"
 #include "physics/visits/record_queue.hpp"
@@ -25,23 +25,8 @@ Vec leeway_of(const job::Job& job, const field::Bricks& bricks) {
   return cells;
 }
 
-// Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
-LaneMask tick(detail::Bunch& __restrict bunch, const Lanes<Step>& __restrict until, double start, double dt) {
-  Step any_timed = 0;
-  std::uint64_t any_stopped = 0;
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < batch_size_max; ++i) {
-    const Step step = ++bunch.step[i];
-    bunch.time[i] = start + static_cast<std::int32_t>(step) * dt;
-    any_timed |= step == until[i] ? ~Step{0} : 0;
-    any_stopped |= bunch.stopped[i];
-  }
-  if ((any_timed | any_stopped) == 0) return 0;
-  LaneMask due = 0;
-  for (std::uint64_t i = 0; i < batch_size_max; ++i)
-    due |= (bunch.stopped[i] | LaneMask{bunch.step[i] == until[i]}) << i;
-  return due & field::first_lanes(bunch.size);
-}
+#define TW_VECTOR_LOOPS "physics/visits/clock_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 // The lanes of a mask, from the first up.
 class EachLane {
@@ -145,7 +130,7 @@ class BatchVisitor final : public Visitor {
   static constexpr Step never = ~Step{0};
 
   Result<std::uint64_t> step_until_empty(const Task& task) {
-    Stint stint(task.visit_time_max, job_.physics.builtin.empty());
+    Stint stint(task.visit_time_max);
     interior_ = stage_.edges.interior(visit_.brick);
     vicinity_.is_known = false;
     if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, leeway_);
@@ -161,8 +146,8 @@ class BatchVisitor final : public Visitor {
       const Result<LaneMask> missing = runner_.step(bunch_);
       TW_TRY(missing);
       steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
-      const LaneMask timed = field::in_vectors(
-          stage_.set, [&] { return tick(bunch_, until_, job_.timeline.start, job_.timeline.dt); });
+      const LaneMask timed =
+          TW_IN_VECTORS(stage_.set, tick(bunch_, until_, job_.timeline.start, job_.timeline.dt));
       if (job_.field.vertical.has_uneven_walls())
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = runner_.outside(bunch_, low, high);
