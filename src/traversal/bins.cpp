@@ -9,7 +9,7 @@ constexpr std::size_t first_room_bytes = KiB / 2;
 constexpr std::size_t full_room_bytes = 32 * KiB;  // growing copies a bin, so beyond this another is opened
 constexpr std::size_t page_bytes = 128 * KiB;
 constexpr std::size_t spare_pages_max = 2;
-constexpr std::size_t spare_buffers_max = 16;
+constexpr std::size_t spare_buffers_max = 40;  // enough for a task's departures
 
 }  // namespace
 

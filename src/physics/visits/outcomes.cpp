@@ -41,8 +41,16 @@ void Delivery::make(ByteView particles, std::span<const Destination> destination
   }
   if (!keys.empty()) outlet.record(keys, records.values);
   if (!records.sums.empty()) outlet.add(records.sums);
+  const std::size_t most = particles_in_a_part(particle_bytes_);
+  for (std::size_t first = 0; first < destinations.size(); first += most) {
+    const std::size_t count = std::min(most, destinations.size() - first);
+    send_on(particles.subspan(first * particle_bytes_, count * particle_bytes_),
+            destinations.subspan(first, count), outlet);
+  }
+}
 
-  // A counting sort.
+// A counting sort.
+void Delivery::send_on(ByteView particles, std::span<const Destination> destinations, Outlet& outlet) {
   runs_.clear();
   table_.assign(256, 0);
   const std::span run_numbers = room_in(run_numbers_, destinations.size());

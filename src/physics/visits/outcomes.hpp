@@ -33,13 +33,20 @@ struct Outcomes {
   std::uint32_t first = 0;  // the number of the visit's first particle
 };
 
-// Gives outcomes to an outlet, with one run for each destination.
+// Outcomes are handled in parts of this size, which stay in the first cache from one pass to the next.
+inline std::size_t particles_in_a_part(std::size_t particle_bytes) {
+  return std::max<std::size_t>(18 * KiB / particle_bytes, 16);
+}
+
+// Gives outcomes to an outlet.
 class Delivery {
  public:
   explicit Delivery(std::size_t particle_bytes) : particle_bytes_(particle_bytes) {}
 
   void make(ByteView particles, std::span<const Destination> destinations, const Records& records,
             Outlet& outlet);
+  // Of one part, whose records the outlet already has. It gets one run for each destination.
+  void send_on(ByteView particles, std::span<const Destination> destinations, Outlet& outlet);
 
  private:
   struct Run {

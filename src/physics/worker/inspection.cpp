@@ -41,62 +41,80 @@ std::uint64_t Inspection::records_max(const Task& task) const {
   return records;
 }
 
-std::optional<std::vector<std::uint64_t>> Inspection::steps_of(const Task& task, ByteView particles,
-                                                               std::span<const Destination> destinations,
-                                                               const Records& records) {
+void Inspection::note_given(std::size_t number, ByteView particles) {
+  constexpr std::size_t from = offsetof(ParticleHeader, trajectory), shared = sizeof(ParticleHeader) - from;
+  static_assert(offsetof(Given, next_record) == shared &&
+                offsetof(Given, flags) + from == offsetof(ParticleHeader, flags));
+  const std::size_t bytes = job_.particle_bytes();
+  Given* given = room_in(given_, number + particles.size() / bytes).data() + number;
+  for (std::size_t at = 0; at < particles.size(); at += bytes, ++given) {
+    std::memcpy(given, &particles[at + from], shared);
+    given->next_record = job::ParticleView(&particles[at]).step();
+  }
+}
+
+bool Inspection::find_keys(std::span<const Records::Place> places, std::size_t particles, RecordKey* keys) {
+  Given* const all = given_.data();
+  const Step steps = job_.timeline.steps;
+  constexpr std::size_t ahead = 32;  // records come in the order of the lanes, and not of the particles
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (i + ahead < places.size())
+      __builtin_prefetch(all + std::min<std::size_t>(places[i + ahead].particle, particles), 1);
+    const auto [particle, step] = places[i];
+    if (particle >= particles || step < all[particle].next_record || step > steps) return false;
+    Given& given = all[particle];
+    given.next_record = step + 1;
+    *keys++ = {given.trajectory, step, given.home,
+               static_cast<std::uint8_t>(given.flags & ParticleHeader::journey)};
+  }
+  return true;
+}
+
+std::optional<std::uint64_t> Inspection::steps_of(const Visit& visit, std::size_t number, ByteView particles,
+                                                  std::span<const Destination> destinations) const {
   const job::Windows& windows = stage_.windows;
   const std::size_t bytes = job_.particle_bytes();
-  const Step last_step = job_.timeline.steps - 1;
+  const Step last_step = job_.timeline.steps - 1, window_end = windows.end(visit.window);
   const field::BrickIndex bricks = stage_.bricks.count();
-  const std::span spans = room_in(spans_, destinations.size());
-  std::vector<std::uint64_t> steps;
-  std::size_t number = 0;
   Step leg_begin = 0, leg_end = 0;  // of the particle before, which most share
   // Likewise, the window that it went on to. At first no step lies in it.
   std::uint32_t next_window = 0;
   Step next_begin = 1, next_end = 0;
-  for (const Visit& visit : task.visits) {
-    const Step window_end = windows.end(visit.window);
-    std::uint64_t taken = 0;
-    for (std::size_t at = 0; at < visit.particles.size(); at += bytes, ++number) {
-      const job::ParticleView before(&visit.particles[at]), after(&particles[number * bytes]);
-      const Step first = before.step(), last = after.step();
-      const Destination to = destinations[number];
-      if (first < leg_begin || first >= leg_end) {
-        leg_begin = job_.leg_begin(job_.leg_of(first));
-        leg_end = job_.leg_end(job_.leg_of(first));
-      }
-      // Flags can only be lost, and never those of the journey.
-      if (after.trajectory() != before.trajectory() || after.home() != before.home() ||
-          (after.flags() | (before.flags() & ~ParticleHeader::journey)) != before.flags() || last < first ||
-          last > std::max(first, std::min(leg_end, window_end)) || after.ending() > Ending::missing_data ||
-          std::isnan(0 * after.coordinate(0) * after.coordinate(1) * after.coordinate(2)))
-        return std::nullopt;
-      if (to == Destination::home()) {
-        if (after.ending() == Ending::not_yet && last != leg_end) return std::nullopt;
-      } else {
-        if (after.ending() != Ending::not_yet || (last >= leg_end && last != first) || to.brick >= bricks)
-          return std::nullopt;
-        const Step next = std::min(last, last_step);
-        if (to.window != next_window || next < next_begin || next >= next_end) {
-          if (to.window >= windows.count()) return std::nullopt;
-          next_window = to.window;
-          next_begin = windows.begin(to.window);
-          next_end = windows.end(to.window);
-          if (next < next_begin || next >= next_end) return std::nullopt;
-        }
-      }
-      spans[number] = {first, last};
-      taken += last - first;
+  std::uint64_t taken = 0;
+  const Given* given = given_.data() + number;
+  const std::byte* particle = particles.data();
+  for (const Destination to : destinations) {
+    const Given& before = *given++;
+    const job::ParticleView after(std::exchange(particle, particle + bytes));
+    const Step first = before.step, last = after.step();
+    if (first < leg_begin || first >= leg_end) {
+      leg_begin = job_.leg_begin(job_.leg_of(first));
+      leg_end = job_.leg_end(job_.leg_of(first));
     }
-    steps.push_back(taken);
-  }
-  for (const auto [particle, step] : records.places) {
-    if (particle >= spans.size() || step < spans[particle].first || step > spans[particle].last)
+    // Flags can only be lost, and never those of the journey.
+    if (after.trajectory() != before.trajectory || after.home() != before.home ||
+        (after.flags() | (before.flags & ~ParticleHeader::journey)) != before.flags || last < first ||
+        last > std::max(first, std::min(leg_end, window_end)) || before.next_record > last + 1 ||
+        after.ending() > Ending::missing_data ||
+        std::isnan(0 * after.coordinate(0) * after.coordinate(1) * after.coordinate(2)))
       return std::nullopt;
-    spans[particle].first = step + 1;
+    if (to == Destination::home()) {
+      if (after.ending() == Ending::not_yet && last != leg_end) return std::nullopt;
+    } else {
+      if (after.ending() != Ending::not_yet || (last >= leg_end && last != first) || to.brick >= bricks)
+        return std::nullopt;
+      const Step next = std::min(last, last_step);
+      if (to.window != next_window || next < next_begin || next >= next_end) {
+        if (to.window >= windows.count()) return std::nullopt;
+        next_window = to.window;
+        next_begin = windows.begin(to.window);
+        next_end = windows.end(to.window);
+        if (next < next_begin || next >= next_end) return std::nullopt;
+      }
+    }
+    taken += last - first;
   }
-  return steps;
+  return taken;
 }
 
 }  // namespace tidewright::physics::worker

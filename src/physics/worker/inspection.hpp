@@ -15,19 +15,29 @@ class Inspection {
   // Whether they are the trajectories from `first` on, at their release, or else still to be seeded.
   bool are_seeds(Trajectory first, ByteView particles) const;
   std::uint64_t records_max(const Task& task) const;
-  // The steps taken in each visit. Nothing, unless these could be the task's outcomes.
-  std::optional<std::vector<std::uint64_t>> steps_of(const Task& task, ByteView particles,
-                                                     std::span<const Destination> destinations,
-                                                     const Records& records);
+
+  // A task's outcomes are sound only if all of these succeed, in this order and for all its particles. Each
+  // takes any part, so that the caller can use that part while it is in the cache.
+  void note_given(std::size_t number, ByteView particles);  // `number` is the first's, among the task's
+  bool find_keys(std::span<const Records::Place> places, std::size_t particles, RecordKey* keys);
+  // The steps that these particles of a visit took. Nothing, unless these could be their outcomes.
+  std::optional<std::uint64_t> steps_of(const Visit& visit, std::size_t number, ByteView particles,
+                                        std::span<const Destination> destinations) const;
 
  private:
-  struct Span {
-    Step first, last;  // at which a particle may still be recorded
+  // All that is needed of a particle as it came. The particle itself will have left the cache.
+  struct Given {
+    Trajectory trajectory;
+    Step step;
+    NodeId home;
+    job::Ending ending;
+    std::uint8_t flags;
+    Step next_record;  // the least step at which it may still be recorded
   };
 
   const Stage& stage_;
   const job::Job& job_;
-  std::vector<Span> spans_;
+  std::vector<Given> given_;
 };
 
 }  // namespace tidewright::physics::worker

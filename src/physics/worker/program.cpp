@@ -116,15 +116,12 @@ class WorkerStepper final : public Stepper {
       Precautions precautions;
       const Result<bool> is_done = pool_.use_until_forgiven(attempt_at(turn, part), precautions);
       TW_TRY(is_done);
-      if (*is_done) {
-        deliver(turn, part);
-      } else {
+      if (!*is_done) {
         const Trajectory lost =
             turn.task.member * stage_.job->seeding.count + precautions.missing.back().first;
         const std::optional<Part> alone = single_out(lost, part, parts);
         if (!alone) return tl::unexpected(nonsense().value().error);
         TW_TRY(pool_.use(attempt_at(turn, *alone), std::move(precautions)));
-        deliver(turn, *alone);
         turn.has_lost = true;
       }
       turn.is_over =
@@ -157,20 +154,13 @@ class WorkerStepper final : public Stepper {
   Pool::Attempt attempt_at(Turn& turn, const Part& part) {
     return [this, &turn, &part](Worker& worker, const Precautions& precautions) {
       return attempt(worker, precautions, {turn.task.member, part.visits, turn.task.visit_time_max},
-                     turn.bricks, std::span(turn.visited).subspan(part.first));
+                     turn.bricks, turn.outlet, std::span(turn.visited).subspan(part.first));
     };
   }
 
-  void deliver(Turn& turn, const Part& part) {
-    std::size_t bytes = 0;
-    for (const Visit& visit : part.visits) bytes += visit.particles.size();
-    delivery_.make(std::span(particles_).first(bytes),
-                   std::span(destinations_).first(bytes / particle_bytes_), records_, turn.outlet);
-  }
-
-  // If it succeeds, it has added to `visited`, and left the outcomes in this process.
+  // The outlet gets nothing until the worker has answered. Any failure after that is final.
   Served<> attempt(Worker& worker, const Precautions& precautions, const Task& task,
-                   field::BrickProvider& bricks, std::span<Visited> visited) {
+                   field::BrickProvider& bricks, Outlet& outlet, std::span<Visited> visited) {
     // A search has the time to come to a batch's fault, and no more, since no particle may be at fault.
     // But one for a crash must come to it, and is the job's last.
     auto time_max = precautions.seeks_a_crash ? std::chrono::nanoseconds::max() : task.visit_time_max;
@@ -188,11 +178,13 @@ class WorkerStepper final : public Stepper {
       }
     }
     Desk& desk = worker.desk();
-    std::size_t bytes = 0;
-    for (const Visit& visit : task.visits) {
-      std::copy_n(visit.particles.data(), visit.particles.size(), desk.particles.data() + bytes);
-      bytes += visit.particles.size();
-    }
+    std::size_t particles = 0;
+    for_each_part(task, [&](std::size_t, std::size_t number, ByteView part) {
+      std::copy_n(part.data(), part.size(), &desk.particles[number * particle_bytes_]);
+      inspection_.note_given(number, part);
+      particles += part.size() / particle_bytes_;
+      return true;
+    });
 
     records_.clear();
     const auto began = std::chrono::steady_clock::now();
@@ -212,21 +204,58 @@ class WorkerStepper final : public Stepper {
           return true;
         });
     TW_TRY(done);
-    if (!take_sums(task, done->sums)) return nonsense();
-    const std::span particles = room_in(particles_, bytes);
-    const std::span destinations = room_in(destinations_, bytes / particle_bytes_);
-    std::copy_n(desk.particles.data(), particles.size(), particles.data());
-    std::copy_n(desk.destinations.data(), destinations.size(), destinations.data());
-
-    const auto steps = inspection_.steps_of(task, particles, destinations, records_);
-    if (!steps || done->visited.size() != steps->size()) return nonsense();
     const std::uint64_t took_ns = std::chrono::nanoseconds(std::chrono::steady_clock::now() - began).count();
-    for (std::size_t i = 0; i < steps->size(); ++i) {
-      visited[i].steps += (*steps)[i];
+    if (!take_sums(task, done->sums) || done->visited.size() != task.visits.size() ||
+        !deliver_records(particles, outlet) || !deliver_particles(task, desk, outlet, visited))
+      return nonsense();
+    for (std::size_t i = 0; i < task.visits.size(); ++i) {
       visited[i].strayed |= done->visited[i].strayed;
       visited[i].worker_ns += std::min(done->visited[i].worker_ns, took_ns);
     }
     return {};
+  }
+
+  // Calls take(the visit's number, its first particle's number in the task, particles), until that fails.
+  bool for_each_part(const Task& task, auto take) const {
+    const std::size_t bytes_max = particles_in_a_part(particle_bytes_) * particle_bytes_;
+    std::size_t number = 0;
+    for (std::size_t i = 0; i < task.visits.size(); ++i) {
+      for (ByteView rest = task.visits[i].particles; !rest.empty();) {
+        const ByteView part = rest.first(std::min(rest.size(), bytes_max));
+        if (!take(i, number, part)) return false;
+        number += part.size() / particle_bytes_;
+        rest = rest.subspan(part.size());
+      }
+    }
+    return true;
+  }
+
+  bool deliver_records(std::size_t particles, Outlet& outlet) {
+    const std::span<const Records::Place> all = records_.places;
+    for (std::size_t first = 0; first < all.size(); first += keys_.size()) {
+      const std::size_t count = std::min(keys_.size(), all.size() - first);
+      if (!inspection_.find_keys(all.subspan(first, count), particles, keys_.data())) return false;
+      outlet.record(std::span(keys_).first(count),
+                    ByteView(records_.values).subspan(first * record_bytes_, count * record_bytes_));
+    }
+    if (!records_.sums.empty()) outlet.add(records_.sums);
+    return true;
+  }
+
+  // The worker could still change its desk, so only copies are inspected and used.
+  bool deliver_particles(const Task& task, const Desk& desk, Outlet& outlet, std::span<Visited> visited) {
+    return for_each_part(task, [&](std::size_t i, std::size_t number, ByteView given) {
+      const std::span particles = room_in(particles_, given.size());
+      const std::span destinations = room_in(destinations_, given.size() / particle_bytes_);
+      std::copy_n(&desk.particles[number * particle_bytes_], particles.size(), particles.data());
+      std::copy_n(&desk.destinations[number], destinations.size(), destinations.data());
+      const std::optional<std::uint64_t> steps =
+          inspection_.steps_of(task.visits[i], number, particles, destinations);
+      if (!steps) return false;
+      visited[i].steps += *steps;
+      delivery_.send_on(particles, destinations, outlet);
+      return true;
+    });
   }
 
   bool take_sums(const Task& task, ByteView bytes) {
@@ -241,6 +270,7 @@ class WorkerStepper final : public Stepper {
   Bytes particles_;
   std::vector<Destination> destinations_;
   Records records_;
+  std::array<RecordKey, 512> keys_;
   Inspection inspection_;
   Delivery delivery_;
   double seeding_s_ = 0;

@@ -27,10 +27,14 @@ TEST(Inspection, RefusesWhatCouldNotHaveHappened) {
   const auto steps_after = [&](void (*damage)(Answer&)) {
     Answer answer;
     damage(answer);
-    return worker::Inspection(stage).steps_of({0, {&visit, 1}}, bytes_of(answer.particles),
-                                              answer.destinations, answer.records);
+    worker::Inspection inspection(stage);
+    inspection.note_given(0, visit.particles);
+    std::array<RecordKey, 2> keys;
+    if (!inspection.find_keys(answer.records.places, given.size(), keys.data()))
+      return std::optional<std::uint64_t>();
+    return inspection.steps_of(visit, 0, bytes_of(answer.particles), answer.destinations);
   };
-  EXPECT_EQ(steps_after([](Answer&) {}), std::vector<std::uint64_t>{12});
+  EXPECT_EQ(steps_after([](Answer&) {}), 12u);
 
   void (*const damages[])(Answer&) = {
       [](Answer& a) { a.particles[1].trajectory = 7; },
