@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/vectors.hpp"
+#include "field/heights.hpp"
 
 namespace tidewright::field {
 namespace {

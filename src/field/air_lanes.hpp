@@ -23,6 +23,9 @@ class AirLanes {
   virtual void densities(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                          Lanes<double>& values) = 0;
   virtual void grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) = 0;
+  // As Sampler::walls().
+  virtual void walls(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& lows,
+                     Lanes<double>& highs) = 0;
   virtual void heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) = 0;
   virtual void z_at_heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                             const Lanes<double>& heights, Lanes<double>& values) = 0;

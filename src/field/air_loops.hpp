@@ -48,8 +48,25 @@ class AirInVectors final : public AirLanes {
     fill(count_, values, [&](auto i) { return get(last_.grounds, i) + 0 * get(at[2], i); });
   }
 
+  [[gnu::flatten]] void walls(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& lows,
+                              Lanes<double>& highs) override {
+    find_grounds(lanes, at, times);
+    const Levels& levels = sampler_.levels();
+    each(count_, [&](auto i) {
+      const Doubles undone = 0 * get(at[2], i), ground = get(last_.grounds, i);
+      const Doubles top = vertical_.heights ? get(last_.tops, i) : levels.top_ap + levels.top_b * ground;
+      const Longs is_known = is_finite(ground + undone);
+      put(lows, i, is_known ? (ground < top ? ground : top) : all_of(NAN));
+      put(highs, i, is_known ? (vertical_.heights ? top : ground) : all_of(NAN));
+    });
+  }
+
   [[gnu::flatten]] void heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                                 Lanes<double>& values) override {
+    if (vertical_.heights) {
+      find_grounds(lanes, at, times);
+      return fill(count_, values, [&](auto i) { return get(at[2], i) - get(last_.grounds, i); });
+    }
     locate(lanes, at, times);
     alignas(64) Lanes<double> zs;
     fill(count_, zs, [&](auto i) { return positive(get(at[2], i)); });
@@ -65,6 +82,12 @@ class AirInVectors final : public AirLanes {
 
   [[gnu::flatten]] void z_at_heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                                      const Lanes<double>& heights, Lanes<double>& values) override {
+    if (vertical_.heights) {
+      find_grounds(lanes, at, times);
+      return fill(count_, values, [&](auto i) {
+        return is_finite(get(at[2], i)) ? get(last_.grounds, i) + get(heights, i) : all_of(NAN);
+      });
+    }
     locate(lanes, at, times);
     live_ &=
         lanes_where(count_, [&](auto i) { return Longs(get(heights, i) != 0) & is_finite(get(heights, i)); });
@@ -137,6 +160,10 @@ class AirInVectors final : public AirLanes {
     each(count_, [&](auto i) {
       put(last_.x, i, get(at[0], i)), put(last_.y, i, get(at[1], i)), put(last_.times, i, get(times, i));
     });
+    if (vertical_.heights)
+      fill(count_, last_.tops, [&](auto i) { return get(sampler_.focus().heights->tops, i); });
+    if (const Vecs* const counted = sampler_.focus().in_cells; counted && vertical_.temperature)
+      each(count_, [&](auto i) { put(last_.in_cells, i, get(*counted, i)); });
     last_.count = count_;
     last_.located.reset();
   }
@@ -150,7 +177,6 @@ class AirInVectors final : public AirLanes {
     fill(count_, grounds_, [&](auto i) { return get(last_.grounds, i) > 0 ? get(last_.grounds, i) : usual; });
     if (!vertical_.temperature) return;
 
-    if (!sampler_.grid().has_axes()) live_ = 0;  // columns are found along axes
     const Focus& focus = sampler_.focus();
     const Levels& levels = sampler_.levels();
     const double from = focus.earlier_time, rate = focus.per_duration, ap = levels.z_of(levels.cells, 0),
@@ -159,8 +185,8 @@ class AirInVectors final : public AirLanes {
       put(later_weights_, i, narrowed((get(last_.times, i) - from) * rate));
       put(lowest_, i, ap + b * get(grounds_, i));
     });
-    live_ = places_[0].locate(focus.rulers[0], count_, live_, last_.x);
-    live_ = places_[1].locate(focus.rulers[1], count_, live_, last_.y);
+    live_ = places_[0].locate(focus.rulers[0], count_, live_, focus.in_cells ? last_.in_cells[0] : last_.x);
+    live_ = places_[1].locate(focus.rulers[1], count_, live_, focus.in_cells ? last_.in_cells[1] : last_.y);
     for (std::ptrdiff_t i = 0; i < count_; i += floats) {
       const auto x = read<Words>(&places_[0].cells[i]), y = read<Words>(&places_[1].cells[i]);
       put(columns_, i, zipped<0>(x, y)), put(columns_, i + doubles, zipped<1>(x, y));
@@ -296,6 +322,8 @@ class AirInVectors final : public AirLanes {
 
   struct alignas(64) {
     Lanes<double> x{}, y{}, times{}, grounds{};
+    Vecs in_cells{};            // on a mesh
+    Lanes<double> tops{};       // if the field has Heights
     Lanes<double> altitudes{};  // of the grounds
     int count = 0;
     std::optional<LaneMask> located;  // once columns and altitudes are known: the lanes that have them

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 
+#include "field/heights.hpp"
 #include "field/sampler.hpp"
 
 namespace tidewright::field {
@@ -27,8 +28,9 @@ Sampler::Grounded Sampler::meet_ground(int count, LaneMask lanes, Vecs& position
     const int lane = std::countr_zero(lanes);
     const Vec position = {positions[0][lane], positions[1][lane], positions[2][lane]};
     if (!std::isfinite(position[0] + position[1] + position[2])) continue;
-    const Walls here =
-        std::isnan(grounds[lane]) ? walls(position, times[lane]) : levels_.walls(grounds[lane]);
+    const Walls here = std::isnan(grounds[lane]) ? walls(position, times[lane])
+                       : focus_.heights          ? Walls{grounds[lane], focus_.heights->tops[lane]}
+                                                 : levels_.walls(grounds[lane]);
     if (std::isnan(here.high)) {
       grounded.missing |= LaneMask{1} << lane;
       continue;

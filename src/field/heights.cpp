@@ -2,11 +2,13 @@
 //
 // The heights are interpolated to the position, and its level is found in that one column, as on hybrid
 // levels. Each variable is then interpolated on its own points, so nothing is smoothed by destaggering.
-// The Sampler and the kernels share all the arithmetic. They differ in `corners_of(variable, places)`.
+// This is the definition, which heights_loops.hpp repeats in vectors. What those leave is tried here, within
+// the brick in focus, and then by the Sampler. The two differ in `corners_of(variable, places)`.
 #include "field/heights.hpp"
 
 #include <cmath>
 
+#include "base/vectors.hpp"
 #include "field/grids/curvilinear.hpp"
 #include "field/sampler.hpp"
 
@@ -204,13 +206,14 @@ Walls walls_of(const Focus& focus, const Across& across, const auto& corners_of)
   return walls.low < walls.high && std::isfinite(walls.high - walls.low) ? walls : Walls{NAN, NAN};
 }
 
-// Calls does(lane, across, corners_of) for the lanes that the brick in focus serves. Returns the others, and
-// those for which that is false.
-LaneMask in_focus(const Focus& focus, int count, const Vecs& at, const Lanes<double>& times,
+// Calls does(lane, across, corners_of) for those of the lanes that the brick in focus serves. Returns the
+// others, and those for which that is false.
+LaneMask in_focus(const Focus& focus, LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                   const auto& does) {
   const int reach = focus.field->has_faces_across(0) ? 1 : 0;
-  LaneMask undone = first_lanes(count);
-  for (int n = 0; n < count; ++n) {
+  LaneMask undone = lanes;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int n = std::countr_zero(lanes);
     const auto later = static_cast<float>((times[n] - focus.earlier_time) * focus.per_duration);
     bool is_served = later >= -time_weight_slack && later <= 1 + time_weight_slack &&
                      are_finite(at[0][n], at[1][n], at[2][n]) &&
@@ -245,9 +248,13 @@ LaneMask in_focus(const Focus& focus, int count, const Vecs& at, const Lanes<dou
   return undone;
 }
 
+#define TW_VECTOR_LOOPS "field/heights_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
+
 [[gnu::flatten]] LaneMask wind_of_lanes(Focus& focus, int count, const Vecs& at, const Lanes<double>& times,
                                         Vecs& winds) {
-  return in_focus(focus, count, at, times, [&](int n, const Across& across, const auto& corners_of) {
+  const LaneMask rest = first_lanes(count) & ~focus.heights->wind(count, at, times, winds);
+  return in_focus(focus, rest, at, times, [&](int n, const Across& across, const auto& corners_of) {
     const Vec wind = sample(focus, Sampler::the_wind, across, at[2][n], corners_of);
     for (int a = 0; a < 3; ++a) winds[a][n] = wind[a] * focus.to_grid_units[a];
     return are_finite(wind[0], wind[1], wind[2]);
@@ -256,23 +263,30 @@ LaneMask in_focus(const Focus& focus, int count, const Vecs& at, const Lanes<dou
 
 LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
                       const Lanes<double>& times, double dt) {
-  return advect_along(wind_of_lanes, focus, scheme, count, positions, times, dt);
+  return advect_along(focus.heights->set, wind_of_lanes, focus, scheme, count, positions, times, dt);
 }
 
-// There is no surface pressure to give.
-[[gnu::flatten]] LaneMask beyond_walls(Focus& focus, const Levels&, int count, const Vecs& at,
-                                       const Lanes<double>& times, Lanes<double>& grounds) {
-  grounds.fill(NAN);
-  return in_focus(focus, count, at, times, [&](int n, const Across& across, const auto& corners_of) {
-    const Walls walls = walls_of(focus, across, corners_of);
-    return at[2][n] >= walls.low && at[2][n] <= walls.high;
-  });
+void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& at,
+                     const Lanes<double>& times, Lanes<double>& values) {
+  if (std::cmp_less(variable, focus.components)) return values.fill(NAN);
+  if (focus.slots[variable].on_surface)
+    return kernels_for(focus.heights->set).scalar(focus, variable, count, at, times, values);
+  for (LaneMask rest = first_lanes(count) & ~focus.heights->scalar(variable, count, at, times, values);
+       rest != 0; rest &= rest - 1)
+    values[std::countr_zero(rest)] = NAN;
+}
+
+// The ground is the lower wall.
+LaneMask beyond_walls(Focus& focus, const Levels&, int count, const Vecs& at, const Lanes<double>& times,
+                      Lanes<double>& grounds) {
+  return first_lanes(count) & ~focus.heights->walls(count, at, times, grounds);
 }
 
 Kernels make_kernels(InstructionSet set) {
   Kernels kernels = kernels_for(InstructionSet::plain);
   kernels.wind = wind_of_lanes;
   kernels.advect = advect_lanes;
+  kernels.scalar = scalar_of_lanes;
   kernels.ground = beyond_walls;
   kernels.outside = kernels_for(set).outside;
   return kernels;
@@ -284,6 +298,12 @@ const Kernels& kernels_by_heights(InstructionSet set) {
   static const Kernels avx2 = make_kernels(InstructionSet::avx2),
                        avx512 = make_kernels(InstructionSet::avx512);
   return set == InstructionSet::avx512 ? avx512 : set == InstructionSet::avx2 ? avx2 : kernels_for(set);
+}
+
+void prepare_heights(Focus& focus, InstructionSet set) {
+  if (!focus.heights) focus.heights = TW_IN_VECTORS(set, make_kept_heights(focus));
+  focus.heights->set = set;
+  focus.heights->begin(focus);
 }
 
 Vec Sampler::sample_by_heights(std::size_t variable, const Across& across, double z, double time) {

@@ -1,8 +1,7 @@
-// Steps near a pole, for a batch: Sampler::follow() on the polar plane, stage by stage, in loops that the
-// compiler vectorises.
+// Steps near a pole, for a batch: Sampler::follow() on the polar plane, stage by stage.
 #include <bit>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/vectors.hpp"
 #include "field/sampler.hpp"
 #include "field/stages.hpp"
 
@@ -15,7 +14,12 @@ struct alignas(64) Paths {
   Vecs from, probes, sums;  // on the plane
   Lanes<double> signs, starts, times;
   Lanes<int> lanes;
+  int padded;  // as far as the kernels read
+  double radius;
 };
+
+#define TW_VECTOR_LOOPS "field/polar_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 [[gnu::always_inline]] inline Vec get(const Vecs& all, int i) { return {all[0][i], all[1][i], all[2][i]}; }
 [[gnu::always_inline]] inline void put(Vecs& all, int i, const Vec& v) {
@@ -40,37 +44,19 @@ LaneMask Sampler::advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs&
     if (!is_plain(positions[1][lane]) && is_finite(get(positions, lane))) add(count++, lane);
   }
   if (count == 0) return undone;
-  const int padded = (count + 15) & (2 * lanes_max - 16);  // as far as the kernels read
-  for (int i = count; i < padded; ++i) add(i, paths.lanes[0]);
-  const auto for_each = [&](auto code) {
-    in_vectors(set_, [&paths, code, radius = field_.radius, padded] {
-      const auto own = code;  // which no store can reach
-      for (int i = 0; i < padded; ++i) own(paths, i, PolarPlane(paths.signs[i], radius));
-    });
-  };
+  paths.padded = (count + 15) / 16 * 16, paths.radius = field_.radius;
+  for (int i = count; i < paths.padded; ++i) add(i, paths.lanes[0]);
 
-  for_each([](Paths& p, int i, PolarPlane plane) {
-    const Vec from = plane.from_sphere(get(p.places, i));
-    put(p.from, i, from);
-    put(p.probes, i, from);
-    put(p.sums, i, {Stride::empty_sum, Stride::empty_sum, Stride::empty_sum});
-  });
+  TW_IN_VECTORS(set_, go_to_plane(paths));
   LaneMask astray = 0;
   for (int stage = 0;; ++stage) {
     const bool has_ended = stage == scheme.stages;
-    for_each([ahead = has_ended ? 0 : dt * scheme.when[stage]](Paths& p, int i, PolarPlane plane) {
-      put(p.places, i, plane.to_sphere(get(p.probes, i)));
-      p.times[i] = p.starts[i] + ahead;
-    });
+    TW_IN_VECTORS(set_, go_to_sphere(paths, has_ended ? 0 : dt * scheme.when[stage]));
     if (has_ended) break;
     astray |= try_wind(count, paths.places, paths.times, paths.winds);
     if (astray == first_lanes(count)) return undone;
-    for (int i = count; i < padded; ++i) put(paths.winds, i, {});
-    for_each([stride = Stride(scheme, stage, dt)](Paths& p, int i, PolarPlane plane) {
-      const Vec slope = plane.slope(get(p.probes, i), get(p.winds, i));
-      const auto along = [&](int a) { return stride.take(p.from[a][i], slope[a], p.sums[a][i]); };
-      put(p.probes, i, {along(0), along(1), along(2)});
-    });
+    for (int i = count; i < paths.padded; ++i) put(paths.winds, i, {});
+    TW_IN_VECTORS(set_, take_stage(paths, scheme, stage, dt));
   }
   for (int i = 0; i < count; ++i) {
     if ((astray >> i & 1) != 0 || !is_finite(get(paths.probes, i))) continue;

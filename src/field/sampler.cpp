@@ -8,7 +8,7 @@
 #include <optional>
 #include <utility>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/vectors.hpp"
 #include "field/stages.hpp"
 #include "field/step_on_axes.hpp"
 
@@ -42,6 +42,9 @@ double mean_of_wet(const Corners& corners) {
   }
   return weights > 0 ? sum / weights : nan;
 }
+
+#define TW_VECTOR_LOOPS "field/sampler_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
@@ -343,8 +346,7 @@ std::optional<Vec> Sampler::advect_on_axes(const Scheme& scheme, const Vec& from
     return true;
   };
   Vec to;
-  const bool could =
-      in_vectors(set_, [&] { return step_on_axes(focus_, scheme, from, time, dt, wind_at, to); });
+  const bool could = TW_IN_VECTORS(set_, take_step(focus_, scheme, from, time, dt, wind_at, to));
   return could ? std::optional(to) : std::nullopt;
 }
 

@@ -4,29 +4,14 @@
 #include <cmath>
 
 #include "field/description.hpp"
+#include "field/real.hpp"
 #include "field/scheme.hpp"
 
 namespace tidewright::field {
 
 inline bool has_nan(const Vec& v) { return std::isnan(v[0] + v[1] + v[2]); }
 
-// What one stage does with its slope.
-struct Stride {
-  Stride(const Scheme& scheme, int stage, double dt)
-      : stages_left(scheme.stages - stage - 1),
-        weight(scheme.weight[stage]),
-        reach(stages_left == 0 ? dt / scheme.divisor : dt * scheme.when[stage + 1]) {}
-
-  // Adds it to the sum. Returns where the next stage samples, or after the last, where the step ends.
-  [[gnu::always_inline]] double take(double from, double slope, double& sum) const {
-    const double total = sum + weight * slope;
-    sum = total;
-    return from + reach * (stages_left == 0 ? total : slope);
-  }
-
-  static constexpr double empty_sum = -0.0;  // adding to it changes no number, not even a zero's sign
-  double stages_left, weight, reach;
-};
+#include "field/stage_formulas.hpp"
 
 inline Vec take_stage(const Scheme& scheme, int stage, double dt, const Vec& from, const Vec& slope,
                       Vec& sum) {

@@ -1,5 +1,6 @@
 // A curvilinear grid with all variables at its points. Counted in cells it is a rectilinear one, whose
 // interpolation and kernels it uses.
+#include "base/vectors.hpp"
 #include "field/grids/curvilinear.hpp"
 #include "field/sampler.hpp"
 #include "field/stages.hpp"
@@ -7,62 +8,17 @@
 namespace tidewright::field {
 namespace {
 
-// From along the grid to east and north. `x` and `y` are the cell's sides.
-[[gnu::always_inline]] inline Pair turned(const Pair& wind, Pair x, Pair y, Pair metres, double oblateness) {
-  const double cosine = metres[0] / metres[1];
-  metres[0] *= 1 + oblateness * cosine * cosine;  // the ratio of the two radii of curvature
-  x = {x[0] * metres[0], x[1] * metres[1]};
-  y = {y[0] * metres[0], y[1] * metres[1]};
-  const double along_x = wind[0] / std::sqrt(x[0] * x[0] + x[1] * x[1]),
-               along_y = wind[1] / std::sqrt(y[0] * y[0] + y[1] * y[1]);
-  return {along_x * x[0] + along_y * y[0], along_x * x[1] + along_y * y[1]};
-}
-
-struct alignas(64) InCells {
-  Vecs positions;
-  std::array<Lanes<double>, 2> parts;
-};
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] void count_cells(const MeshCells& __restrict cells,
-                                                                      int count, const Vecs& __restrict at,
-                                                                      InCells& __restrict counted) {
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const Pair parts = cells.parts(n, at);
-    for (int a = 0; a < 2; ++a) {
-      counted.parts[a][n] = parts[a];
-      counted.positions[a][n] = cells.origins[a][n] + parts[a];
-    }
-    counted.positions[2][n] = at[2][n];
-  }
-}
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask turn(const MeshCells& __restrict cells,
-                                                                   int count,
-                                                                   const InCells& __restrict counted,
-                                                                   const Lanes<double>& __restrict latitudes,
-                                                                   Vecs& __restrict winds) {
-  LaneMask undone = 0;
-  const double oblateness = cells.field->mesh->oblateness.value_or(0);
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const Quad quad = cells.quad(n);
-    const auto [east, north] =
-        turned({winds[0][n], winds[1][n]}, quad.along_x(counted.parts[1][n]),
-               quad.along_y(counted.parts[0][n]), metres_at(latitudes[n], cells.radius), oblateness);
-    winds[0][n] = east;
-    winds[1][n] = north;
-    undone |= bit_if(!are_finite(east, north, 0), n);
-  }
-  return undone;
-}
+#define TW_VECTOR_LOOPS "field/grids/a_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 LaneMask wind_of_lanes(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
   MeshCells& cells = *focus.mesh;
   LaneMask undone = cells.find(focus, count, at);
-  InCells counted;
-  count_cells(cells, count, at, counted);
+  InCells& counted = cells.counted;
+  TW_IN_VECTORS(cells.set, count_cells(cells, count, at, counted));
   undone |= cells.along_axes->wind(focus, count, counted.positions, times, winds);
   if (cells.field->mesh->winds == Mesh::Winds::along_the_grid)
-    undone |= turn(cells, count, counted, at[1], winds);
+    undone |= TW_IN_VECTORS(cells.set, turn(cells, count, counted, at[1], winds));
   return undone & first_lanes(count);
 }
 
@@ -71,8 +27,8 @@ void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& 
   if (std::cmp_less(variable, focus.components)) return values.fill(NAN);
   MeshCells& cells = *focus.mesh;
   LaneMask lost = cells.find(focus, count, at);
-  InCells counted;
-  count_cells(cells, count, at, counted);
+  InCells& counted = cells.counted;
+  TW_IN_VECTORS(cells.set, count_cells(cells, count, at, counted));
   cells.along_axes->scalar(focus, variable, count, counted.positions, times, values);
   for (; lost != 0; lost &= lost - 1) values[std::countr_zero(lost)] = NAN;
 }
@@ -81,42 +37,16 @@ LaneMask ground_of_lanes(Focus& focus, const Levels& levels, int count, const Ve
                          const Lanes<double>& times, Lanes<double>& grounds) {
   MeshCells& cells = *focus.mesh;
   const LaneMask lost = cells.find(focus, count, at);
-  InCells counted;
-  count_cells(cells, count, at, counted);
+  InCells& counted = cells.counted;
+  TW_IN_VECTORS(cells.set, count_cells(cells, count, at, counted));
   const LaneMask beyond = cells.along_axes->ground(focus, levels, count, counted.positions, times, grounds);
   for (LaneMask rest = lost; rest != 0; rest &= rest - 1) grounds[std::countr_zero(rest)] = NAN;
   return beyond | lost;
 }
 
-struct alignas(64) Paths {
-  Vecs probes, slopes, sums;
-  Lanes<double> times;
-};
-
-// Returns the lanes that sampled too near a pole, or have gone astray.
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask take_stage(Stride stride, int count,
-                                                                         const Vecs& __restrict from,
-                                                                         double degrees_per_metre,
-                                                                         Paths& __restrict paths) {
-  const double latitude_max = degrees_per_metre > 0 ? polar_latitude : INFINITY;
-  LaneMask undone = 0;
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const double latitude = paths.probes[1][n];
-    Vec slope = {paths.slopes[0][n], paths.slopes[1][n], paths.slopes[2][n]};
-    double east = slope[0], north = slope[1];
-    to_degrees(east, north, latitude, degrees_per_metre);
-    slope = {degrees_per_metre > 0 ? east : slope[0], degrees_per_metre > 0 ? north : slope[1], slope[2]};
-    for (int a = 0; a < 3; ++a) paths.probes[a][n] = stride.take(from[a][n], slope[a], paths.sums[a][n]);
-    undone |= bit_if((std::abs(latitude) > latitude_max) |
-                         !are_finite(paths.probes[0][n], paths.probes[1][n], paths.probes[2][n]),
-                     n);
-  }
-  return undone;
-}
-
 LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
                       const Lanes<double>& times, double dt) {
-  return advect_along(wind_of_lanes, focus, scheme, count, positions, times, dt);
+  return advect_along(focus.mesh->set, wind_of_lanes, focus, scheme, count, positions, times, dt);
 }
 
 class AGrid final : public Curvilinear {
@@ -218,21 +148,9 @@ class AGrid final : public Curvilinear {
 
 }  // namespace
 
-LaneMask advect_along(decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme, int count,
-                      Vecs& positions, const Lanes<double>& times, double dt) {
-  Paths paths;
-  paths.probes = positions;
-  for (Lanes<double>& sums : paths.sums) sums.fill(Stride::empty_sum);
-  LaneMask undone = 0;
-  for (int stage = 0; stage < scheme.stages; ++stage) {
-    for (int n = 0; n < lanes_max; ++n) paths.times[n] = times[n] + dt * scheme.when[stage];
-    undone |= wind(focus, count, paths.probes, paths.times, paths.slopes);
-    undone |= take_stage({scheme, stage, dt}, count, positions, focus.degrees_per_metre, paths);
-    undone &= first_lanes(count);
-    for (LaneMask rest = undone; rest != 0; rest &= rest - 1) paths.probes[0][std::countr_zero(rest)] = NAN;
-  }
-  keep_done(first_lanes(count) & ~undone, paths.probes, positions);
-  return undone;
+LaneMask advect_along(InstructionSet set, decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme,
+                      int count, Vecs& positions, const Lanes<double>& times, double dt) {
+  return TW_IN_VECTORS(set, take_stages(wind, focus, scheme, count, positions, times, dt));
 }
 
 std::unique_ptr<const Grid> make_a_grid(const Description& field) { return std::make_unique<AGrid>(field); }

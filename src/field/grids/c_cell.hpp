@@ -16,7 +16,7 @@ inline bool reflects(const Description& field) {
   return field.wind_components == 3 && field.vertical.top_and_bottom == Boundary::reflect;
 }
 
-[[gnu::always_inline]] inline double lerp(double a, double b, double weight) { return a + weight * (b - a); }
+#include "field/grids/c_formulas.hpp"
 
 // One value of a cell. Between levels it is linear, and in a layer constant.
 inline double value_at(const float* value, std::int32_t to_next_level, double part) {
@@ -64,55 +64,9 @@ struct Faces {
   bool is_closed(int face) const { return earlier[face] == 0 && change[face] == 0; }
 
   [[gnu::always_inline]] Vec at(const Vec& parts, double later_weight) const {
-    Vec fluxes;
-    for (std::size_t a = 0; a < 3; ++a)
-      fluxes[a] = lerp(earlier[2 * a] + later_weight * change[2 * a],
-                       earlier[2 * a + 1] + later_weight * change[2 * a + 1], parts[a]);
-    return fluxes;
+    return fluxes_at(earlier, change, parts, later_weight);
   }
 };
-
-// What a whole cell would amount to at the scale of one place in it. It is exact at the corners and bilinear
-// between them, which spares each stage a cosine. That changes no path, and speeds by 3e-5 in a cell of 1
-// degree.
-struct Area {
-  double at_corner, along_x, along_y, twist;
-
-  static Area of(const Quad& quad, double radius) {
-    const auto at = [&](double s, double t, const Pair& corner) {
-      const Pair metres = metres_at(corner[1], radius);
-      return cross(quad.along_x(t), quad.along_y(s)) * (metres[0] * metres[1]);
-    };
-    const double a = at(0, 0, quad.a), b = at(1, 0, quad.b), c = at(0, 1, quad.c), d = at(1, 1, quad.d);
-    return {a, b - a, c - a, (d - c) - (b - a)};
-  }
-};
-
-// In cells a second, and z's units a second.
-[[gnu::always_inline]] inline Vec slope_in(const Area& area, const Vec& fluxes, const Vec& parts) {
-  const double per_area =
-      1 / ((area.at_corner + area.along_x * parts[0]) + (area.along_y + area.twist * parts[0]) * parts[1]);
-  return {fluxes[0] * per_area, fluxes[1] * per_area, fluxes[2]};
-}
-
-// `x` and `y` are the cell's sides there.
-[[gnu::always_inline]] inline Vec wind_of(const Vec& fluxes, const Pair& x, const Pair& y,
-                                          const Pair& metres) {
-  const double per_area = 1 / (cross(x, y) * (metres[0] * metres[1]));
-  return {(fluxes[0] * x[0] + fluxes[1] * y[0]) * per_area * metres[0],
-          (fluxes[0] * x[1] + fluxes[1] * y[1]) * per_area * metres[1], fluxes[2]};
-}
-
-// part_min, or more in a cell so small that its coordinates could not tell that.
-[[gnu::always_inline]] inline double margin_of(const Quad& quad) {
-  const auto size = [](const Pair& pair) { return std::abs(pair[0]) + std::abs(pair[1]); };
-  const Pair x = quad.d - quad.a, y = quad.c - quad.b;
-  return between(1e-15 * size(quad.a) * (size(x) + size(y)) / std::abs(cross(x, y)), part_min, 0.25);
-}
-
-[[gnu::always_inline]] inline Pair within(const Pair& parts, double margin) {
-  return {between(parts[0], margin, 1 - margin), between(parts[1], margin, 1 - margin)};
-}
 
 // Cells shrink to nothing at the ends of a fold. A slope of many cells there, carried on into larger ones,
 // would go much too far.

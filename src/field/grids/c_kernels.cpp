@@ -1,43 +1,25 @@
 // A C-grid's kernels. A lane keeps its cell's faces for as long as it is there.
+#include "base/vectors.hpp"
 #include "field/grids/c_cell.hpp"
 #include "field/stages.hpp"
 
 namespace tidewright::field::c_grid {
 namespace {
 
-[[gnu::always_inline]] inline Faces faces_of(const MeshCells& cells, int n) {
-  const auto& v = cells.values;
-  return {{v[0][n], v[1][n], v[2][n], v[3][n], v[4][n], v[5][n]},
-          {v[6][n], v[7][n], v[8][n], v[9][n], v[10][n], v[11][n]}};
-}
+// In index space.
+struct alignas(64) Paths {
+  Vecs starts, probes, sums;
+};
 
-// NaN if the time is not the window's.
-[[gnu::always_inline]] inline double later_weight_at(double time, double earlier_time, double per_duration) {
-  const double weight = static_cast<float>((time - earlier_time) * per_duration);
-  return (weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack) ? weight : NAN;
-}
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask sample_winds(
-    const MeshCells& __restrict cells, const Focus& __restrict focus, int count, const Vecs& __restrict at,
-    const Lanes<double>& __restrict times, Vecs& __restrict winds) {
-  LaneMask undone = 0;
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const auto [s, t] = cells.parts(n, at);
-    const Quad quad = cells.quad(n);
-    const Vec fluxes =
-        faces_of(cells, n).at({s, t, cells.layer(n).part(at[2][n])},
-                              later_weight_at(times[n], focus.earlier_time, focus.per_duration));
-    const Vec wind = wind_of(fluxes, quad.along_x(t), quad.along_y(s), metres_at(at[1][n], cells.radius));
-    for (int a = 0; a < 3; ++a) winds[a][n] = wind[a];
-    undone |= bit_if(!are_finite(wind[0], wind[1], wind[2]), n);
-  }
-  return undone;
-}
+#define TW_VECTOR_LOOPS "field/grids/c_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 LaneMask wind_of_lanes(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
   MeshCells& cells = *focus.mesh;
   const LaneMask lost = cells.find(focus, count, at);
-  return (lost | ~cells.at_hand | sample_winds(cells, focus, count, at, times, winds)) & first_lanes(count);
+  return (lost | ~cells.at_hand |
+          TW_IN_VECTORS(cells.set, sample_winds(cells, focus, count, at, times, winds))) &
+         first_lanes(count);
 }
 
 void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& at,
@@ -46,81 +28,17 @@ void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& 
   if (std::cmp_less(variable, focus.components)) return;
   MeshCells& cells = *focus.mesh;
   const LaneMask lost = cells.find(focus, count, at);
+  alignas(64) Lanes<double> weights;
+  TW_IN_VECTORS(cells.set, find_later_weights(focus, count, times, weights));
   Index strides = focus.scalar_strides;
   if (focus.slots[variable].on_surface) strides[2] = 0;
   for (LaneMask rest = first_lanes(count) & cells.at_hand & ~lost; rest != 0; rest &= rest - 1) {
     const int n = std::countr_zero(rest);
     std::size_t offset = focus.slots[variable].start;
     for (int a = 0; a < 3; ++a) offset += std::size_t{1} * cells.in_brick[n][a] * strides[a];
-    const auto weight = static_cast<float>(later_weight_at(times[n], focus.earlier_time, focus.per_duration));
+    const auto weight = static_cast<float>(weights[n]);
     values[n] = scalar_in({focus.earlier + offset, focus.later + offset, strides, {}, weight},
                           cells.layer(n).part(at[2][n]), focus);
-  }
-}
-
-// In index space.
-struct alignas(64) Paths {
-  Vecs starts, probes, sums;
-};
-
-[[gnu::always_inline]] inline bool is_in_cell(const MeshCells& cells, const Paths& paths, int n,
-                                              bool has_layers) {
-  const double s = paths.probes[0][n] - cells.origins[0][n], t = paths.probes[1][n] - cells.origins[1][n],
-               z = paths.probes[2][n], from_z = paths.starts[2][n];
-  const bool is_in_layer = ((z > cells.start[n]) | (z >= from_z)) & ((z < cells.stop[n]) | (z <= from_z));
-  return (s >= 0) & (s < 1) & (t >= 0) & (t < 1) & ((!has_layers) | (is_in_layer & (z * 0 == 0)));
-}
-
-// This and the next return the lanes whose probes are not in their cells.
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask begin_paths(const MeshCells& __restrict cells,
-                                                                          int count,
-                                                                          const Vecs& __restrict from,
-                                                                          Paths& __restrict paths) {
-  LaneMask moved = 0;
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const auto [s, t] = cells.parts(n, from);
-    const Vec start = {cells.origins[0][n] + s, cells.origins[1][n] + t, from[2][n]};
-    for (int a = 0; a < 3; ++a) {
-      paths.starts[a][n] = paths.probes[a][n] = start[a];
-      paths.sums[a][n] = Stride::empty_sum;
-    }
-    moved |= bit_if(!is_in_cell(cells, paths, n, false), n);
-  }
-  return moved;
-}
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask take_stage(
-    const MeshCells& __restrict cells, const Focus& __restrict focus, Stride stride, int count,
-    const Lanes<double>& __restrict times, double ahead, Paths& __restrict paths) {
-  LaneMask moved = 0;
-  const auto take = [&](int n, bool has_layers) __attribute__((always_inline)) {
-    const Vec parts = {paths.probes[0][n] - cells.origins[0][n], paths.probes[1][n] - cells.origins[1][n],
-                       cells.layer(n).part(paths.probes[2][n])};
-    const double weight = later_weight_at(times[n] + ahead, focus.earlier_time, focus.per_duration);
-    const Vec slope =
-        slope_in({cells.values[12][n], cells.values[13][n], cells.values[14][n], cells.values[15][n]},
-                 faces_of(cells, n).at(parts, weight), parts);
-    for (int a = 0; a < (has_layers ? 3 : 2); ++a)
-      paths.probes[a][n] = stride.take(paths.starts[a][n], slope[a], paths.sums[a][n]);
-    moved |= bit_if(!is_in_cell(cells, paths, n, has_layers), n);
-  };
-  if (focus.components == 3)
-    for (int n = 0; n < in_whole_vectors(count); ++n) take(n, true);
-  else
-    for (int n = 0; n < in_whole_vectors(count); ++n) take(n, false);
-  return moved;
-}
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] void end_paths(const MeshCells& __restrict cells,
-                                                                    int count, const Vecs& __restrict from,
-                                                                    Paths& __restrict paths) {
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const Quad quad = cells.quad(n);
-    const double column = paths.probes[0][n], row = paths.probes[1][n];
-    const auto [s, t] = within({column - cells.origins[0][n], row - cells.origins[1][n]}, margin_of(quad));
-    const Pair to = quad.at(s, t);
-    const bool is_still = (column == paths.starts[0][n]) & (row == paths.starts[1][n]);
-    for (int a = 0; a < 2; ++a) paths.probes[a][n] = is_still ? from[a][n] : to[a];
   }
 }
 
@@ -178,10 +96,10 @@ LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& posit
     }
     away |= moved;
   };
-  follow_all(begin_paths(cells, count, positions, paths));
+  follow_all(TW_IN_VECTORS(cells.set, begin_paths(cells, count, positions, paths)));
   for (int stage = 0; stage < scheme.stages; ++stage) {
     lanes &= cells.at_hand;
-    follow_all(take_stage(cells, focus, {scheme, stage, dt}, count, times, dt * scheme.when[stage], paths));
+    follow_all(TW_IN_VECTORS(cells.set, take_stage(cells, focus, scheme, stage, dt, count, times, paths)));
   }
   for (LaneMask rest = away & lanes; rest != 0; rest &= rest - 1) {
     const int n = std::countr_zero(rest);
@@ -191,8 +109,7 @@ LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& posit
   for (int n = 0; n < count && reflects(*cells.field); ++n)  // and that its mirror image is
     lanes &=
         ~bit_if(paths.probes[2][n] < focus.rulers[2].low || paths.probes[2][n] > focus.rulers[2].high, n);
-  end_paths(cells, count, positions, paths);
-  keep_done(lanes, paths.probes, positions);
+  TW_IN_VECTORS(cells.set, end_paths(cells, count, lanes, paths, positions));
   return first_lanes(count) & ~lanes;
 }
 

@@ -4,24 +4,17 @@
 
 #include <limits>
 
+#include "base/vectors.hpp"
 #include "field/heights.hpp"
+#include "field/scheme.hpp"
 
 namespace tidewright::field {
 namespace {
 
 constexpr double far = std::numeric_limits<double>::max();
 
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask have_moved(const MeshCells& __restrict cells,
-                                                                         int count,
-                                                                         const Vecs& __restrict at) {
-  LaneMask moved = 0;
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
-    const bool is_inside =
-        cells.quad(n).seen_from({at[0][n], at[1][n]}).clearances(cells.handedness).are_inside();
-    moved |= bit_if(!(is_inside & (at[2][n] >= cells.low[n]) & (at[2][n] < cells.high[n])), n);
-  }
-  return moved;
-}
+#define TW_VECTOR_LOOPS "field/grids/mesh_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 LaneMask outside(Focus& focus, int count, const Vecs& at, const Vec&, const Vec&) {
   MeshCells& cells = *focus.mesh;
@@ -45,7 +38,7 @@ Layer Layer::at(const Ruler& levels, double z) {
 
 [[gnu::flatten]] bool MeshCells::enter(const Focus& focus, int lane, std::int32_t i, std::int32_t j, double x,
                                        double z) {
-  const auto set = [bit = LaneMask{1} << lane](LaneMask& mask, bool is) {
+  const auto mark = [bit = LaneMask{1} << lane](LaneMask& mask, bool is) {
     mask = (mask & ~bit) | (is ? bit : 0);
   };
   Index& cell = cells[lane];
@@ -81,18 +74,18 @@ Layer Layer::at(const Ruler& levels, double z) {
     is_own &= cell[axis] >= focus.own_first[axis] && cell[axis] < focus.own_end[axis];
   }
   locator->warm_round(column, j);
-  set(entered, true);
-  set(sure, column == i && locator->is_sure(column, j));
-  set(at_hand, is_at_hand);
-  set(own, is_own);
+  mark(entered, true);
+  mark(sure, column == i && locator->is_sure(column, j));
+  mark(at_hand, is_at_hand);
+  mark(own, is_own);
   if (is_at_hand && load != nullptr) load(*this, focus, lane, z);
   return true;
 }
 
 LaneMask MeshCells::find(const Focus& focus, int count, const Vecs& at) {
   LaneMask lost = 0;
-  for (LaneMask rest = (have_moved(*this, count, at) | ~sure) & first_lanes(count); rest != 0;
-       rest &= rest - 1) {
+  for (LaneMask rest = (TW_IN_VECTORS(set, have_moved(*this, count, at)) | ~sure) & first_lanes(count);
+       rest != 0; rest &= rest - 1) {
     const int lane = std::countr_zero(rest);
     const double x = at[0][lane], y = at[1][lane], z = at[2][lane];
     auto [i, j, layer] = cells[lane];
@@ -135,11 +128,14 @@ void Curvilinear::prepare(Focus& focus, InstructionSet set) const {
   if (!focus.mesh) focus.mesh = std::make_shared<MeshCells>();
   MeshCells& cells = *focus.mesh;
   cells.entered = cells.sure = 0;
+  cells.set = set;
+  focus.in_cells = &cells.counted.positions;
   cells.locator = &locator();
   cells.field = &field_;
   cells.along_axes = field_.vertical.heights ? &kernels_by_heights(set) : &kernels_for(set);
   cells.handedness = locator().handedness();
   cells.radius = field_.radius;
+  if (field_.vertical.heights) prepare_heights(focus, set);
   focus.grid_latitudes = {-far, far};  // those kernels are given rows
 }
 

@@ -34,20 +34,21 @@ class Curvilinear : public Grid {
                            double time) const = 0;
 };
 
-// What a degree, or a flat grid's unit, amounts to east and north. It is good up to the polar cells.
-[[gnu::always_inline]] inline Pair metres_at(double latitude, double radius) {
-  const double north = radius * maths::degree, east = north * cosine_of(latitude);
-  return {radius > 0 ? east : 1, radius > 0 ? north : 1};
-}
+#include "field/grids/curvilinear_formulas.hpp"
 
 // The cell of the vertical axis that holds a z, or the nearest.
 struct Layer {
   static Layer at(const Ruler& levels, double z);
-  [[gnu::always_inline]] double part(double z) const { return between((z - start) * per_thickness, 0, 1); }
+  [[gnu::always_inline]] double part(double z) const { return part_of_layer(z, start, per_thickness); }
 
   std::int32_t cell;
   double low, high;  // it is the layer of every z from `low`, and below `high`
   double start, per_thickness;
+};
+
+struct alignas(64) InCells {
+  Vecs positions{};
+  std::array<Lanes<double>, 2> parts{};
 };
 
 // The cell in which each lane of a batch was last seen. Most often it is still there, and needs no search.
@@ -59,10 +60,6 @@ struct alignas(64) MeshCells {
             {corners[6][n], corners[7][n]}};
   }
   [[gnu::always_inline]] Layer layer(int n) const { return {0, low[n], high[n], start[n], per_thickness[n]}; }
-  [[gnu::always_inline]] Pair parts(int n, const Vecs& at) const {
-    const auto [s, t] = quad(n).seen_from({at[0][n], at[1][n]}).parts(handedness);
-    return {between(s, 0, 1), between(t, 0, 1)};
-  }
 
   // Puts a lane in a cell, whose column may be counted on round a periodic mesh. False unless it is plain.
   bool enter(const Focus& focus, int lane, std::int32_t i, std::int32_t j, double x, double z);
@@ -73,12 +70,14 @@ struct alignas(64) MeshCells {
   std::array<Lanes<double>, 2> origins{};  // i and j
   Lanes<double> low{}, high{}, start{}, stop{}, per_thickness{};
   std::array<Lanes<double>, 16> values{};  // for the grid's own use
+  InCells counted;                         // by an A-grid
   Lanes<Index> cells{}, in_brick{};
   LaneMask entered = 0;  // since the focus changed
   LaneMask sure = 0;     // a position inside its corners is in no other cell
   LaneMask at_hand = 0;  // the brick has its values
   LaneMask own = 0;      // it is not in the halo
 
+  InstructionSet set = InstructionSet::plain;
   const Locator* locator = nullptr;
   const Description* field = nullptr;
   const Kernels* along_axes = nullptr;  // for positions that are counted in cells
@@ -87,27 +86,11 @@ struct alignas(64) MeshCells {
                double z) = nullptr;  // on entering one at hand
 };
 
-// Loops over lanes go this far, so that they need no end of their own.
-[[gnu::always_inline]] inline int in_whole_vectors(int count) { return (count + 7) & (2 * lanes_max - 8); }
-[[gnu::always_inline]] inline LaneMask bit_if(bool condition, int lane) {
-  alignas(64) static constexpr Lanes<LaneMask> bits = [] {
-    Lanes<LaneMask> all{};
-    for (int n = 0; n < lanes_max; ++n) all[n] = LaneMask{1} << n;
-    return all;
-  }();
-  return bits[lane] & (condition ? ~LaneMask{0} : 0);
-}
-[[gnu::always_inline]] inline bool are_finite(double x, double y, double z) { return (x + y + z) * 0 == 0; }
-
-inline void keep_done(LaneMask done, const Vecs& ends, Vecs& positions) {
-  if (done == first_lanes(lanes_max)) positions = ends;
-  for (; done != 0 && done != first_lanes(lanes_max); done &= done - 1)
-    for (int a = 0; a < 3; ++a) positions[a][std::countr_zero(done)] = ends[a][std::countr_zero(done)];
-}
+inline LaneMask bit_if(bool condition, int lane) { return LaneMask{condition} << lane; }
 
 // Kernels::advect, in longitudes and latitudes, along any Kernels::wind.
-LaneMask advect_along(decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme, int count,
-                      Vecs& positions, const Lanes<double>& times, double dt);
+LaneMask advect_along(InstructionSet set, decltype(Kernels::wind) wind, Focus& focus, const Scheme& scheme,
+                      int count, Vecs& positions, const Lanes<double>& times, double dt);
 
 // The plain kernels, with these three in place of theirs. Single particles are left to the definition.
 Kernels mesh_kernels(decltype(Kernels::wind) wind, decltype(Kernels::advect) advect,

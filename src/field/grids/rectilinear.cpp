@@ -50,6 +50,10 @@ class Rectilinear final : public Grid {
     return field_.vertical.heights ? kernels_by_heights(set) : kernels_for(set);
   }
 
+  void prepare(Focus& focus, InstructionSet set) const override {
+    if (field_.vertical.heights) prepare_heights(focus, set);
+  }
+
   Vec wind(Sampler& sampler, const Vec& position, double time) const override {
     return in_grid_units(sampler.sample_on_axes(Sampler::the_wind, position, time), sampler.focus());
   }

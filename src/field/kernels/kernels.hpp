@@ -95,6 +95,7 @@ struct StepFactors {
 constexpr float time_weight_slack = 1e-6f;
 
 struct MeshCells;
+class KeptHeights;
 
 // One brick's wind, at the two snapshots of a window.
 struct Focus {
@@ -127,8 +128,10 @@ struct Focus {
   Columns columns;
   std::int32_t last_level = 0;      // a guess for a single particle's cell on hybrid levels
   std::shared_ptr<MeshCells> mesh;  // if the grid has one
+  const Vecs* in_cells = nullptr;   // there: the positions that a kernel was last given, counted in cells
   const Description* field = nullptr;
-  std::int32_t last_height = 0;  // the last level that has one, if the field has Heights
+  std::int32_t last_height = 0;          // the last level that has one, if the field has Heights
+  std::shared_ptr<KeptHeights> heights;  // likewise
 };
 
 Vec in_grid_units(const Vec& wind, const Focus& focus);

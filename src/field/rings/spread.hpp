@@ -8,8 +8,6 @@
 
 namespace tidewright::field {
 
-enum class InstructionSet;
-
 // Where a ring has the grid's columns: column c is at its point (c * per_column - before) / whole.
 struct Ratio {
   std::int64_t per_column, before, whole;

@@ -2,6 +2,9 @@
 // and a loop runs on to the end of its last register.
 
 using Real = Doubles;  // for field/real.hpp's formulas
+using Truth = Longs;
+template <std::size_t count>
+using Reals = std::array<Real, count>;
 
 inline Doubles get(const Lanes<double>& values, std::ptrdiff_t lane) { return read<Doubles>(&values[lane]); }
 inline Longs get(const Lanes<std::int64_t>& values, std::ptrdiff_t lane) {
@@ -10,9 +13,16 @@ inline Longs get(const Lanes<std::int64_t>& values, std::ptrdiff_t lane) {
 inline LongWords get(const Lanes<std::uint64_t>& values, std::ptrdiff_t lane) {
   return read<LongWords>(&values[lane]);
 }
+inline Reals<3> get(const std::array<Lanes<double>, 3>& values, std::ptrdiff_t lane) {
+  return {get(values[0], lane), get(values[1], lane), get(values[2], lane)};
+}
 template <class Element, class Vector>
 void put(Lanes<Element>& values, std::ptrdiff_t lane, Vector vector) {
   write(&values[lane], vector);
+}
+
+inline void put(std::array<Lanes<double>, 3>& values, std::ptrdiff_t lane, const Reals<3>& vectors) {
+  put(values[0], lane, vectors[0]), put(values[1], lane, vectors[1]), put(values[2], lane, vectors[2]);
 }
 
 // No lane's work depends on another's.

@@ -148,9 +148,7 @@ LaneMask FieldView::try_diffuse(LaneMask lanes, Vecs& positions, const Lanes<dou
                                 const Lanes<double>& dt, const Lanes<double>& horizontal,
                                 const Lanes<double>& vertical, Random* randoms) const {
   lanes = in_batch(lanes);
-  if (std::popcount(lanes) < 3 || field_.vertical.heights || field_.axes[2].period > 0 ||
-      !FloatMode::is_usual())
-    return lanes;
+  if (std::popcount(lanes) < 3 || field_.axes[2].period > 0 || !FloatMode::is_usual()) return lanes;
   const Medium medium{field_.vertical,
                       sampler_.levels(),
                       *air_lanes_,

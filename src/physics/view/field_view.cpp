@@ -281,7 +281,10 @@ void FieldView::try_air(OfAir question, LaneMask lanes, const Vecs& positions, c
     case OfAir::density: return air_lanes_->densities(lanes, positions, times, values);
     case OfAir::height: return air_lanes_->heights(lanes, positions, times, values);
     case OfAir::z_at_height: return air_lanes_->z_at_heights(lanes, positions, times, heights, values);
-    default: return air_lanes_->grounds(lanes, positions, times, values);
+    default:
+      if (!field_.vertical.heights) return air_lanes_->grounds(lanes, positions, times, values);
+      alignas(64) Lanes<double> lows;
+      return air_lanes_->walls(lanes, positions, times, lows, values);
   }
 }
 

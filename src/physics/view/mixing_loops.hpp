@@ -53,12 +53,8 @@
     });
   }
 
-  if (has_walls && medium.vertical.has_ground()) {
-    medium.air.grounds(all, to, times, highs);
-    fill(count, lows, [&](auto i) {  // as Levels::walls()
-      const Doubles ground = get(highs, i), top = levels.top_ap + levels.top_b * ground;
-      return ground < top ? ground : top;
-    });
+  if (has_walls && medium.vertical.has_uneven_walls()) {
+    medium.air.walls(all, to, times, lows, highs);
   } else {
     each(count, [&](auto i) {
       put(lows, i, all_of(levels.z_of(0, 0))), put(highs, i, all_of(levels.z_of(levels.cells, 0)));
