@@ -106,6 +106,72 @@ std::string made_private(std::string line) {
   return fmt::format("{}internal {}", found.str(1), line.substr(found.length()));
 }
 
+// The IR that offers the vectoriser the forms of tidewright/detail/maths.hpp.
+class VectorForms {
+ public:
+  // Gives the attribute for the function's declaration.
+  std::string add(const std::string& name, std::size_t arity, field::InstructionSet set) {
+    const std::string letters(arity, 'v');
+    std::vector<std::string> variants;
+    for (const auto& [letter, width] : {std::pair{'d', 4}, std::pair{'e', 8}}) {
+      if (width == 8 && set != field::InstructionSet::avx512) continue;
+      const std::string symbol = fmt::format("_ZGV{}N{}{}_{}", letter, width, letters, name);
+      const std::vector types(arity, fmt::format("<{} x double>", width));
+      text_ += fmt::format("declare hidden {} @{}({}) {}\n", types[0], symbol, fmt::join(types, ", "), pure);
+      variants.push_back(fmt::format("_ZGV_LLVM_N{}{}_{}({})", width, letters, name, symbol));
+      kept_.push_back("ptr @" + symbol);
+      if (arity > 2) continue;  // all lanes of `moved` must have its true last argument
+      define_masked(symbol, arity, width);
+      variants.push_back(fmt::format("_ZGV_LLVM_M{}{}_{}(masked{})", width, letters, name, symbol));
+    }
+    return fmt::format(R"( "vector-function-abi-variant"="{}")", fmt::join(variants, ","));
+  }
+
+  // Without the list, they would be dropped before the vectoriser runs.
+  std::string text() const {
+    if (kept_.empty()) return "";
+    return fmt::format(
+        "{}@llvm.compiler.used = appending global [{} x ptr] [{}], section \"llvm.metadata\"\n", text_,
+        kept_.size(), fmt::join(kept_, ", "));
+  }
+
+ private:
+  static constexpr std::string_view pure = "nounwind willreturn memory(none)";
+
+  // For a call within a branch. Idle lanes are given ones, since what they hold might take the slow way.
+  void define_masked(const std::string& symbol, std::size_t arity, int width) {
+    const std::string real = fmt::format("<{} x double>", width), mask = fmt::format("<{} x i1>", width);
+    std::string parameters, selections;
+    std::vector<std::string> arguments;
+    for (std::size_t n = 0; n < arity; ++n) {
+      parameters += fmt::format("{} %given{}, ", real, n);
+      selections +=
+          fmt::format("%safe{0} = select {1} %mask, {2} %given{0}, {2} splat (double 1.0)\n", n, mask, real);
+      arguments.push_back(fmt::format("{} %safe{}", real, n));
+    }
+    text_ += fmt::format(R"(define internal {real} @masked{symbol}({parameters}{mask} %mask) {pure} {{
+      %bits = bitcast {mask} %mask to i{width}
+      %idle = icmp eq i{width} %bits, 0
+      br i1 %idle, label %none, label %some
+    none:
+      ret {real} %given0
+    some:
+      {selections}
+      %result = tail call {real} @{symbol}({arguments})
+      ret {real} %result
+    }}
+)",
+                         fmt::arg("real", real), fmt::arg("mask", mask), fmt::arg("symbol", symbol),
+                         fmt::arg("parameters", parameters), fmt::arg("pure", pure), fmt::arg("width", width),
+                         fmt::arg("selections", selections),
+                         fmt::arg("arguments", fmt::format("{}", fmt::join(arguments, ", "))));
+    kept_.push_back("ptr @masked" + symbol);
+  }
+
+  std::string text_;
+  std::vector<std::string> kept_;
+};
+
 }  // namespace
 
 std::vector<std::string> program_names() {
@@ -165,7 +231,7 @@ std::string ir_for(const Form& form, std::string_view ir) {
   static const std::regex maths(R"re(^declare [^@]*@"?(?:\\01)?(tidewright_vector_\w+)"?\((.*)\).* #\d+$)re");
   static const std::regex features(R"( "target-features"="[^"]*")");
   std::string result;
-  std::vector<std::string> vector_forms;
+  VectorForms vector_forms;
   for_each_line(ir, [&](std::string_view view) {
     std::string line(view);
     std::smatch found;
@@ -177,28 +243,12 @@ std::string ir_for(const Form& form, std::string_view ir) {
       line = made_private(std::move(line));
     } else if (line.starts_with("declare ") && boost::contains(line, "tidewright_vector_") &&
                std::regex_match(line, found, maths)) {
-      const std::string name = found.str(1), arity(std::ranges::count(found.str(2), ',') + 1, 'v');
-      std::vector<std::string> variants;
-      for (const auto& [letter, width] : {std::pair{'d', 4}, std::pair{'e', 8}}) {
-        if (width == 8 && form.set != field::InstructionSet::avx512) continue;
-        const std::string symbol = fmt::format("_ZGV{}N{}{}_{}", letter, width, arity, name);
-        const std::vector types(arity.size(), fmt::format("<{} x double>", width));
-        result += fmt::format("declare hidden {} @{}({}) nounwind willreturn memory(none)\n", types[0],
-                              symbol, fmt::join(types, ", "));
-        variants.push_back(fmt::format("_ZGV_LLVM_N{}{}_{}({})", width, arity, name, symbol));
-        vector_forms.push_back("ptr @" + symbol);
-      }
-      line += fmt::format(R"( "vector-function-abi-variant"="{}")", fmt::join(variants, ","));
+      const std::size_t arity = std::ranges::count(found.str(2), ',') + 1;
+      line += vector_forms.add(found.str(1), arity, form.set);
     }
     result.append(line).append("\n");
   });
-  // Or they would be dropped before the vectoriser runs.
-  if (!vector_forms.empty()) {
-    result +=
-        fmt::format("@llvm.compiler.used = appending global [{} x ptr] [{}], section \"llvm.metadata\"\n",
-                    vector_forms.size(), fmt::join(vector_forms, ", "));
-  }
-  return result;
+  return result + vector_forms.text();
 }
 
 }  // namespace tidewright::physics::clang
