@@ -48,6 +48,7 @@ struct alignas(64) Bunch {
 // The way to what a physics does not see.
 struct Engine {
   static Cue& cue_of(const Field& field) { return field.cue_; }
+  static double degrees_per_metre(const Field& field) { return field.degrees_per_metre_; }
   template <class State>
   static Batch<State> batch_of(Bunch& bunch) {
     return Batch<State>(bunch);

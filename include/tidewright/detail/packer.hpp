@@ -28,6 +28,13 @@ class ColumnKeeper {
   ~ColumnKeeper() = default;
 };
 
+// The sign and payload of a NaN depend on the order of operands, which is the compiler's choice.
+template <class T>
+[[gnu::always_inline]] inline T as_recorded(T value) {
+  if constexpr (std::is_floating_point_v<T>) return __builtin_isnan(value) ? T(__builtin_nan("")) : value;
+  return value;
+}
+
 class Packer final : public Recorder {
  public:
   // Calls record(lane, recorder) for each of these lanes, from the first up.
@@ -47,8 +54,7 @@ class Packer final : public Recorder {
 
   template <class T>
   [[gnu::always_inline]] void write(T value) {
-    // The sign and payload of a NaN depend on the order of operands, which is the compiler's choice.
-    if constexpr (std::is_floating_point_v<T>) value = __builtin_isnan(value) ? T(__builtin_nan("")) : value;
+    value = as_recorded(value);
     __builtin_memcpy(to_, &value, sizeof value);
     to_ += sizeof value;
     ++next_;

@@ -16,6 +16,8 @@
 namespace detail {
 using namespace tidewright::detail;
 TW_FUNCTION(exp, TW_FORM(v, exp), (Doubles x), x)
+TW_FUNCTION(exp2, TW_FORM(v, exp2), (Doubles x), x)
+TW_FUNCTION(pow, TW_FORM(vv, pow), (Doubles x, Doubles y), x, y)
 TW_FUNCTION(log, TW_FORM(v, log), (Doubles x), x)
 TW_FUNCTION(sin, TW_FORM(v, sin), (Doubles x), x)
 TW_FUNCTION(cos, TW_FORM(v, cos), (Doubles x), x)

@@ -218,7 +218,7 @@ std::optional<Runner::Trouble> Runner::write_records(const Bunch& bunch, LaneMas
 }
 
 Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
-  field_.for_records(bunch, lanes);
+  entry_.pick ? field_.for_records_of_a_batch(bunch) : field_.for_records(bunch, lanes);
   const bool checks = !trusted_ && record_checks_.is_due(16);
   auto trouble = write_records(bunch, lanes);
   if (checks && !trouble) {

@@ -53,6 +53,30 @@ std::optional<std::vector<RecordedKeyword>> recorded_keywords(const Program& pro
   return recorded;
 }
 
+template <class Stored, class Given>
+[[gnu::always_inline]] inline void pack_column(const Lanes<Given>& values, LaneMask lanes, std::size_t stride,
+                                               unsigned char*& first) {
+  for (unsigned char* to = first; lanes != 0; lanes &= lanes - 1, to += stride) {
+    const Stored value = detail::as_recorded(static_cast<Stored>(values[std::countr_zero(lanes)]));
+    std::memcpy(to, &value, sizeof value);
+  }
+  first += sizeof(Stored);
+}
+
+// Writes the bytes that a Packer would: for each of these lanes, its position and then its columns.
+void pack_rows(const detail::Bunch& bunch, LaneMask lanes, std::span<const job::Column> columns,
+               std::span<const Register> values, unsigned char* to) {
+  using enum job::Column::Type;
+  std::size_t stride = sizeof(Vec);
+  for (const job::Column& column : columns) stride += column.bytes();
+  for (const Lanes<double>& axis : bunch.position) pack_column<double>(axis, lanes, stride, to);
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    columns[i].type == f64   ? pack_column<double>(values[i].real, lanes, stride, to)
+    : columns[i].type == f32 ? pack_column<float>(values[i].real, lanes, stride, to)
+                             : pack_column<Word>(values[i].word, lanes, stride, to);
+  }
+}
+
 // One thread's. A Performer is a Machine, or a Conversation with Python itself.
 template <class Performer>
 class Instance {
@@ -162,6 +186,36 @@ class Instance {
 
   void pack(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
             detail::ColumnKeeper& keeper) {
+    if (record_together(bunch, lanes, field)) {
+      // The first shows that the columns are the job's.
+      pack_each(bunch, lanes & -lanes, cursor, field, keeper);
+      return pack_rows(bunch, lanes, program_.columns, columns_.values, keeper.room);
+    }
+    pack_each(bunch, lanes, cursor, field, keeper);
+  }
+
+  // Says whether columns_ now has the values of all these lanes.
+  bool record_together(const detail::Bunch& bunch, LaneMask lanes, const Field& field) {
+    constexpr int lanes_min = 6;  // fewer are quicker one by one
+    if (!std::is_same_v<Performer, Machine> || std::popcount(lanes) < lanes_min) return false;
+    columns_.values.resize(program_.columns.size());
+    columns_.count = 0;
+    try {
+      run({.routine = Routine::record,
+           .bunch = const_cast<detail::Bunch*>(&bunch),
+           .field = &field,
+           .is_batch = true,
+           .idle = ~lanes,
+           .columns = &columns_},
+          bunch.size);
+    } catch (const Complaint::Misuse&) {  // a batch does not say for which particle, so each goes alone
+      return false;
+    }
+    return columns_.count == program_.columns.size();
+  }
+
+  void pack_each(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
+                 detail::ColumnKeeper& keeper) {
     detail::Packer::pack(
         lanes, cursor, keeper, [&](int lane, Recorder& out) __attribute__((always_inline)) {
           record(bunch, lane, field, out);
@@ -217,6 +271,7 @@ class Instance {
   const std::optional<Program>& for_grids_;
   std::optional<Machine> picker_;
   std::optional<std::vector<RecordedKeyword>> recorded_keywords_;
+  ColumnValues columns_;
   std::vector<std::size_t> keywords_by_column_;
   std::vector<std::optional<double>> starting_;
 };

@@ -5,8 +5,9 @@
 #include <bit>
 #include <tidewright/atmosphere.hpp>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/vectors.hpp"
 #include "field/maths.hpp"
+#include "field/maths/randoms.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/program/program.hpp"
 #include "physics/view/field_view.hpp"
@@ -15,6 +16,11 @@ namespace tidewright::physics::program {
 namespace {
 
 namespace maths = field::maths;
+
+enum class Formula { exp, exp2, log, sin, cos, pow };
+
+#define TW_VECTOR_LOOPS "physics/program/function_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 // One particle's part in a call.
 struct Lane {
@@ -82,74 +88,47 @@ constexpr Function of_two(std::string_view name) {
   return each(name, anywhere, [](Lane, double x, double y) { return code(x, y); });
 }
 
-// So few are quicker one at a time. Seeds and records, which have one lane, are among them.
-bool are_few(LaneMask lanes) { return std::popcount(lanes) <= batch_size_max / 8; }
+// So few are quicker one at a time. Seeds, which have one lane, are among them.
+bool are_few(LaneMask lanes) { return std::popcount(lanes) <= 2; }
 
-// The lanes as far as the last register that has any of these.
-std::uint64_t whole_registers(LaneMask lanes) { return (std::bit_width(lanes) + 7U) / 8 * 8; }
-
-// Makes a Function of code that g++ can vectorise, which is run for whole registers. Idle ones are given
-// ones, since what they hold might take the slow way.
-template <class Code, class Signature = decltype(+Code())>
-struct AllLanes;
-template <class Code, class Returned, class... Arguments>
-struct AllLanes<Code, Returned (*)(Lane, Arguments...)> {
-  static void run(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+// `code` is for one lane, and `formula` names it for a register.
+template <Formula formula, class Code>
+constexpr Function vectorised(std::string_view name, Code code) {
+  Function function = each(name, anywhere, code);
+  function.run = [](Context& context, const Call& call, Register* registers, LaneMask lanes) {
     if (are_few(lanes)) return EachLane<Code>::run(context, call, registers, lanes);
-    field::in_vectors(context.set, [&] {
-      constexpr std::index_sequence_for<Arguments...> each;
-      ~lanes == 0 ? run<true>(context, call, registers, lanes, each)
-                  : run<false>(context, call, registers, lanes, each);
-    });
-  }
-  template <bool are_all, std::size_t... n>
-  static void run(Context& context, const Call& call, Register* registers, LaneMask lanes,
-                  std::index_sequence<n...>) {
-    const std::array<const double*, sizeof...(n)> from = {registers[call.from[n]].real.data()...};
-    double* to[words_in<Returned>];
-    for (std::size_t k = 0; k < words_in<Returned>; ++k) to[k] = registers[call.to[k]].real.data();
-#pragma GCC ivdep
-    for (std::uint64_t i = 0, end = whole_registers(lanes); i < end; ++i) {
-      const auto argument = [&](double given) { return are_all || (lanes >> i & 1) != 0 ? given : 1.0; };
-      const Returned result = Code()({context, call, static_cast<int>(i)}, argument(from[n][i])...);
-      if constexpr (std::is_same_v<Returned, Vec>)
-        to[0][i] = result[0], to[1][i] = result[1], to[2][i] = result[2];
-      else
-        to[0][i] = result;
-    }
-  }
-};
-
-template <class Code>
-constexpr Function vectorised(std::string_view name, unsigned routines, Code code) {
-  Function function = each(name, routines, code);
-  function.run = AllLanes<Code>::run;
+    TW_IN_VECTORS(context.set, work_out<formula>(call, registers, lanes));
+  };
   return function;
 }
 
-template <double (*code)(double) noexcept>
-constexpr Function vectorised_of_one(std::string_view name) {
-  return vectorised(name, anywhere, [](Lane, double x) { return code(x); });
+template <Formula formula, double (*code)(double) noexcept>
+constexpr Function vectorised(std::string_view name) {
+  return vectorised<formula>(name, [](Lane, double x) { return code(x); });
+}
+
+void moved(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  const auto one = [](Lane l, double x, double y, double z, double east, double north, double up) {
+    return l.field().moved({x, y, z}, {east, north, up});
+  };
+  if (are_few(lanes)) return EachLane<decltype(one)>::run(context, call, registers, lanes);
+  TW_IN_VECTORS(context.set, move(call, registers, lanes, detail::Engine::degrees_per_metre(*context.field)));
 }
 
 // An idle lane's Random is left as it was.
 template <double (Random::*draw)()>
 void draw_numbers(Context& context, const Call& call, Register* registers, LaneMask lanes) {
-  if (are_few(lanes)) {
+  if (std::popcount(lanes) <= batch_size_max / 8) {
     const auto one = [](Lane l) { return (l.random().*draw)(); };
     return EachLane<decltype(one)>::run(context, call, registers, lanes);
   }
   Random* const randoms = context.bunch->randoms.data();
-  double* const numbers = registers[call.to[0]].real.data();
-  Lanes<Random> before;
-  const LaneMask idle = field::first_lanes(context.bunch->size) & ~lanes;
-  if (idle != 0) before = context.bunch->randoms;
-  field::in_vectors(context.set, [=] {
-#pragma GCC ivdep
-    for (std::uint64_t i = 0, end = whole_registers(lanes); i < end; ++i) numbers[i] = (randoms[i].*draw)();
-  });
-  for (LaneMask rest = idle; rest != 0; rest &= rest - 1)
-    randoms[std::countr_zero(rest)] = before[std::countr_zero(rest)];
+  Lanes<double>& numbers = registers[call.to[0]].real;
+  const int count = static_cast<int>(std::bit_width(lanes) + 7) & ~7;
+  if constexpr (draw == &Random::normal)
+    TW_IN_VECTORS(context.set, draw_normals(lanes, count, randoms, numbers));
+  else
+    TW_IN_VECTORS(context.set, draw_uniforms(lanes, count, randoms, numbers));
 }
 
 template <Word (*code)(Word, Word)>
@@ -269,21 +248,12 @@ void give(const Vec& result, const Call& call, Register* registers) {
   for (int a = 0; a < 3; ++a) registers[call.to[a]].real[0] = result[a];
 }
 
-// Copies are as wide as the loads that will follow them, which would otherwise stall.
-#define WIDE [[gnu::target_clones("avx512f", "avx2", "default")]]
-
-WIDE void gather(const Register* registers, const Call& call, Vecs& __restrict positions) {
-  for (int a = 0; a < 3; ++a) {
-    const Register& from = registers[call.from[a]];
-    for (int i = 0; i < batch_size_max; ++i) positions[a][i] = from.real[i];
-  }
+void gather(const Context& context, const Register* registers, const Call& call, Vecs& positions) {
+  TW_IN_VECTORS(context.set, gather(registers, call, positions));
 }
 
-WIDE void scatter(const Vecs& __restrict results, const Call& call, Register* registers) {
-  for (int a = 0; a < 3; ++a) {
-    Register& to = registers[call.to[a]];
-    for (int i = 0; i < batch_size_max; ++i) to.real[i] = results[a][i];
-  }
+void scatter(const Context& context, const Vecs& results, const Call& call, Register* registers) {
+  TW_IN_VECTORS(context.set, scatter(results, call, registers));
 }
 
 void wind(Context& context, const Call& call, Register* registers, LaneMask lanes) {
@@ -291,9 +261,9 @@ void wind(Context& context, const Call& call, Register* registers, LaneMask lane
   if (!context.is_batch)
     return give(context.field->wind(position_in(registers, call), times[0]), call, registers);
   alignas(64) Vecs positions, winds;
-  gather(registers, call, positions);
+  gather(context, registers, call, positions);
   context.field->wind(lanes, positions, times, winds);
-  scatter(winds, call, registers);
+  scatter(context, winds, call, registers);
 }
 
 void scalar(Context& context, const Call& call, Register* registers, LaneMask lanes) {
@@ -305,7 +275,7 @@ void scalar(Context& context, const Call& call, Register* registers, LaneMask la
     return;
   }
   alignas(64) Vecs positions;
-  gather(registers, call, positions);
+  gather(context, registers, call, positions);
   context.field->scalar(lanes, name, positions, times, values);
 }
 
@@ -318,7 +288,7 @@ void air(Context& context, const Call& call, Register* registers, LaneMask lanes
     return;
   }
   alignas(64) Vecs positions;
-  gather(registers, call, positions);
+  gather(context, registers, call, positions);
   context.field->air(question, lanes, positions, times, values);
 }
 
@@ -330,7 +300,7 @@ void z_at_height(Context& context, const Call& call, Register* registers, LaneMa
     return;
   }
   alignas(64) Vecs positions;
-  gather(registers, call, positions);
+  gather(context, registers, call, positions);
   context.field->z_at_height(lanes, positions, times, heights, values);
 }
 
@@ -343,10 +313,10 @@ void diffuse(Context& context, const Call& call, Register* registers, LaneMask l
     return give(position, call, registers);
   }
   alignas(64) Vecs positions;
-  gather(registers, call, positions);
+  gather(context, registers, call, positions);
   Diffusion::apply(lanes, positions, argument(3), *context.field, argument(4), argument(5), argument(6),
                    context.bunch->randoms.data());
-  scatter(positions, call, registers);
+  scatter(context, positions, call, registers);
 }
 
 Word work_of_hops(const Context& context, const Call& call, const Register* registers, int lane) {
@@ -366,11 +336,9 @@ void mix(Context& context, const Call& call, Register* registers, LaneMask lanes
     return;
   }
   alignas(64) Vecs positions;
-  gather(registers, call, positions);
-  field::in_vectors(context.set, [&] {
-    mix_below(lanes, heights, positions, times, *context.field, context.bunch->randoms.data());
-    registers[call.to[0]].real = positions[2];
-  });
+  gather(context, registers, call, positions);
+  mix_below(lanes, heights, positions, times, *context.field, context.bunch->randoms.data());
+  TW_IN_VECTORS(context.set, copy_all(positions[2], registers[call.to[0]].real));
 }
 
 void column(Context& context, const Call& call, Register* registers, LaneMask lanes) {
@@ -378,6 +346,11 @@ void column(Context& context, const Call& call, Register* registers, LaneMask la
   const job::Column& column = context.program->columns[call.literal];
   const Register& given = registers[call.from[0]];
   if (context.recorder) return record_column(*context.recorder, column, given.word[0]);
+  if (ColumnValues* const columns = context.columns) {
+    const bool is_due = std::cmp_equal(call.literal, columns->count) && lanes == ~context.idle;
+    columns->count = is_due ? columns->count + 1 : SIZE_MAX;
+    return TW_IN_VECTORS(context.set, copy_all(given.real, columns->values[call.literal].real));
+  }
   const auto pick = std::ranges::find(context.picks, column.name, &detail::Pick::name);
   if (pick == context.picks.end()) return;
   pick->found |= lanes << context.first;
@@ -387,14 +360,6 @@ void column(Context& context, const Call& call, Register* registers, LaneMask la
                                       : column.type == f32 ? static_cast<float>(given.real[i])
                                                            : static_cast<double>(given.word[i]);
   }
-}
-
-WIDE LaneMask lanes_equal(const Register& x, Word word) {
-  Word differences = 0, lanes = 0;
-  for (const Word each : x.word) differences |= each ^ word;
-  if (differences == 0) return ~LaneMask{0};
-  for (Word i = 0; i < batch_size_max; ++i) lanes |= Word{x.word[i] == word} << i;
-  return static_cast<LaneMask>(lanes);
 }
 
 template <detail::Question scheme>
@@ -410,11 +375,11 @@ void advect(Context& context, const Call& call, Register* registers, LaneMask la
   alignas(64) Vecs positions;
   for (const LaneMask all = lanes; lanes != 0;) {
     const int first = std::countr_zero(lanes);
-    LaneMask together = lanes & lanes_equal(dt, dt.word[first]);
+    LaneMask together = lanes & TW_IN_VECTORS(context.set, lanes_equal(dt, dt.word[first]));
     lanes ^= together;
-    gather(registers, call, positions);
+    gather(context, registers, call, positions);
     context.field->advect(together, scheme, positions, times, dt.real[first]);
-    if (together == all) return scatter(positions, call, registers);
+    if (together == all) return scatter(context, positions, call, registers);
     for (; together != 0; together &= together - 1) {
       const int i = std::countr_zero(together);
       for (int a = 0; a < 3; ++a) registers[call.to[a]].real[i] = positions[a][i];
@@ -424,16 +389,16 @@ void advect(Context& context, const Call& call, Register* registers, LaneMask la
 
 // clang-format off
 constexpr Function functions[] = {
-    vectorised_of_one<detail::exp>("exp"), vectorised_of_one<detail::exp2>("exp2"), of_one<maths::expm1>("expm1"),
-    vectorised_of_one<detail::log>("log"), of_one<maths::log2>("log2"), of_one<maths::log10>("log10"),
+    vectorised<Formula::exp, detail::exp>("exp"), vectorised<Formula::exp2, detail::exp2>("exp2"), of_one<maths::expm1>("expm1"),
+    vectorised<Formula::log, detail::log>("log"), of_one<maths::log2>("log2"), of_one<maths::log10>("log10"),
     of_one<maths::log1p>("log1p"), of_one<maths::cbrt>("cbrt"),
-    vectorised_of_one<detail::sin>("sin"), vectorised_of_one<detail::cos>("cos"), of_one<maths::tan>("tan"),
+    vectorised<Formula::sin, detail::sin>("sin"), vectorised<Formula::cos, detail::cos>("cos"), of_one<maths::tan>("tan"),
     of_one<maths::asin>("asin"), of_one<maths::acos>("acos"), of_one<maths::atan>("atan"),
     of_one<maths::sinh>("sinh"), of_one<maths::cosh>("cosh"), of_one<maths::tanh>("tanh"),
     of_one<maths::asinh>("asinh"), of_one<maths::acosh>("acosh"), of_one<maths::atanh>("atanh"),
     of_one<maths::erf>("erf"), of_one<maths::erfc>("erfc"), of_one<maths::tgamma>("tgamma"),
     each("lgamma", anywhere, [](Lane, double x) { int sign = 0; return maths::lgamma_r(x, &sign); }),
-    vectorised("pow", anywhere, [](Lane, double x, double y) { return detail::pow(x, y); }),
+    vectorised<Formula::pow>("pow", [](Lane, double x, double y) { return detail::pow(x, y); }),
     of_two<maths::atan2>("atan2"), of_two<maths::hypot>("hypot"),
     of_two<with_sign>("copysign"), of_two<truncated_modulo>("fmod"), of_two<modulo>("modulo"),
     of_two<floor_divide>("floor_divide"),
@@ -468,9 +433,7 @@ constexpr Function functions[] = {
     {"rk4", {5, 3, for_particles}, advect<detail::Question::rk4>, true},
     {"midpoint", {5, 3, for_particles}, advect<detail::Question::midpoint>, true},
     {"euler", {5, 3, for_particles}, advect<detail::Question::euler>, true},
-    vectorised("moved", for_particles, [](Lane l, double x, double y, double z, double dx, double dy, double dz) {
-      return l.field().moved({x, y, z}, {dx, dy, dz});
-    }),
+    {"moved", {6, 3, for_particles}, moved},
     naming_a_variable(each("at", for_particles, [](Lane l, Word i, Word j, Word k, Word snapshot) {
       return l.field().at(l.text(), i, j, k, snapshot);
     })),

@@ -47,8 +47,15 @@ struct Call {
 
 struct Program;
 
-// The particles of one call. A step has a whole batch, and so may a record that is for grids. Otherwise
-// there is one particle, in lane 0.
+// What a batch has recorded.
+struct ColumnValues {
+  std::vector<Register> values;  // by column
+  // How many have come in their order, each for all lanes. More than there are, once one has not.
+  std::size_t count = 0;
+};
+
+// The particles of one call. A step has a whole batch, and so may a record. Otherwise there is one particle,
+// in lane 0.
 struct Context {
   const Program* program = nullptr;
   Routine routine = Routine::setup;
@@ -63,6 +70,8 @@ struct Context {
   bool goes_on = false;   // those come from an earlier job, and the seed routine may not change them
   std::size_t where = 0;  // the text that quotes the latest instruction that could fail
   field::InstructionSet set = field::InstructionSet::plain;
+  LaneMask idle = 0;                // those of a batch that take no part
+  ColumnValues* columns = nullptr;  // instead of `recorder`, for a batch
 };
 
 constexpr const char* overflow = "made an integer of more than 64 bits";

@@ -15,19 +15,17 @@ class Machine {
   // stopped.
   void run(Context& context, int lanes);
 
- private:
-  template <int width>
-  void interpret(Context& context, int lanes);
-  void run_plain(Context& context, int lanes);
-  void run_avx2(Context& context, int lanes);
-  void run_avx512(Context& context, int lanes);
+  struct Memory {
+    double dt;
+    std::vector<Register> registers;
+    std::vector<LaneMask> waiting;  // by depth: the lanes that have left for that block's end
+    Register spent{};               // in loops, during this call
+  };
 
+ private:
   const Program& program_;
-  const double dt_;
   const field::InstructionSet set_;
-  std::vector<Register> registers_;
-  std::vector<LaneMask> waiting_;  // by depth: the lanes that have left for that block's end
-  Register work_{};                // spent in loops, during this call
+  Memory memory_;
 };
 
 }  // namespace tidewright::physics::program

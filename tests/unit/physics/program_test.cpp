@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 #include "physics/calls/bunch.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/program/machine.hpp"
@@ -82,6 +84,57 @@ TEST(Program, EachLaneLeavesALoopInItsOwnTimeOnEveryProcessor) {
       }
     }
   }
+}
+
+// Each pair of some awkward words, as doubles or as integers. Only which NaN comes out may differ.
+TEST(Program, EachOperationIsAlikeForOneLaneAndOnEveryProcessor) {
+  const auto word = [](double x) { return std::bit_cast<Word>(x); };
+  const std::array<Word, 8> given = {0,          INT64_MIN, INT64_MAX,      (Word{1} << 53) + 1,
+                                     word(-2.5), word(0.5), word(INFINITY), -1};
+  const auto check_all = [&](const std::string& names, const char* arguments, bool gives_reals) {
+    std::istringstream each(names);
+    for (std::string name; each >> name;) {
+      const Program program =
+          with_step({R"("position", [], 0)", R"("position", [], 1)",
+                     fmt::format(R"("{}", [{}], 0)", name, arguments), R"("set_keyword", [4], 0)"})
+              .value();
+      // For the pair in this lane, or nothing if it fails.
+      const auto result = [&](field::InstructionSet set, int lane, int lanes) -> std::optional<Word> {
+        Bunch bunch(sizeof(Word), batch_size_max);
+        bunch.position[0][lane] = std::bit_cast<double>(given[lane / 8]);
+        bunch.position[1][lane] = std::bit_cast<double>(given[lane % 8]);
+        Context context{
+            .program = &program, .routine = Routine::step, .bunch = &bunch, .first = lanes == 1 ? lane : 0};
+        try {
+          Machine(program, 1, set).run(context, lanes);
+        } catch (const Complaint::Misuse&) {
+          return std::nullopt;
+        }
+        return gives_reals && std::isnan(load<double>(bunch.state(lane))) ? -1
+                                                                          : load<Word>(bunch.state(lane));
+      };
+      for (int lane = 0; lane < batch_size_max; ++lane) {
+        const std::optional<Word> alone = result(field::InstructionSet::plain, lane, 1);
+        if (Word exact = 0; name == "int_add" || name == "int_subtract") {
+          const bool overflows = name == "int_add"
+                                     ? __builtin_add_overflow(given[lane / 8], given[lane % 8], &exact)
+                                     : __builtin_sub_overflow(given[lane / 8], given[lane % 8], &exact);
+          EXPECT_EQ(alone, overflows ? std::nullopt : std::optional(exact)) << name << lane;
+        }
+        for (int set = 0; set <= static_cast<int>(field::best_instruction_set()); ++set)
+          EXPECT_EQ(result(static_cast<field::InstructionSet>(set), lane, batch_size_max), alone)
+              << name << lane;
+      }
+    }
+  };
+  check_all("to_float negate absolute sqrt floor ceil trunc rint exp exp2 log sin cos", "2", true);
+  check_all("add subtract multiply divide pow", "2, 3", true);
+  check_all(
+      "less less_equal equal not_equal int_less int_less_equal int_equal int_not_equal and or "
+      "xor "
+      "int_add int_subtract",
+      "2, 3", false);
+  check_all("select", "2, 3, 1", false);
 }
 
 TEST(Program, AnEndlessLoopEnds) {
