@@ -60,7 +60,6 @@ class CellsOfLanes {
   }
 
   // For `width` lanes: along time, y, z and x, as Kernels::blend does.
-  template <bool one_weight = false>
   void blend(std::ptrdiff_t lane, Floats x, Floats y, Floats z, Floats later_weight,
              Floats (&wind)[3]) const {
     Floats four[4], rest[4];
@@ -68,7 +67,7 @@ class CellsOfLanes {
       const float* const from = kept_ + (lane * 4 + std::ptrdiff_t{j} * width) * 4 * quads;
       const auto spread = [](Floats values) { return mixed<0x55 * j>(values, values); };
       const auto now = [&](int row, int q) {
-        return fused(one_weight ? later_weight : spread(later_weight), read<Floats>(from + place_of(row, 1, q)),
+        return fused(spread(later_weight), read<Floats>(from + place_of(row, 1, q)),
                      read<Floats>(from + place_of(row, 0, q)));
       };
       const auto line = [&](int q) { return lerp(now(0, q), now(1, q), spread(y)); };
@@ -123,9 +122,8 @@ class CellsOfLanes {
 };
 
 // A few lines at a time, so that they arrive while the arithmetic goes on. Some lane is at `offset`.
-void warm_a_little(Focus& focus, std::size_t offset, std::size_t lines = 8) {
-  constexpr std::size_t line_floats = 16;
-  if (lines == 0) return;
+void warm_a_little(Focus& focus, std::size_t offset) {
+  constexpr std::size_t line_floats = 16, lines = 8;
   Warming& warming = focus.warming;
   if (warming.floats_done >= warming.floats) return;
   // Particles come level by level, and a large brick would push its own first levels out of the cache.

@@ -117,7 +117,7 @@ bool are_all_the_same(const Lanes<double>& times, int count) {
 
 // One step of a batch. Each stage is three short loops: aim, load the cells of the lanes that have moved, and
 // sample. In one longer loop, each register would wait on its own chain.
-template <int components, Z kind, bool all_even, int group = 64, int mode = 0>
+template <int components, Z kind, bool all_even>
 class BatchStep {
  public:
   BatchStep(Focus& focus, int count, Vecs& positions, const Lanes<double>& times)
@@ -125,8 +125,7 @@ class BatchStep {
 
   // Returns the lanes left undone.
   LaneMask take(int stages) {
-    for (std::ptrdiff_t first = opaque_zero(); first < count_ && undone_ != ~LaneMask{0}; first += group)
-      pass(stages, first, count_ < first + group ? count_ : first + group);
+    pass(stages);
     // Idle lanes were aimed too, but loaded nothing.
     if (const std::ptrdiff_t lane = count_ / width * width; lane < count_) {
       const auto forget = [&](Lanes<std::uint32_t>& offsets) {
@@ -150,33 +149,13 @@ class BatchStep {
     return CellsOfLanes<components, kind != Z::single>(focus_, focus_.kept.quads.data(), 0, focus_.strides);
   }
 
-  void pass(int stages, std::ptrdiff_t first, std::ptrdiff_t last) {
-    Path paths[group / width];
+  void pass(int stages) {
+    Path paths[lanes_max / width];
     const auto for_each = [&](auto code) {
-      if constexpr (group == width) return code(paths[0], first);
-      Path* path = paths + opaque_zero();
-      for (std::ptrdiff_t lane = first; lane < last; lane += width) code(*path++, lane);
+      for (std::ptrdiff_t r = opaque_zero(); r * width < count_; ++r) code(paths[r], r * width);
     };
-    if constexpr (mode & 1) {
-      find_shared_weight(0);
-      for_each([&](Path& path, std::ptrdiff_t lane) { begin(path, lane), aim<true>(0, path, lane); });
-#pragma GCC unroll 4
-      for (int stage = 0; stage < 4; ++stage) {
-        if (on_sphere_) for_each([&](Path& path, std::ptrdiff_t) { path.secant = secant_of(path.secant); });
-        load_cells();
-        warm_a_little(focus_, focus_.kept.offsets[first], group >= 8 ? group / 8 : 1);
-        const float now = weight_;
-        if (stage < 3) find_shared_weight(stage + 1);
-        for_each([&](Path& path, std::ptrdiff_t lane) {
-          sample(stage, path, lane, now);
-          if (stage == 3) end(path, lane, path.sum);
-          else if (stage != 1 || !stays(path, lane)) aim(stage + 1, path, lane);
-        });
-      }
-      return;
-    }
     for_each([&](Path& path, std::ptrdiff_t lane) { begin(path, lane); });
-    const auto one_stage = [&](int stage) {
+    for (auto stage = static_cast<int>(opaque_zero()); stage < stages; ++stage) {
       find_shared_weight(stage);
       if (stage == 0)
         for_each([&](Path& path, std::ptrdiff_t lane) { aim<true>(0, path, lane); });
@@ -188,15 +167,13 @@ class BatchStep {
       // The loads need no arithmetic, so this long chain goes on beside them.
       if (on_sphere_) for_each([&](Path& path, std::ptrdiff_t) { path.secant = secant_of(path.secant); });
       load_cells();
-      warm_a_little(focus_, focus_.kept.offsets[first], mode & 8 ? 0 : group / 8);
+      warm_a_little(focus_, focus_.kept.offsets[0]);
       if constexpr (kind == Z::hybrid) {
         for_each([&](Path& path, std::ptrdiff_t lane) { find_levels(path, lane); });
         load_cells();
       }
-      for_each([&](Path& path, std::ptrdiff_t lane) { sample(stage, path, lane, weight_); });
-    };
-    if constexpr (mode & 4) one_stage(0), one_stage(1), one_stage(2), one_stage(3);
-    else for (auto stage = static_cast<int>(opaque_zero()); stage < stages; ++stage) one_stage(stage);
+      for_each([&](Path& path, std::ptrdiff_t lane) { sample(stage, path, lane); });
+    }
     for_each([&](Path& path, std::ptrdiff_t lane) { end(path, lane, stages > 1 ? path.sum : path.slope); });
   }
 
@@ -267,7 +244,7 @@ class BatchStep {
     }
     moved_ |= replace(focus_.kept.offsets, lane, all_lanes, offsets);
 
-    if (number == 2 || (mode & 2)) return;
+    if (number == 2) return;
     path.later_weight = in_step_ ? weight_ - Floats{} : later_weights(focus_, times_, stage.seconds, lane);
     if (!in_step_) demand(are_in_window(path.later_weight), lane);
   }
@@ -332,10 +309,10 @@ class BatchStep {
     return 1 / cosine;
   }
 
-  void sample(int stage, Path& path, std::ptrdiff_t lane, float now) const {
+  void sample(int stage, Path& path, std::ptrdiff_t lane) const {
     Triple wind;
-    cells().template blend<(mode & 2) != 0>(lane, path.parts[0], path.parts[1], kind == Z::single ? Floats{} : path.parts[2],
-                  mode & 2 ? now - Floats{} : path.later_weight, wind);
+    cells().blend(lane, path.parts[0], path.parts[1], kind == Z::single ? Floats{} : path.parts[2],
+                  path.later_weight, wind);
     if (on_sphere_) wind[0] *= path.secant;
     const Floats weight = focus_.factors.stages[stage].weight - Floats{};
     EACH_AXIS(3) {
@@ -396,30 +373,18 @@ class BatchStep {
   Vecs& positions_;
   const Lanes<double>& times_;
   const LaneMask live_ = first_lanes(count_);
-  const bool in_step_ = (mode & 2) || are_all_the_same(times_, count_), on_sphere_ = focus_.degrees_per_metre > 0;
+  const bool in_step_ = are_all_the_same(times_, count_), on_sphere_ = focus_.degrees_per_metre > 0;
   const bool turns_[3] = {focus_.rulers[0].turn > 0, focus_.rulers[1].turn > 0, focus_.rulers[2].turn > 0};
   float weight_ = 0;  // of the later snapshot, if they are in step
   LaneMask undone_ = ~live_;
   LaneMask moved_ = 0, columns_moved_ = 0;  // and have yet to be loaded
 };
 
-volatile char variant_text[] = "VARIANT=a";
-template <int group, int mode>
-[[gnu::flatten, gnu::noinline]] LaneMask advect_in_variant(Focus& focus, int count, Vecs& positions, const Lanes<double>& times) {
-  return BatchStep<3, Z::fixed, true, group, mode>(focus, count, positions, times).take(4);
-}
 template <int components, Z kind, bool all_even>
 [[gnu::flatten, gnu::noinline]] LaneMask advect_in(Focus& focus, const Scheme& scheme, int count,
                                                    Vecs& positions, const Lanes<double>& times, double dt) {
   if (!(__builtin_fabs(dt) < focus.float_step_max)) return first_lanes(count);
   update_factors(focus, scheme, dt);
-  if constexpr (components == 3 && kind == Z::fixed && all_even) {
-    if (scheme.stages == 4 && are_all_the_same(times, count)) switch (variant_text[8]) {
-#define V(c, g, m) case c: return advect_in_variant<(g < width ? width : g), m>(focus, count, positions, times);
-      V('b', 32, 0) V('c', 16, 0) V('d', 64, 2) V('e', 32, 2) V('f', 16, 2) V('g', 64, 3) V('h', 32, 3) V('i', 16, 3) V('j', 8, 3)
-      V('k', 32, 6) V('l', 16, 6) V('m', 32, 10) V('n', 64, 6)
-    }
-  }
   return BatchStep<components, kind, all_even>(focus, count, positions, times).take(scheme.stages);
 }
 
