@@ -38,6 +38,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
 - [A step in vectors: 64 lanes, float stages, and a user's own loop](a-step-in-vectors.md)
 - [A step is bound by its instructions, and not by its chains](fewer-instructions-a-step.md), and [has little left to give](what-is-left-in-a-step.md)
+- [On busy cores RK4 is near its limit, and the rest is a long tail](a-step-on-busy-cores.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
 - [A job's start and end do things at once, and once](start-and-end-of-a-job.md)
