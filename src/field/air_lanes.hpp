@@ -26,6 +26,9 @@ class AirLanes {
   // As Sampler::walls().
   virtual void walls(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& lows,
                      Lanes<double>& highs) = 0;
+  // The lanes that are between the walls which were last found, and at the same place and time. It reads
+  // nothing.
+  virtual LaneMask known_to_be_inside(const Vecs& at, const Lanes<double>& times) = 0;
   virtual void heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) = 0;
   virtual void z_at_heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                             const Lanes<double>& heights, Lanes<double>& values) = 0;

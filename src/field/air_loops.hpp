@@ -51,14 +51,24 @@ class AirInVectors final : public AirLanes {
   [[gnu::flatten]] void walls(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& lows,
                               Lanes<double>& highs) override {
     find_grounds(lanes, at, times);
-    const Levels& levels = sampler_.levels();
     each(count_, [&](auto i) {
       const Doubles undone = 0 * get(at[2], i), ground = get(last_.grounds, i);
-      const Doubles top = vertical_.heights ? get(last_.tops, i) : levels.top_ap + levels.top_b * ground;
+      const Doubles top = top_over(i);
       const Longs is_known = is_finite(ground + undone);
       put(lows, i, is_known ? (ground < top ? ground : top) : all_of(NAN));
       put(highs, i, is_known ? (vertical_.heights ? top : ground) : all_of(NAN));
     });
+  }
+
+  [[gnu::flatten]] LaneMask known_to_be_inside(const Vecs& at, const Lanes<double>& times) override {
+    count_ = last_.count;
+    if (count_ == 0 || focus_ != sampler_.focus_serial()) return 0;
+    const LaneMask still = first_lanes(count_) & ~have_moved(at, times);
+    if (still == 0) return 0;
+    return still & lanes_where(count_, [&](auto i) {
+             const Doubles z = get(at[2], i), ground = get(last_.grounds, i), top = top_over(i);
+             return vertical_.heights ? (ground <= z) & (z <= top) : (top <= z) & (z <= ground);
+           });
   }
 
   [[gnu::flatten]] void heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
@@ -142,6 +152,20 @@ class AirInVectors final : public AirLanes {
     return get(layers.ap[end], i) + get(layers.b[end], i) * get(grounds_, i);
   }
 
+  // Since the grounds were last found. Those beyond last_.count mean nothing.
+  LaneMask have_moved(const Vecs& at, const Lanes<double>& times) const {
+    return lanes_where(count_, [&](auto i) {
+      const auto differs = [i](const Lanes<double>& a, const Lanes<double>& b) {
+        return Longs(get(a, i)) ^ Longs(get(b, i));
+      };
+      return (differs(at[0], last_.x) | differs(at[1], last_.y) | differs(times, last_.times)) != 0;
+    });
+  }
+  Doubles top_over(std::ptrdiff_t i) const {
+    const Levels& levels = sampler_.levels();
+    return vertical_.heights ? get(last_.tops, i) : levels.top_ap + levels.top_b * get(last_.grounds, i);
+  }
+
   // A step asks several things over one place, with only z changing between them.
   void find_grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times) {
     count_ = whole_registers(lanes);
@@ -149,13 +173,7 @@ class AirInVectors final : public AirLanes {
       for (Layers* layers : {&at_ground_, &at_z_, &at_height_}) layers->columns.fill(nowhere);
       last_.count = 0;
     }
-    const auto has_moved = [&](auto i) {
-      const auto differs = [i](const Lanes<double>& a, const Lanes<double>& b) {
-        return Longs(get(a, i)) ^ Longs(get(b, i));
-      };
-      return (differs(at[0], last_.x) | differs(at[1], last_.y) | differs(times, last_.times)) != 0;
-    };
-    if (count_ <= last_.count && (lanes & lanes_where(count_, has_moved)) == 0) return;
+    if (count_ <= last_.count && (lanes & have_moved(at, times)) == 0) return;
     sampler_.try_ground(count_, at, times, last_.grounds);
     each(count_, [&](auto i) {
       put(last_.x, i, get(at[0], i)), put(last_.y, i, get(at[1], i)), put(last_.times, i, get(times, i));
@@ -229,8 +247,9 @@ class AirInVectors final : public AirLanes {
     column.load(column.corners(), ends, [&](int n) { return &layers.corners[n][2 * std::ptrdiff_t{lane}]; });
   }
 
-  void blend(Layers& layers) const {
-    // Under the lowest level, where the ground of hybrid ones is, all four values are that level's.
+  // Says whether all are under the lowest level, where the ground of hybrid ones is. All four values are then
+  // that level's.
+  bool blend(Layers& layers) const {
     const bool are_lowest =
         (live_ & lanes_where(count_, [&](auto i) { return get(layers.ap[1], i) < far; })) == 0;
     for (std::ptrdiff_t i = 0; i < count_; i += floats) {
@@ -252,11 +271,12 @@ class AirInVectors final : public AirLanes {
       for (std::size_t which = 1; which < 4; ++which)
         put(layers.blended[which], i, are_lowest ? first : value(which));
     }
-    if (!vertical_.is_hybrid()) return;
-    if (are_lowest)
-      return each(count_, [&](auto i) {
-        put(layers.ascents[0], i, Doubles{}), put(layers.ascents[1], i, Doubles{});
-      });
+    if (!vertical_.is_hybrid()) return are_lowest;
+    if (are_lowest) {
+      each(count_,
+           [&](auto i) { put(layers.ascents[0], i, Doubles{}), put(layers.ascents[1], i, Doubles{}); });
+      return true;
+    }
     each(count_, [&](auto i) {
       const Doubles top = z_of(layers, 0, i), base = z_of(layers, 1, i);
       put(layers.ascents[0], i, if_live(i, get(lowest_, i) / (top > -far ? top : base)));
@@ -264,6 +284,7 @@ class AirInVectors final : public AirLanes {
     });
     for (Lanes<double>& ascents : layers.ascents)
       fill(count_, ascents, [&](auto i) { return detail::log(get(ascents, i)); });
+    return false;
   }
 
   void find_altitudes(Layers& layers, const Lanes<double>& zs, Lanes<double>& altitudes) {
@@ -282,8 +303,13 @@ class AirInVectors final : public AirLanes {
       if (const std::optional<AirColumn> column = column_of(lane))
         load(layers, lane, *column, layers.numbers[lane]);
     });
-    blend(layers);
-    fill(count_, altitudes, [&](auto i) { return layers.at(i).altitude_at(get(altitudes, i)); });
+    if (!blend(layers))
+      return fill(count_, altitudes, [&](auto i) { return layers.at(i).altitude_at(get(altitudes, i)); });
+    // What that comes to in the lowest layer, which begins at 0, spans 1 and has no skew.
+    fill(count_, altitudes, [&](auto i) {
+      const Doubles kelvins = widened(read<HalfFloats>(&layers.blended[0][i]));
+      return 0 * (metres_per_kelvin * kelvins) + metres_per_kelvin * kelvins * get(altitudes, i);
+    });
   }
 
   // Altitudes rise from level to level, so a layer that reaches one is the layer that the definition finds.
@@ -301,17 +327,15 @@ class AirInVectors final : public AirLanes {
       return (layer.low < get(altitudes, i)) & (get(altitudes, i) <= layer.high) &
              (get(layers.ap[1], i) < far);
     });
-    fill(count_, zs, [&](auto i) {
-      return get(lowest_, i) * detail::exp(if_in(live_ & kept, i, get(zs, i), all_of(1)));
-    });
     each_of(live_ & ~kept, [&](int lane) {
       const std::optional<AirColumn> column = column_of(lane);
       if (!column) return;
       AirColumn::Found found{layers.numbers[lane], layers.of_one(lane)};
       column->reach(altitudes[lane], heights[lane], found);
-      zs[lane] = column->z_in(found.layer, altitudes[lane]);
+      zs[lane] = -found.layer.ascent_at(altitudes[lane]);
       load(layers, lane, *column, found.number);
     });
+    fill(count_, zs, [&](auto i) { return get(lowest_, i) * detail::exp(if_live(i, get(zs, i))); });
   }
 
   const Vertical& vertical_;

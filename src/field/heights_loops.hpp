@@ -27,6 +27,7 @@ class HeightsInVectors final : public KeptHeights {
       is_usable_ &= !focus.slots[heights_.terms[n]].on_surface;
     }
     orders_.assign(static_cast<std::size_t>(dz_ / floats) + 1, Order::unknown);
+    cell_orders_ = orders_;
     layer_keys_.forget(), wall_keys_.forget();
     for (Kept& kept : winds_) kept.keys.forget();
     for (Kept& kept : scalars_) kept.variable = Sampler::the_wind;
@@ -37,10 +38,20 @@ class HeightsInVectors final : public KeptHeights {
     LaneMask done = find_levels(count, find_columns(count, at, times), at[2]);
     if (done == 0) return 0;
     const Focus& focus = *focus_;
-    for (int c = 0; c < focus.components; ++c) {
-      const KeptQuads::Source source{focus.earlier + c, focus.later + c, focus.strides[0], focus.strides[1]};
-      done = sample(winds_[c], source, focus.strides[2], field_.variables[c], count, done,
-                    focus.to_grid_units[c], winds[c]);
+    const std::vector<Variable>& variables = field_.variables;
+    for (int c = 0, alike = 0; c < focus.components; c += alike) {
+      const auto is_alike = [&](int other) {
+        return !variables[c].on_faces_across && !variables[other].on_faces_across;
+      };
+      for (alike = 1; c + alike < focus.components && is_alike(c + alike);) ++alike;
+      const Asked asked{{focus.earlier + c, focus.later + c, focus.strides[1]},
+                        focus.strides[2],
+                        variables[c],
+                        alike,
+                        &focus.to_grid_units[c],
+                        &winds[c]};
+      done = focus.components == 2 ? sample<2>(winds_[c], asked, count, done)
+                                   : sample<3>(winds_[c], asked, count, done);
     }
     if (focus.components == 2) fill(count, winds[2], [&](auto) { return Doubles{}; });
     return done;
@@ -51,7 +62,9 @@ class HeightsInVectors final : public KeptHeights {
     Kept& kept = scalars_[variable % scalars_.size()];
     if (std::exchange(kept.variable, variable) != variable) kept.keys.forget();
     const LaneMask live = find_levels(count, find_columns(count, at, times), at[2]);
-    return sample(kept, source_of(variable), dz_, field_.variables[variable], count, live, 1, values);
+    const double factor = 1;
+    return sample<1>(kept, {source_of(variable), dz_, field_.variables[variable], 1, &factor, &values}, count,
+                     live);
   }
 
   [[gnu::flatten]] LaneMask walls(int count, const Vecs& at, const Lanes<double>& times,
@@ -90,10 +103,19 @@ class HeightsInVectors final : public KeptHeights {
   struct Levels2 {
     Doubles lower[2], upper[2];  // for `floats` lanes
   };
-  // A variable. The second is of the next level, for one on faces that have no heights.
+  // Components that follow each other in the brick, and lie at the same points.
+  struct Asked {
+    KeptQuads::Source source;
+    std::ptrdiff_t dz;
+    const Variable& first;
+    int components;
+    const double* factors;
+    Lanes<double>* values;
+  };
+  // For each of those. One on faces that have no heights is alone, and has the next level too.
   struct Kept {
     Keys keys;
-    std::array<KeptQuads, 2> quads;
+    std::array<KeptQuads, 3> quads;
     std::size_t variable = Sampler::the_wind;
   };
   struct alignas(64) Ups {
@@ -103,7 +125,7 @@ class HeightsInVectors final : public KeptHeights {
 
   KeptQuads::Source source_of(std::size_t variable) const {
     const std::size_t start = focus_->slots[variable].start;
-    return {focus_->earlier + start, focus_->later + start, 1, dy_};
+    return {focus_->earlier + start, focus_->later + start, dy_};
   }
   Floats part_of(int axis, std::ptrdiff_t i) const { return read<Floats>(&places_[axis].parts[i]); }
 
@@ -181,12 +203,24 @@ class HeightsInVectors final : public KeptHeights {
     return order == Order::rising;
   }
 
+  // Of the corners of all cells that begin in the same `floats` columns as this one.
+  bool rises_round(std::size_t column) {
+    Order& order = cell_orders_[column / floats];
+    if (order == Order::unknown) [[unlikely]] {
+      const std::size_t first = column / floats * floats, last = static_cast<std::size_t>(dz_) - 1, dy = dy_;
+      const auto corners = {first, first + floats, first + dy, first + dy + floats};
+      order = std::ranges::all_of(corners, [&](std::size_t at) { return rises(std::min(at, last)); })
+                  ? Order::rising
+                  : Order::doubtful;
+    }
+    return order == Order::rising;
+  }
+
   void load_layer(int lane) {
     const std::ptrdiff_t cell = level_.cells[lane], column = columns_[lane];
     const std::ptrdiff_t below = std::max<std::ptrdiff_t>(cell - 1, 0), above = std::min(cell + 2, last_);
-    layer_keys_.keys[lane] = columns_[lane];
     for (int n = 0; n < terms_; ++n) {
-      const KeptQuads::Source source = {sources_[n].earlier, sources_[n].later, 1, dy_};
+      const KeptQuads::Source source = sources_[n];
       layer_[n].load(lane, source, column + cell * dz_, dz_);
       if (heights_.are_of_faces) beyond_[n].load(lane, source, column + below * dz_, (above - below) * dz_);
     }
@@ -255,9 +289,7 @@ class HeightsInVectors final : public KeptHeights {
     constexpr int tries_max = 4;
     live &= lanes_where(count, [&](auto i) { return is_finite(get(zs, i)); });
     each_of(layer_keys_.renew(count, live, [&](auto i) { return read<Ints>(&columns_[i]); }), [&](int lane) {
-      const std::size_t column = columns_[lane];
-      const bool is_rising =
-          rises(column) && rises(column + 1) && rises(column + dy_) && rises(column + dy_ + 1);
+      const bool is_rising = rises_round(columns_[lane]);
       rising_ = (rising_ & ~(LaneMask{1} << lane)) | LaneMask{is_rising} << lane;
       load_layer(lane);
     });
@@ -281,10 +313,11 @@ class HeightsInVectors final : public KeptHeights {
     return live & known;
   }
 
-  // One component of sample(), times a factor. Returns those of `live` for which it could.
-  LaneMask sample(Kept& kept, const KeptQuads::Source& source, std::ptrdiff_t dz, const Variable& variable,
-                  int count, LaneMask live, double factor, Lanes<double>& values) {
-    const int faces = variable.on_faces_across.value_or(3);
+  // As heights.cpp's sample(), times the factors. Returns those of `live` for which it could.
+  template <int dx>
+  LaneMask sample(Kept& kept, const Asked asked, int count, LaneMask live) {
+    const int faces = asked.first.on_faces_across.value_or(3);
+    const std::ptrdiff_t dz = asked.dz;
     const Ups& up = faces == 2 || !heights_.are_of_faces ? level_ : middle_;
     const bool is_mean = faces == 2 && !heights_.are_of_faces;
     const auto cell_of = [&](int a, auto i) {  // a comparison that holds is -1
@@ -299,27 +332,37 @@ class HeightsInVectors final : public KeptHeights {
           ~(LaneMask{lanes_of(Ints(cell_of(faces, i) >= static_cast<std::uint32_t>(focus_->cells[faces])))}
             << i);
     const LaneMask moved = kept.keys.renew(count, live, [&](auto i) {
-      return cell_of(0, i) * static_cast<std::uint32_t>(source.dx) +
-             cell_of(1, i) * static_cast<std::uint32_t>(source.dy) +
+      return cell_of(0, i) * dx + cell_of(1, i) * static_cast<std::uint32_t>(asked.source.dy) +
              read<Words>(&up.cells[i]) * static_cast<std::uint32_t>(dz);
     });
-    each_of(moved, [&](int lane) {
-      kept.quads[0].load(lane, source, kept.keys.keys[lane], dz);
-      if (is_mean) kept.quads[1].load(lane, source, kept.keys.keys[lane] + dz, dz);
-    });
+    const auto load = [&](int parts, std::ptrdiff_t apart) {
+      each_of(moved, [&](int lane) {
+        const std::ptrdiff_t offset = kept.keys.keys[lane];
+#pragma GCC unroll 3
+        for (int n = 0; n < parts; ++n) kept.quads[n].load<dx>(lane, asked.source, offset + n * apart, dz);
+      });
+    };
+    is_mean                 ? load(2, dz)
+    : asked.components == 1 ? load(1, 1)
+    : asked.components == 2 ? load(2, 1)
+                            : load(3, 1);
     LaneMask finite = 0;
     for (std::ptrdiff_t i = 0; i < count; i += floats) {
-      const auto at = [&](const KeptQuads& quads, Floats z) {
-        const auto [lower, upper] =
-            quads.at(i, own_part_of(0, i), own_part_of(1, i), read<Floats>(&later_[i]));
+      const Floats x = own_part_of(0, i), y = own_part_of(1, i), later = read<Floats>(&later_[i]),
+                   part = read<Floats>(&up.parts[i]);
+      const auto at = [&](int n, Floats z) {
+        const auto [lower, upper] = kept.quads[n].at(i, x, y, later);
         return between(lower, upper, z);
       };
-      const auto part = read<Floats>(&up.parts[i]);
-      const Floats value =
-          is_mean ? between(at(kept.quads[0], 0.5f + Floats{}), at(kept.quads[1], 0.5f + Floats{}), part)
-                  : at(kept.quads[0], part);
-      put(values, i, half_of(value, 0) * factor), put(values, i + doubles, half_of(value, 1) * factor);
-      finite |= LaneMask{lanes_of(Ints(magnitude(value) < __builtin_inff()))} << i;
+      Floats sum{};
+      for (int c = 0; c < asked.components; ++c) {
+        const Floats value =
+            is_mean ? between(at(0, 0.5f + Floats{}), at(1, 0.5f + Floats{}), part) : at(c, part);
+        put(asked.values[c], i, half_of(value, 0) * asked.factors[c]);
+        put(asked.values[c], i + doubles, half_of(value, 1) * asked.factors[c]);
+        sum += value;
+      }
+      finite |= LaneMask{lanes_of(Ints(magnitude(sum) < __builtin_inff()))} << i;
     }
     return live & finite;
   }
@@ -335,7 +378,7 @@ class HeightsInVectors final : public KeptHeights {
   bool is_usable_ = false;
   std::ptrdiff_t dy_ = 0, dz_ = 0;
   std::array<KeptQuads::Source, Heights::terms_max> sources_{};
-  std::vector<Order> orders_;  // of each `floats` columns
+  std::vector<Order> orders_, cell_orders_;  // of each `floats` columns, and of the cells that begin there
 
   // Of the call in hand.
   std::array<PlacesOfLanes, 2> places_;

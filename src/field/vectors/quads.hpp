@@ -21,22 +21,23 @@ class alignas(64) KeptQuads {
  public:
   struct Source {
     const float *earlier, *later;
-    std::ptrdiff_t dx, dy;  // dx is 1, 2 or 3
+    std::ptrdiff_t dy;
   };
   struct Values {
     Floats lower, upper;
   };
 
-  // From the corners that begin at `offset`, and those `dz` further on.
-  void load(int lane, const Source& from, std::ptrdiff_t offset, std::ptrdiff_t dz) {
+  // From the corners that begin at `offset`, and those `dz` further on. Neighbours along x are `dx` apart.
+  template <int dx = 1>
+  void load(int lane, Source from, std::ptrdiff_t offset, std::ptrdiff_t dz) {
     const auto quad = [&](const float* corner) {
-      if (from.dx == 1)
+      if constexpr (dx == 1)
         return _mm_loadh_pi(__m128(_mm_loadu_si64(corner)), reinterpret_cast<const __m64*>(corner + dz));
-      const __m128 lower = _mm_loadu_ps(corner), upper = _mm_loadu_ps(corner + dz);
-      return from.dx == 2 ? _mm_shuffle_ps(lower, upper, 0x88) : _mm_shuffle_ps(lower, upper, 0xcc);
+      else
+        return __m128(
+            __builtin_shufflevector(_mm_loadu_ps(corner), _mm_loadu_ps(corner + dz), 0, dx, 4, 4 + dx));
     };
-    const auto n = static_cast<std::size_t>(lane);
-    float* const to = &quads_[(n / floats * 4 + n % 4) * 4 * floats + n % floats / 4 * 4];
+    float* const to = &quads_[starts[lane]];
 #pragma GCC unroll 2
     for (std::ptrdiff_t y = 0; y < 2; ++y) {
       const __m128 before = quad(from.earlier + offset + y * from.dy);
@@ -65,6 +66,12 @@ class alignas(64) KeptQuads {
     };
     return between(now(0), now(1), picked<j, j>(y, y));
   }
+
+  static constexpr Lanes<std::uint16_t> starts = [] {
+    Lanes<std::uint16_t> all{};
+    for (int n = 0; n < lanes_max; ++n) all[n] = (n / floats * 4 + n % 4) * 4 * floats + n % floats / 4 * 4;
+    return all;
+  }();
 
   // By [lane / floats][lane % 4][y][earlier, or the rise to the later].
   std::array<float, 16 * std::size_t{lanes_max}> quads_{};

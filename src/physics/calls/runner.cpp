@@ -164,6 +164,8 @@ Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, 
 
 Result<field::Sampler::Grounded> Runner::meet_ground(Bunch& bunch, LaneMask lanes) {
   field::Sampler::Grounded grounded;
+  lanes &= field::first_lanes(bunch.size) & ~air_lanes().known_to_be_inside(bunch.position, bunch.time);
+  if (lanes == 0) return grounded;
   const auto trouble =
       call([&] { grounded = sampler_->meet_ground(bunch.size, lanes, bunch.position, bunch.time); });
   if (trouble) return tl::unexpected(trouble->error);

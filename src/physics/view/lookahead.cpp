@@ -1,19 +1,15 @@
 #include "physics/view/lookahead.hpp"
 
+#include "base/vectors.hpp"
+
 namespace tidewright::physics {
 namespace {
 
 using detail::Answers;
 using detail::Question;
 
-[[gnu::target_clones("avx512f", "avx2", "default")]] void look_ahead(const Answers& __restrict from,
-                                                                     const Vecs& __restrict winds, double by,
-                                                                     Answers& __restrict stage) {
-  for (int a = 0; a < 3; ++a) {
-    for (int i = 0; i < batch_size_max; ++i) stage.position[a][i] = from.position[a][i] + by * winds[a][i];
-  }
-  for (int i = 0; i < batch_size_max; ++i) stage.time[i] = from.time[i] + by;
-}
+#define TW_VECTOR_LOOPS "physics/view/lookahead_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
@@ -66,7 +62,7 @@ bool Lookahead::guess(const Vec& position, double time) {
   for (const double by : {dt_ / 2, dt_}) {
     const auto fits = [&](int a) { return position[a] == origin.position[a][lane] + by * winds[a][lane]; };
     if (time != origin.time[lane] + by || !fits(0) || !fits(1) || !fits(2)) continue;
-    look_ahead(origin, winds, by, next);
+    TW_IN_VECTORS(sampler_.set(), look_ahead(origin, winds, by, next));
     return true;
   }
   return false;

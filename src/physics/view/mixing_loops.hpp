@@ -28,8 +28,12 @@
   const LaneMask rising =
       has_walls ? lanes & lanes_where(count, [&](auto i) { return get(vertical, i) != 0; }) : 0;
   LaneMask done = lanes & ~(medium.may_jump ? 0 : jumping) & ~(medium.may_rise ? 0 : rising);
+  Doubles last_variance{}, last_root{};  // most often all lanes have the same, and a root is slow
   const auto metres = [&](LaneMask moving, const Lanes<double>& diffusivities, auto i) {
-    return square_root(if_in(moving, i, 2 * get(diffusivities, i) * magnitude(get(dt, i)), Doubles{}));
+    const Doubles variance = if_in(moving, i, 2 * get(diffusivities, i) * magnitude(get(dt, i)), Doubles{});
+    if (differing(Words(variance), Words(last_variance)) != 0)
+      last_variance = variance, last_root = square_root(variance);
+    return last_root;
   };
 
   alignas(64) Vecs to;
