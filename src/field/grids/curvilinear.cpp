@@ -13,7 +13,14 @@ namespace {
 
 constexpr double far = std::numeric_limits<double>::max();
 
-#define TW_VECTOR_LOOPS "field/grids/mesh_loops.hpp"
+// The lanes that have left their cells or layers.
+struct Moves {
+  LaneMask any = 0;
+  LaneMask near = 0;                     // and seem to be in the next cell
+  std::array<LaneMask, 2> back{}, on{};  // along x and y
+};
+
+#define TW_VECTOR_LOOPS "field/grids/move_loops.hpp"
 #include "base/vectors/for_each_set.hpp"
 
 LaneMask outside(Focus& focus, int count, const Vecs& at, const Vec&, const Vec&) {
@@ -83,16 +90,35 @@ Layer Layer::at(const Ruler& levels, double z) {
 }
 
 LaneMask MeshCells::find(const Focus& focus, int count, const Vecs& at) {
-  LaneMask lost = 0;
-  for (LaneMask rest = (TW_IN_VECTORS(set, have_moved(*this, count, at)) | ~sure) & first_lanes(count);
-       rest != 0; rest &= rest - 1) {
+  // Near a pole even a plain cell is seen on the tangent plane, and many turns away its corners are rounded.
+  const auto is_plain = [&](int lane) {
+    const double x = at[0][lane], y = at[1][lane];
+    return are_finite(x, y, at[2][lane]) && !locator->is_polar(y) && (radius == 0 || std::abs(x) < 720);
+  };
+  const LaneMask all = first_lanes(count);
+  const Moves moves = TW_IN_VECTORS(set, find_moves(*this, all & sure, at));
+  LaneMask searching = all & (moves.any | ~sure);
+
+  // Most have gone to the next cell, so they enter it first, and are then checked together.
+  LaneMask guessed = 0;
+  for (LaneMask rest = moves.near; rest != 0; rest &= rest - 1) {
     const int lane = std::countr_zero(rest);
+    const auto next = [&](int a) {
+      return cells[lane][a] +
+             static_cast<std::int32_t>((moves.on[a] >> lane & 1) - (moves.back[a] >> lane & 1));
+    };
+    guessed |= bit_if(
+        is_plain(lane) && enter(focus, lane, locator->wrapped(next(0)), next(1), at[0][lane], at[2][lane]),
+        lane);
+  }
+  if ((guessed &= sure) != 0) searching ^= guessed & ~TW_IN_VECTORS(set, find_moves(*this, guessed, at)).any;
+
+  LaneMask lost = 0;
+  for (; searching != 0; searching &= searching - 1) {
+    const int lane = std::countr_zero(searching);
     const double x = at[0][lane], y = at[1][lane], z = at[2][lane];
     auto [i, j, layer] = cells[lane];
-    // Near a pole even a plain cell is seen on the tangent plane, and many turns away its corners are
-    // rounded.
-    const bool is_plain = are_finite(x, y, z) && !locator->is_polar(y) && (radius == 0 || std::abs(x) < 720);
-    if (!is_plain || !locator->move_to(x, y, i, j) || !enter(focus, lane, i, j, x, z))
+    if (!is_plain(lane) || !locator->move_to(x, y, i, j) || !enter(focus, lane, i, j, x, z))
       lost |= LaneMask{1} << lane;
   }
   return lost;

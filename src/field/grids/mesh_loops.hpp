@@ -30,10 +30,3 @@ inline void keep_done(int count, LaneMask done, const Vecs& ends, Vecs& position
   for (int a = 0; a < 3; ++a)
     fill(count, positions[a], [&](auto i) { return if_in(done, i, get(ends[a], i), get(positions[a], i)); });
 }
-
-[[gnu::flatten]] inline LaneMask have_moved(const MeshCells& cells, int count, const Vecs& at) {
-  return ~lanes_where(count, [&](auto i) {
-    return seen_from(cells, i, at).clearances(cells.handedness).are_inside() &
-           (get(at[2], i) >= get(cells.low, i)) & (get(at[2], i) < get(cells.high, i));
-  });
-}
