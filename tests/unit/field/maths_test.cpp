@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-#include "field/kernels/in_vectors.hpp"
+#include "base/instruction_set.hpp"
 #include "field/maths/randoms.hpp"
 
 namespace tidewright::field {
