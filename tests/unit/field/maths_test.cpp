@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-#include "base/instruction_set.hpp"
+#include "field/kernels/kernels.hpp"
 #include "field/maths/randoms.hpp"
 
 namespace tidewright::field {
