@@ -29,6 +29,8 @@ std::vector<std::pair<const char*, std::uint64_t>> counts_of(const JobStatus& jo
           {"steps", job.steps},
           {"steps_repeated", job.steps_repeated},
           {"hops", job.counts.hops},
+          {"hops_by_cuts", job.counts.hops_by_cuts},
+          {"hops_by_theft", job.counts.hops_by_theft},
           {"messages", job.counts.messages},
           {"wire_bytes", job.counts.wire_bytes},
           {"stored_bytes", job.stored_bytes},

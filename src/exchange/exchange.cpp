@@ -125,7 +125,12 @@ void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
 }
 
 void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
-  if (!view_->alive(envelope.to) || waiting_bytes_ >= dropped_when_crowded * crowded_bytes_) return;
+  if (!view_->alive(envelope.to)) return;
+  if (waiting_bytes_ >= dropped_when_crowded * crowded_bytes_) {
+    if (dropped_.add(1, now_))
+      platform_.log.info("dropped letters, since too many wait to be sent; {} so far", dropped_.count());
+    return;
+  }
   const NodeId next = envelope.from == self_ ? next_stop(envelope.to) : envelope.to;
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "exchange/drop_count.hpp"
 #include "exchange/link.hpp"
 #include "exchange/routes.hpp"
 #include "membership/view.hpp"
@@ -108,6 +109,7 @@ class Exchange final : private platform::Network::Receiver {
   double mean_backlog_us_ = 0;
   const std::size_t crowded_bytes_;
   std::size_t waiting_bytes_ = 0;
+  DropCount dropped_;
   platform::Duration batch_delay_{};
   platform::Duration answer_time_{};    // the longest that links have lately taken
   platform::Instant frames_paid_at_{};  // when a quiet node would have sent as many as this one has

@@ -17,6 +17,7 @@ namespace tidewright::job {
 struct Counts {
   std::uint64_t steps = 0;  // all that it took, useful or not
   std::uint64_t hops = 0;
+  std::uint64_t hops_by_cuts = 0, hops_by_theft = 0;  // of those; the rest followed the flow
   std::uint64_t messages = 0;
   std::uint64_t wire_bytes = 0;
   std::uint64_t field_bytes_loaded = 0;
@@ -25,6 +26,8 @@ struct Counts {
   void operator+=(const Counts& more) {
     steps += more.steps;
     hops += more.hops;
+    hops_by_cuts += more.hops_by_cuts;
+    hops_by_theft += more.hops_by_theft;
     messages += more.messages;
     wire_bytes += more.wire_bytes;
     source_bytes_read += more.source_bytes_read;
@@ -37,6 +40,8 @@ struct Counts {
     visit(103, field_bytes_loaded);
     visit(104, wire_bytes);
     visit(105, source_bytes_read);
+    visit(106, hops_by_cuts);
+    visit(107, hops_by_theft);
   }
 };
 

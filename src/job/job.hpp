@@ -193,6 +193,7 @@ struct Plan {
   std::uint32_t recount_shards = 0;  // whose copies one node has room for at once, for all members together
   std::uint32_t round_legs = 0;      // unless 0, shards take turns, and stop after so many legs for the sums
   bool packs_slices = false;         // versions before 0.11.0 cannot read those
+  std::uint32_t pool_nodes = 0;      // about how many nodes share members; 0 for the usual number
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -206,6 +207,7 @@ struct Plan {
     visit(9, recount_shards);
     visit(10, packs_slices);
     visit(100, round_legs);
+    visit(101, pool_nodes);
   }
 };
 

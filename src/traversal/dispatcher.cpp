@@ -39,6 +39,7 @@ Dispatcher::Dispatcher(const Kit& kit, platform::Platform platform, exchange::Ex
                        Scheduler& scheduler, Costs& costs, unsigned threads)
     : kit_(kit),
       clock_(platform.clock),
+      log_(platform.log),
       exchange_(exchange),
       scheduler_(scheduler),
       costs_(costs),
@@ -151,7 +152,7 @@ void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
                         : router_.choose(
                               batch, {scheduler_.backlog_ns() / 1000 / threads_, scheduler_.may_load_more()});
                 if (node != self_) {
-                  hops_ += batch.particles;
+                  counts_.hops += batch.particles;
                   costs_.note_hops(key.member, static_cast<double>(batch.particles));
                   return send(node, key, piece);
                 }
@@ -215,7 +216,9 @@ void Dispatcher::place_from(Queues& pool, bool are_hops) {
       const ByteView part = rest.first(particles * kit_.particle_bytes);
       rest = rest.subspan(part.size());
       node == self_ ? scheduler_.queues().add(key, part) : send(node, key, part);
-      if (node != self_ && are_hops) hops_ += particles;
+      if (node == self_ || !are_hops) continue;
+      counts_.hops += particles;
+      counts_.hops_by_cuts += particles;
     }
   }
 }
@@ -283,7 +286,8 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
                                                                      kit_.load_ns());
     if (!stolen) break;
     send(from, stolen->queue, stolen->particles.joined(room));
-    hops_ += stolen->particles.bytes() / kit_.particle_bytes;
+    counts_.hops += stolen->particles.bytes() / kit_.particle_bytes;
+    counts_.hops_by_theft += stolen->particles.bytes() / kit_.particle_bytes;
   }
   exchange_.send(from, exchange::Topic::stealing, bytes_of(Steal{kit_.id, 0, 1}), {});
 }
@@ -292,18 +296,28 @@ void Dispatcher::pass_on(bool is_home) {
   scheduler_.queues().take_if(
       [&](QueueKey key) { return router_.is_left_out(key.member) && !(key.stays_home && is_home); },
       [&](QueueKey key, Pile particles) {
-        if (!key.stays_home) displaced_.adopt(key, std::move(particles));
+        if (key.stays_home) return note_dropped(particles.bytes(), "it cannot step them, and is no home");
+        displaced_.adopt(key, std::move(particles));
       });
 }
 
-void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {
+void Dispatcher::note_dropped(std::size_t bytes, const char* why) {
+  if (dropped_.add(bytes / kit_.particle_bytes, clock_.now()))
+    log_.info("job {:016x}: dropped particles, since {}; {} so far", kit_.id, why, dropped_.count());
+}
+
+void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted, const char* why) {
+  const std::size_t before = waiting_bytes();
   for (Queues* pool : {&displaced_, &early_, &scheduler_.queues()})
     pool->take_if([&](QueueKey key) { return is_wanted(key.member); }, [](QueueKey, const Pile&) {});
+  note_dropped(before - waiting_bytes(), why);
 }
 
 void Dispatcher::shed(std::size_t bytes) {
   bytes = divide_up(bytes, kit_.particle_bytes) * kit_.particle_bytes;
+  const std::size_t before = waiting_bytes();
   for (Queues* pool : {&early_, &displaced_, &scheduler_.queues()}) bytes -= pool->shed(bytes);
+  note_dropped(before - waiting_bytes(), "its particle memory is full");
 }
 
 job::Occupancy Dispatcher::occupancy(const std::multiset<Source>& unsent) const {

@@ -36,7 +36,7 @@ class Dispatcher {
   // may not leave are forgotten, unless it `is_home` to any.
   void pass_on(bool is_home);
   // Forgets the particles of every member that is wanted, wherever they wait.
-  void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
+  void drop(const std::function<bool(std::uint32_t member)>& is_wanted, const char* why);
   // Forgets at least this many bytes of the particles that have run furthest ahead, if it has them.
   void shed(std::size_t bytes);
 
@@ -49,7 +49,7 @@ class Dispatcher {
     return displaced_.bytes() + early_.bytes() + scheduler_.queues().bytes();
   }
   std::size_t undealt_bytes() const { return unborn_.bytes() + released_.bytes(); }
-  std::uint64_t hops() const { return hops_; }
+  const job::Counts& counts() const { return counts_; }  // of hops alone
   // These include the scheduler's particles.
   job::Occupancy occupancy(const std::multiset<Source>& unsent) const;
   job::Workload workload() const;
@@ -57,12 +57,14 @@ class Dispatcher {
  private:
   placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
   void send(NodeId to, QueueKey key, ByteView particles);
+  void note_dropped(std::size_t bytes, const char* why);
   void bring_forth();
   double spare_for_leader_ns(std::uint32_t member);
   void place_from(Queues& pool, bool are_hops);
 
   const Kit& kit_;
   const platform::Clock& clock_;
+  spdlog::logger& log_;
   exchange::Exchange& exchange_;
   Scheduler& scheduler_;
   Costs& costs_;
@@ -84,7 +86,8 @@ class Dispatcher {
   std::map<std::uint32_t, std::pair<std::uint32_t, int>>
       gifts_;         // by member: a rear window, and thefts in it
   QueueKey held_at_;  // where this node last waited for a laggard, and asked it for work
-  std::uint64_t hops_ = 0;
+  job::Counts counts_;
+  exchange::DropCount dropped_;
   double stepped_s_at_cut_ = 0;
   bool dealing_ = false;    // what had been released when the cut came
   bool may_steal_ = false;  // while a cut moves particles, their new nodes only seem to be running out

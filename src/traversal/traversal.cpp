@@ -28,7 +28,7 @@ Traversal::~Traversal() { kit_->program->interrupt(); }
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   // While this node was taken for lost, its particles were released again.
   if (view_ && view->members[self_].absences > view_->members[self_].absences)
-    dispatcher_.drop([](std::uint32_t) { return true; });
+    dispatcher_.drop([](std::uint32_t) { return true; }, "it was taken for lost");
   view_ = view;
   dispatcher_.set_view(std::move(view), self_);
 }
@@ -68,7 +68,7 @@ void Traversal::drop_orphans(const job::LegLimits& limits) {
   dispatcher_.drop([&](std::uint32_t member) {
     const auto found = surveys_homeless_.find(member);
     return found != surveys_homeless_.end() && found->second > surveys_homeless_max;
-  });
+  }, "their member has no home");
 }
 
 void Traversal::hear(const job::Pulse& pulse) {
@@ -305,6 +305,7 @@ bool Traversal::is_stepping() const {
 job::Activity Traversal::activity() const {
   const supply::JobSupply::Counts supplied = supply_->counts();
   job::Activity activity{.job = kit_->id,
+                         .counts = dispatcher_.counts(),
                          .workload = dispatcher_.workload(),
                          .occupancy = dispatcher_.occupancy(outbox_.sources()),
                          .leg_limits = ledger_.leg_limits(),
@@ -314,7 +315,6 @@ job::Activity Traversal::activity() const {
                          .has_rows_enough = ledger_.has_rows_enough(),
                          .is_stepping = is_stepping()};
   activity.counts.steps = steps_;
-  activity.counts.hops = dispatcher_.hops();
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();

@@ -26,12 +26,17 @@ class Cluster::Shell {
     while (loop_.has_free_thread() && !is_overrun() && !cluster_.idlers.contains(index_)) {
       std::unique_ptr<traversal::Task> next = node_.next_task();
       if (!next) return rest();
-      const auto& work = dynamic_cast<const traversal::Work&>(*next);
+      auto& work = dynamic_cast<traversal::Work&>(*next);
       cluster_.on_work(work);
       const Duration cost = charge(next->run(), dearness_of(work));
+      // Seeding would look at the real clock if it knew its processor time.
+      const bool is_timed = costs.tells_processor_time && !work.seeding;
+      const double efficiency = is_timed ? loop_.cores().efficiency(cluster_.world_.now()) : 0;
+      for (traversal::Work::Visit& visit : work.visits) visit.outcome.worker_ns = 0;
       const auto task = out_.insert(out_.end(), std::move(next));
       const Duration overrun = std::clamp<Duration>(cost - costs.task_max, 0s, costs.overrun_max);
-      loop_.occupy_thread(std::min(cost, costs.task_max), [this, task, overrun](Duration took) {
+      loop_.occupy_thread(std::min(cost, costs.task_max), [=, this](Duration took) {
+        if (is_timed) (*task)->processor_time = scaled(took, efficiency);
         const auto finish = [=, this] {
           node_.finish(std::move(*task), took + overrun);
           out_.erase(task);
@@ -91,6 +96,8 @@ void Cluster::start(std::size_t index, control::Reign lapsed) {
   node::Settings own = settings(index);
   Process& process = machine(index).start(own.threads);
   own.renewal.lapsed = lapsed;
+  if (costs_.tells_processor_time)
+    own.loop_processor_time = [&loop = process.loop] { return loop.callback_time(); };
   if (restarts_on_lapse) {
     own.renewal.start_anew = [this, index, &loop = process.loop](control::Reign reign) {
       world_.after(0s, [this, index, &loop, reign] {

@@ -26,6 +26,7 @@ struct TaskCosts {
   // time.
   Duration rest{};
   std::vector<double> dearness;  // of a step, by member; 1 for those beyond it
+  bool tells_processor_time = false;  // as a real system does, so that nodes know their availability
 };
 
 class Cluster {

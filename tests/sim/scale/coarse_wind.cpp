@@ -28,7 +28,7 @@ std::vector<Between> locate(const std::vector<double>& coarse, std::span<const d
 }  // namespace
 
 const std::vector<float>& CoarseWind::whole(field::SlabKey key) {
-  key.slab = 0;
+  key.slab = key.member = 0;  // all members have the first one's wind, so that few are kept
   for (const auto& [its, values] : recent_)
     if (its == key) return values;
   if (recent_.size() == recent_max) recent_.pop_back();

@@ -50,7 +50,8 @@ TaskCosts costs_of(const ScaleOptions& options, const Miniature& job) {
           .visit_ns = 1e3 * options.visit_us,
           .field_byte_ns = options.field_byte_ns * job.field_byte_weight,
           .task = scaled(1us, options.task_us),
-          .rest = scaled(1us, options.rest_us)};
+          .rest = scaled(1us, options.rest_us),
+          .tells_processor_time = true};
 }
 
 // A line for each machine: the yardstick's ns a step on one core, and with all of them busy.
@@ -123,6 +124,7 @@ class LargeRun {
         slowness.link = draw_slowness(options_.network_spread);
         slowness.disk = draw_slowness(options_.disk_spread);
         cores = std::make_shared<Cores>(cores_per_machine(), slowness);
+        if (options_.wander > 0 || options_.starved > 0) wander(cores, Dice(options_.seed + node), 1, false);
       }
       const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
       const auto share = [](double mib, double weight) {
@@ -141,6 +143,15 @@ class LargeRun {
       if (archive_) archive_->mount(cluster_.machine(node), options_.cache_disk_gib * GiB);
       world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
     }
+  }
+
+  // A shared host's other guests come and go. A spell of starvation lasts ten seconds, by the mean.
+  void wander(std::shared_ptr<Cores> cores, Dice dice, double share, bool is_starved) {
+    constexpr double starved_share = 0.25, recovery = 0.05;
+    share += (1 - options_.wander * dice.below(1001) / 1000 - share) / 2;
+    is_starved = dice.chance(is_starved ? 1 - recovery : recovery * options_.starved / (1 - options_.starved));
+    cores->set_share(is_starved ? starved_share : share);
+    world_.after(500ms, [=, this] { wander(cores, dice, share, is_starved); });
   }
 
   void describe() const {
@@ -288,9 +299,11 @@ class LargeRun {
     const double stepping_s = status.steps * job_.step_weight() * options_.step_ns * 1e-9 / cores;
     const traversal::Task::Effort& effort = cluster_.effort();
     fmt::print("done in {:.2f} s, of which the steps alone would take {:.2f} s\n", elapsed_s, stepping_s);
-    fmt::print("  {:.1f}% of steps repeated, {:.0f} hops a trajectory, {} changes of view\n",
-               100.0 * (effort.steps - status.steps) / status.steps,
-               1.0 * status.counts.hops / status.trajectories, views_);
+    const auto each = [&](std::uint64_t hops) { return 1.0 * hops / status.trajectories; };
+    fmt::print("  {:.1f}% of steps repeated, {} changes of view\n",
+               100.0 * (effort.steps - status.steps) / status.steps, views_);
+    fmt::print("  {:.1f} hops a trajectory: {:.1f} by cuts, and {:.1f} by theft\n", each(status.counts.hops),
+               each(status.counts.hops_by_cuts), each(status.counts.hops_by_theft));
     fmt::print("  {:.1f} million messages, {:.0f} particles a visit\n", status.counts.messages / 1e6,
                effort.particles * job_.particle_weight() / effort.visits);
     print_loads();

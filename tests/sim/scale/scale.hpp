@@ -33,6 +33,8 @@ struct ScaleOptions {
   double inflate_byte_ns = 5;
   double disk_mb_s = 500, sync_ms = 2;
   double network_spread = 0, disk_spread = 0;  // machines' speeds lie within this share of the mean
+  double wander = 0;   // hosts take up to this share of each machine's processor time, and that varies
+  double starved = 0;  // this share of the machines have a quarter of theirs, in spells
 
   std::uint32_t losses = 0, pauses = 0;  // of machines in each job, for good and for 30 s
   double faults_from_s = 1, faults_until_s = 2;

@@ -19,12 +19,16 @@ double Cores::pace(double others) const {
 }
 
 double Cores::slowness(Duration now) const {
-  const double others = wanted_ + (aside_load_ > 0 ? aside_load(now) : 0);
-  return pace(others) * std::max(1.0, (others + 1) / count_);
+  const double others = other_threads(now);
+  return pace(others) * std::max(1.0, (others + 1) / count_) / share_;
+}
+
+double Cores::efficiency(Duration now) const {
+  return share_ / std::max(1.0, (other_threads(now) + 1) / count_);
 }
 
 Duration Cores::work_aside(Duration now, Duration cpu) {
-  const Duration took = scaled(cpu, pace(wanted_ + aside_load(now)));
+  const Duration took = scaled(cpu, pace(wanted_ + aside_load(now)) / share_);
   aside_load_ = aside_load(now) + seconds(took) / aside_memory_s;
   aside_used_at_ = now;
   aside_cpu_ += took;

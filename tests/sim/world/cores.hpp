@@ -20,6 +20,10 @@ class Cores {
   void give_back(unsigned threads) { wanted_ -= threads; }
   // What multiplies the time of one more thread's work. Where cores are too few, it grows in proportion.
   double slowness(Duration now) const;
+  // The part of that time in which the thread has a core.
+  double efficiency(Duration now) const;
+  // The host gives the machine only this part of its cores' time.
+  void set_share(double share) { share_ = share; }
 
   // Network threads, and a virtual network's tunnel, run on these same cores. Returns how long this takes.
   Duration work_aside(Duration now, Duration cpu);
@@ -27,10 +31,12 @@ class Cores {
 
  private:
   double aside_load(Duration now) const;
+  double other_threads(Duration now) const { return wanted_ + (aside_load_ > 0 ? aside_load(now) : 0); }
   double pace(double others) const;  // while that many other threads want cores
 
   const unsigned count_;
   const Slowness slowness_;
+  double share_ = 1;
   unsigned wanted_ = 0;
   Duration aside_used_at_{}, aside_cpu_{};
   double aside_load_ = 0;  // in cores, lately
