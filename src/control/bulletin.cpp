@@ -4,6 +4,7 @@ namespace tidewright::control {
 
 News News::since(std::uint64_t later_base) const {
   News news{later_base, version, view_version, coordinator, nodes, {}, {}, more};
+  if (seats && seats->changed_in > later_base) news.seats = seats;
   if (later_base < view_version) {
     for (const auto& entry : members) {
       if (entry.second.changed_in > later_base) news.members.insert(news.members.end(), entry);
@@ -32,9 +33,13 @@ void Editor::post(NodeId node, membership::Member member) {
   all_.view_version = view_.version = ++all_.version;
   all_.nodes = static_cast<NodeId>(view_.members.size());
   all_.members[node] = {all_.version, member};
-  const bool seats_change = member.is_unseated != before.is_unseated || (is_new && !view_.seated.empty());
   view_.members[node] = std::move(member);
-  if (seats_change) view_.count_seats();
+}
+
+void Editor::post(Seats seats) {
+  all_.view_version = view_.version = ++all_.version;
+  all_.seats = {all_.version, seats};
+  view_.seats = std::move(seats);
 }
 
 void Editor::post(const JobStatus& status) {
@@ -91,7 +96,7 @@ void Bulletin::apply(const News& news) {
       if (node >= news.nodes) return;
       view->members[node] = entry.value;
     }
-    view->count_seats();
+    if (news.seats) view->seats = news.seats->value;
     view_ = std::move(view);
   }
   if (epoch_of(news.version) != epoch_of(version_)) {

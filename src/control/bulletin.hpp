@@ -31,10 +31,11 @@ struct News {
   std::map<NodeId, Entry<membership::Member>> members;
   std::map<JobId, Entry<JobStatus>> jobs;
   bool more = false;  // later jobs did not fit, and follow from `version`
+  std::optional<Entry<Seats>> seats;
 
   News since(std::uint64_t later_base) const;
   void serialize(auto& archive) {
-    archive(base, version, view_version, coordinator, nodes, members, jobs, more);
+    archive(base, version, view_version, coordinator, nodes, members, jobs, more, seats);
   }
 };
 
@@ -46,6 +47,7 @@ class Editor {
   std::uint64_t version() const { return all_.version; }
   // `node` is in the view, or is the next one.
   void post(NodeId node, membership::Member member);
+  void post(Seats seats);
   void post(const JobStatus& status);
   // Only a new state or reason is worth posting: counts go with the beat.
   bool has_posted(JobId job, JobState state, const std::string& reason) const;

@@ -28,6 +28,9 @@ class Exchange final : private platform::Network::Receiver {
   // Nothing is sent or received before the first view.
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
 
+  // Letters to these pass no gateway. They must be given again after each view.
+  void set_partners(std::span<const NodeId> partners) { routes_.set_partners(partners); }
+
   void subscribe(Topic topic, Reader& reader);
   // Whether the way to another node is open and has credit. Senders ask first, and hold back if not.
   bool has_credit(NodeId to) const;

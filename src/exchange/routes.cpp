@@ -16,11 +16,17 @@ constexpr std::uint64_t loyalty = 4;  // a connection is dear to make, so one th
 }  // namespace
 
 Routes::Routes(std::size_t nodes, NodeId self) : groups_(nodes), self_(self), ways_(nodes) {
-  for (NodeId node = 0; node < nodes; ++node) {
-    const bool neighbour = !uses_gateways() || groups_.group_of(node) == groups_.group_of(self) ||
-                           groups_.rank_of(node) == groups_.rank_of(self);
-    ways_[node].neighbour = ways_[node].direct = neighbour && node != self;
-  }
+  set_partners({});
+}
+
+void Routes::set_partners(std::span<const NodeId> partners) {
+  for (NodeId node = 0; node < ways_.size(); ++node)
+    ways_[node].neighbour = !uses_gateways() || groups_.group_of(node) == groups_.group_of(self_) ||
+                            groups_.rank_of(node) == groups_.rank_of(self_);
+  for (const NodeId node : partners)
+    if (node < ways_.size()) ways_[node].neighbour = true;
+  if (self_ < ways_.size()) ways_[self_].neighbour = false;
+  for (Way& way : ways_) way.direct |= way.neighbour;
 }
 
 std::array<NodeId, 2> Routes::gateways(NodeId to) const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "membership/groups.hpp"
@@ -17,6 +18,9 @@ class Routes {
  public:
   Routes() = default;
   Routes(std::size_t nodes, NodeId self);
+
+  // Besides its own group and rank, it always sends directly to these.
+  void set_partners(std::span<const NodeId> partners);
 
   bool is_direct(NodeId to) const { return ways_[to].direct; }
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles

@@ -100,17 +100,14 @@ struct Activity {
 
 // The occupancy and the limits join those that all living nodes last reported.
 struct Pulse {
-  // It changes whenever every living node has reported afresh.
-  std::uint32_t survey = 0;
-  bool settled = false;  // the particles that the last cut moved have arrived
-  Occupancy occupancy;   // it may miss a particle between two nodes, so it is a hint, never a proof
+  PoolNews pools;
+  Occupancy occupancy;  // it may miss a particle between two nodes, so it is a hint, never a proof
   LegLimits leg_limits;
-  std::optional<Cut> cut;                    // while some node lacks it
   std::map<std::uint32_t, Summing> summing;  // by member
   // For this long no node has stepped, loaded or stored anything of the job, though it was not paused.
   std::uint32_t still_s = 0;
 
-  void serialize(auto& archive) { archive(survey, settled, occupancy, leg_limits, cut, summing, still_s); }
+  void serialize(auto& archive) { archive(pools, occupancy, leg_limits, summing, still_s); }
 };
 
 }  // namespace tidewright::job

@@ -5,7 +5,7 @@
 
 #include "base/arithmetic.hpp"
 #include "field/rings/ring_parts.hpp"
-#include "job/pools.hpp"
+#include "job/first_spans.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -68,7 +68,7 @@ field::Index usual_read_brick(const Job& job) {
 }
 
 field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
-  const std::uint64_t nodes = Pools(job.teams(), cluster.nodes).tiled_nodes();
+  const std::uint64_t nodes = FirstSpans(job.teams(), cluster.nodes).tiled_nodes();
   const auto count_of = [&](field::Index tile) {
     std::uint64_t count = 1;
     for (int axis = 0; axis < 3; ++axis) count *= divide_up(cells_along(job, axis), tile[axis]);

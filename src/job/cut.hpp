@@ -4,12 +4,12 @@
 
 #include <map>
 
-#include "base/ids.hpp"
+#include "base/seats.hpp"
 #include "field/brick.hpp"
 
 namespace tidewright::job {
 
-// Some of the nodes, by their seats. Seat n is [n, n + 1), and a span may have a part of it.
+// Some of a pool's dealt seats. Seat n is [n, n + 1), and a span may have a part of it.
 struct NodeSpan {
   double from = 0, to = 0;
 
@@ -31,12 +31,14 @@ struct Ownership {
     void serialize(auto& archive) { archive(first, last, owner); }
   };
 
+  Seats seats;  // of its pool
   NodeSpan span;
   std::vector<Run> dealt;  // in order; any other tile has a fixed owner in the span
 
-  void serialize(auto& archive) { archive(span, dealt); }
+  void serialize(auto& archive) { archive(seats, span, dealt); }
 };
 
+// Of one pool.
 struct Cut {
   // Divides some nodes' bricks in two. Bricks are ordered along `axis` first. Those before `brick` go to the
   // lower nodes, those after it to the upper, and `brick` itself may be shared.
@@ -59,14 +61,33 @@ struct Cut {
     void serialize(auto& archive) { archive(nodes, planes, owners, shed, recalled); }
   };
 
-  std::uint32_t version = 0;            // it only rises; 0 before the first
+  std::uint32_t version = 0;  // above those of all the job's earlier cuts; 0 before the first
+  std::uint32_t pool = 0;
   std::map<std::uint32_t, Tree> trees;  // by member
   std::vector<NodeId> passed_over;      // owners that are to step nothing, in order
   // The share of the wind whose tiles the next cut may move, and the windows that were left at this one.
   double movable = 1;
   std::uint32_t windows_left = 0;
 
-  void serialize(auto& archive) { archive(version, trees, passed_over, movable, windows_left); }
+  void serialize(auto& archive) { archive(version, pool, trees, passed_over, movable, windows_left); }
+};
+
+// What all nodes hear of the job's pools.
+struct PoolNews {
+  struct Pool {
+    std::uint32_t survey = 0;  // it changes whenever the pool's living nodes have all reported afresh
+    bool settled = false;      // the particles that its last cut moved have arrived
+
+    void serialize(auto& archive) { archive(survey, settled); }
+  };
+
+  std::vector<Pool> pools;
+  std::vector<std::uint32_t> joined;  // as placement::Pools takes it
+  // `cuts` bring a node that has any version from `since` on to `version`.
+  std::uint32_t since = 0, version = 0;
+  std::vector<Cut> cuts;
+
+  void serialize(auto& archive) { archive(pools, joined, since, version, cuts); }
 };
 
 // One node's work for one member. Seconds are of one of its threads. "Lately" is a few beats.
@@ -96,11 +117,11 @@ struct MemberWork {
 };
 
 struct Workload {
-  std::uint32_t cut = 0;  // the version that the node has
+  std::uint32_t cut = 0;  // the node has all cuts up to this version
   bool settled = false;   // it has seeded its shards, and sent all particles that it can to their blocks
   std::map<std::uint32_t, MemberWork> members;
   float moving_s = 0;  // what it would cost to send all its particles away
-  // Since the cut: what it has spent on stepping, and on loading bricks outside its block.
+  // Since its pool's cut: what it has spent on stepping, and on loading bricks outside its block.
   float stepping_s = 0, straying_s = 0;
   float availability = 1;  // see node::Availability
   bool shares_wind =

@@ -253,6 +253,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   if (tuning.has("shard_size")) plan.shard_size = tuning.whole("shard_size", 0, 1'000'000'000);
   if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
   if (tuning.has("teams")) plan.teams = tuning.whole("teams", 0, 1'000'000);
+  if (tuning.has("pool_nodes")) plan.pool_nodes = tuning.whole("pool_nodes", 0, 1'000'000);
   if (tuning.has("sum_parts")) plan.sum_parts = tuning.whole("sum_parts", 0, 1024);
   return plan;
 }
@@ -272,7 +273,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
                         "outside", "dropped", "packed", "columns", "units", "attributes", "offered"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max", "compiled"});
-  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "sum_parts"});
+  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "pool_nodes", "sum_parts"});
 
   Submission submission;
   Job& job = submission.job;

@@ -4,8 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
-#include "membership/seats.hpp"
+#include "base/seats.hpp"
 
 namespace tidewright::membership {
 
@@ -42,7 +41,7 @@ struct Member {
   std::uint32_t absences = 0;  // so that a node can tell that it was given up on, however briefly
   std::string zone;  // hosts that may fail together, such as a rack. Without one, its host is its zone
   Service service = Service::serving;
-  bool is_unseated = false;          // it is absent, and seems to have gone for good
+  bool has_disk_cache = false;
   bool has_useless_disk = false;     // it has been full, failing or hung for some seconds
   std::uint64_t service_serial = 0;  // rises whenever its service is set, even across a new registry
 
@@ -51,7 +50,7 @@ struct Member {
   bool operator==(const Member&) const = default;
   void serialize(auto& archive) {
     archive(address, host, disk, incarnation, threads, field_memory_bytes, standing, particle_memory_bytes,
-            absences, zone, service, is_unseated, has_useless_disk, service_serial);
+            absences, zone, service, has_disk_cache, has_useless_disk, service_serial);
   }
 };
 
@@ -59,15 +58,8 @@ struct View {
   std::uint64_t version = 0;  // set by compare-and-swap, so one version is one view
   NodeId coordinator = no_node;
   std::vector<Member> members;  // by NodeId
-  std::vector<NodeId> seated;   // it follows from those by count_seats(), and is empty if all are
+  Seats seats;                  // clients are not told of them
 
-  Seats seats() const { return seated.empty() ? Seats(members.size()) : Seats(seated); }
-  void count_seats() {
-    seated.clear();
-    for (NodeId node = 0; node < members.size(); ++node)
-      if (!members[node].is_unseated) seated.push_back(node);
-    if (seated.size() == members.size()) seated = {};
-  }
   bool alive(NodeId node) const {
     return node < members.size() && members[node].standing != Standing::absent;
   }

@@ -15,7 +15,8 @@ struct Node::Parts {
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes,
                  .particle_memory_bytes = settings.particle_memory_bytes,
-                 .zone = settings.zone},
+                 .zone = settings.zone,
+                 .has_disk_cache = settings.cache_disk_bytes > 0},
                 store, tracing, settings.etcd_fault, settings.crashes, settings.renewal, settings.etcd_room,
                 settings.seed_vault) {}
 

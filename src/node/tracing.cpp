@@ -57,7 +57,21 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   supply_.set_view(view_, self);
   for (auto& [id, run] : runs_)
     if (run.traversal) run.traversal->set_view(view_);
+  set_partners();
   set_pace();
+}
+
+// A pool that can afford a link between all its nodes needs no gateway, which would be in another pool.
+void Tracing::set_partners() {
+  if (!exchange_.routes().uses_gateways()) return;
+  std::vector<NodeId> partners;
+  for (const auto& [id, run] : runs_) {
+    if (!run.traversal) continue;
+    const std::vector<NodeId>& seated = run.traversal->pool().seats.holders;
+    if (seated.size() <= exchange::all_direct_nodes_max)
+      partners.insert(partners.end(), seated.begin(), seated.end());
+  }
+  exchange_.set_partners(partners);
 }
 
 void Tracing::start(JobId id, job::SharedJob job) {
@@ -142,6 +156,7 @@ void Tracing::abandon(JobId id, std::uint32_t shard) {
 
 void Tracing::hear(JobId id, const job::Pulse& pulse) {
   if (traversal::Traversal* job = find(id)) job->hear(pulse);
+  set_partners();
 }
 
 void Tracing::take(exchange::Topic topic, NodeId from, ByteView letter) {

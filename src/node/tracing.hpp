@@ -64,6 +64,7 @@ class Tracing final : public control::Tracer {
   void shed();
   void announce_load();
   bool shares_core() const { return threads_per_core_ > 2; }
+  void set_partners();
   void set_pace();
   platform::Duration look_again_after() const;
 

@@ -12,9 +12,6 @@ namespace {
 // node.
 constexpr double speed_min = 0.25, speed_max = 2;
 constexpr double availability_min = 0.1;
-constexpr double starved_pace = 0.33;          // of the median
-constexpr std::uint32_t starved_reviews = 60;  // without work it seems sound, and each change takes a cut
-constexpr std::size_t nodes_per_starved_min = 12;
 constexpr double speed_learning = 0.2;  // at each review
 constexpr double speed_evidence_s = 0.01;
 // Of the busiest node's time. One that steps less has few particles in each visit, and only seems slow.
@@ -54,9 +51,22 @@ double spent_s_of(const job::Workload& workload) {
 
 }  // namespace
 
-void Balancer::report(NodeId node, job::Workload workload) {
-  version_seen_ = std::max(version_seen_, workload.cut);
-  nodes_[node].workload = std::move(workload);
+// Spans mean nothing among other seats, so the members then begin anew.
+void Balancer::set_pool(Pool pool) {
+  if (pool.seats.dealt != pool_.seats.dealt || pool.places != pool_.places) cut_.trees.clear();
+  pool_ = std::move(pool);
+}
+
+double Balancer::work_left_s(const membership::View& view) const {
+  double seconds = 0;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    for (const auto& [member, work] : node.workload.members) {
+      seconds += sane(work.rest.left_s);
+      for (const job::MemberWork::Brick& brick : work.bricks) seconds += sane(brick.left_s);
+    }
+  }
+  return seconds;
 }
 
 std::map<std::uint32_t, Balancer::Totals> Balancer::totals(const membership::View& view) const {
@@ -110,7 +120,7 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
   std::vector<Share> shares;
   for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
     if (!shares.empty()) break;
-    for (NodeId id = 0; id < view.members.size(); ++id) {
+    for (const NodeId id : pool_.nodes) {
       const auto node = nodes_.find(id);
       if (view.members[id].standing != standing || node == nodes_.end()) continue;
       const double available = plan_.grid.has_owners() ? std::clamp(sane(node->second.workload.availability),
@@ -120,28 +130,6 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
     }
   }
   return shares;
-}
-
-// Such a node has enough to do for its homes, and whatever passed through it would be late.
-void Balancer::leave_out_starved(const membership::View& view, std::vector<Share>& shares) {
-  const auto pace_of = [&](Share share) {
-    return share.size / std::max<int>(view.members[share.node].threads, 1);
-  };
-  std::vector<Share> slowest = shares;
-  std::ranges::stable_sort(slowest, {}, pace_of);
-  const double usual = pace_of(slowest[slowest.size() / 2]);
-  const auto is_out = [this](Share share) { return nodes_.at(share.node).starved_reviews > 0; };
-  std::size_t out = std::ranges::count_if(shares, is_out);
-  const std::size_t out_max = shares.size() / nodes_per_starved_min;
-  for (const Share share : slowest) {
-    std::uint32_t& reviews = nodes_.at(share.node).starved_reviews;
-    out -= is_out(share) ? 1 : 0;
-    reviews = out >= out_max                          ? 0
-              : pace_of(share) < starved_pace * usual ? starved_reviews
-                                                      : std::max(reviews, 1U) - 1;
-    out += is_out(share) ? 1 : 0;
-  }
-  std::erase_if(shares, is_out);
 }
 
 // Where particles stay, the work of a brick is what its particles have left to do. Where they hop, they are
@@ -179,13 +167,13 @@ bool Balancer::lacks_a_member(const membership::View& view) const {
            std::ranges::any_of(entry.second.workload.members, [&](const auto& work) {
              return work.second.particles > 0 &&
                     (!cut_.trees.contains(work.first) ||
-                     (work.second.unplaced && entry.second.workload.cut == cut_.version));
+                     (work.second.unplaced && entry.second.workload.cut >= cut_.version));
            });
   });
 }
 
 bool Balancer::is_settled(const membership::View& view) const {
-  for (NodeId id = 0; id < view.members.size(); ++id) {
+  for (const NodeId id : pool_.nodes) {
     if (!view.present(id)) continue;
     const auto node = nodes_.find(id);
     if (node == nodes_.end() || !node->second.workload.settled) return false;
@@ -285,13 +273,11 @@ const char* Balancer::bisect(const membership::View& view, std::span<const Share
 
 const char* Balancer::shed(const membership::View& view, std::span<const Share> shares, const char* reason) {
   const bool ripe = is_settled(view) && everyone_has_cut(view);
-  if (reason == nullptr && !lacks_a_member(view) && !std::ranges::equal(shares, cut_among_, {}, &Share::node))
-    reason = "the nodes have changed";
   if (reason == nullptr && (lacks_a_member(view) ||
                             reviews_since_cut_ < (ripe ? reviews_between_cuts - 1 : unsettled_reviews_max)))
     return nullptr;
 
-  TileCutter cutter(plan_, members_, view, shares);
+  TileCutter cutter(plan_, pool_, view, shares);
   double stepping_s = 0, moving_s = 0;
   for (const auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
@@ -314,7 +300,7 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
   return reason;
 }
 
-const char* Balancer::review(const membership::View& view, bool only_present) {
+const char* Balancer::review(const membership::View& view, std::uint32_t version, bool only_present) {
   ++reviews_since_cut_;
   ++reviews_since_move_;
   reviews_uncut_ = lacks_a_member(view) ? reviews_uncut_ + 1 : 0;
@@ -323,22 +309,24 @@ const char* Balancer::review(const membership::View& view, bool only_present) {
   learn_speeds(view);
   std::vector<Share> nodes = shares(view);
   if (nodes.empty()) return nullptr;
-  if (plan_.grid.has_owners()) leave_out_starved(view, nodes);
+  const bool have_nodes_changed = !std::ranges::equal(nodes, cut_among_, {}, &Share::node);
   const char* reason = nullptr;
-  if (version_seen_ > cut_.version)
+  if (is_outdated_)
     reason = "the coordinator has changed";
   else if (lacks_a_member(view) && (is_settled(view) || reviews_uncut_ > reviews_waited_max))
     reason = "a member has begun";
-  else if (only_present && !std::ranges::equal(nodes, cut_among_, {}, &Share::node))
+  else if (have_nodes_changed && only_present)
     reason = "some nodes cannot step it";
+  else if (have_nodes_changed && plan_.grid.has_owners() && !lacks_a_member(view))
+    reason = "the nodes have changed";
   reason = plan_.grid.has_owners() ? shed(view, nodes, reason) : bisect(view, nodes, reason);
   if (reason == nullptr) return nullptr;
 
-  cut_.version = std::max(cut_.version, version_seen_) + 1;
+  cut_.version = version;
   cut_among_.clear();
   for (const Share& node : nodes) cut_among_.push_back(node.node);
   reviews_since_cut_ = reviews_uncut_ = 0;
-  has_settled_ = false;
+  has_settled_ = is_outdated_ = false;
   return reason;
 }
 

@@ -29,8 +29,7 @@ std::int64_t jump_hash(std::uint64_t key, std::int64_t buckets) {
 }
 
 // A node at either end counts by its part in the span.
-NodeId draw_within(std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
-                   const NodeFilter& can_serve) {
+NodeId draw_within(std::uint64_t hash, job::NodeSpan span, const Seats& seats, const NodeFilter& can_serve) {
   const double first = std::floor(span.from);
   const auto count = static_cast<std::int64_t>(std::ceil(span.to) - first);
   for (int turn = 0; turn < draws_max; ++turn) {
@@ -48,39 +47,48 @@ bool lies_within(job::NodeSpan span, std::size_t nodes) {
   return span.from >= 0 && span.from < span.to && span.to <= static_cast<double>(nodes);
 }
 
-NodeId draw_node(std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
-                 const NodeFilter& can_serve) {
-  if (seats.size() == 0) return no_node;
-  const NodeId near = lies_within(span, seats.size()) ? draw_within(hash, span, seats, can_serve) : no_node;
-  return near != no_node
-             ? near
-             : draw_within(mix(hash, 1), {0, static_cast<double>(seats.size())}, seats, can_serve);
-}
-
 }  // namespace
 
-NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, job::NodeSpan span, membership::Seats seats,
+NodeId node_in_turn(std::uint64_t turn, std::uint64_t hash, const job::Ownership& owners,
                     const NodeFilter& can_serve) {
-  if (lies_within(span, seats.size())) {
-    const NodeId node = seats.node(
+  const auto& [seats, span, dealt] = owners;
+  const std::int64_t all = std::ssize(seats.holders);
+  if (all == 0) return no_node;
+  if (all > seats.dealt)
+    if (const std::int64_t seat = jump_hash(hash, all); seat >= seats.dealt && can_serve(seats.node(seat)))
+      return seats.node(seat);
+  if (lies_within(span, all)) {
+    NodeId node = seats.node(
         static_cast<std::size_t>(span.from + std::fmod(static_cast<double>(turn) + 0.5, span.size())));
-    if (can_serve(node)) return node;
+    if (can_serve(node) || (node = draw_within(hash, span, seats, can_serve)) != no_node) return node;
   }
-  return draw_node(hash, span, seats, can_serve);
+  return draw_within(mix(hash, 1), {0, static_cast<double>(all)}, seats, can_serve);
 }
 
 NodeId owner_of(const job::BrickGrid& grid, std::uint32_t member, field::Index cell,
-                const job::Ownership& owners, membership::Seats seats, const NodeFilter& can_serve) {
-  const auto& [span, dealt] = owners;
+                const job::Ownership& owners, const NodeFilter& can_serve) {
+  const auto& [seats, span, dealt] = owners;
   const job::TileKey key = tile_of(grid, cell);
   const auto run = std::ranges::lower_bound(dealt, key, {}, &job::Ownership::Run::last);
   if (run != dealt.end() && run->first <= key && can_serve(run->owner)) return run->owner;
 
   const field::Index tile{cell[0] / grid.tile[0], cell[1] / grid.tile[1], cell[2] / grid.tile[2]};
   const double turns = tile[2] * layer_turn + tile[0] * column_turn + member * member_turn;
-  const double start = lies_within(span, seats.size()) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
-  return node_in_turn(static_cast<std::uint64_t>(start) + tile[1], XXH3_64bits(tile.data(), sizeof tile),
-                      span, seats, can_serve);
+  const double start = lies_within(span, seats.dealt) ? std::round(span.size() * std::fmod(turns, 1)) : 0;
+  return node_in_turn(static_cast<std::uint64_t>(start) + tile[1],
+                      XXH3_64bits_withSeed(tile.data(), sizeof tile, member), owners, can_serve);
+}
+
+std::map<NodeId, double> parts_in_span(const job::Ownership& owners) {
+  const auto& [seats, span, dealt] = owners;
+  std::map<NodeId, double> parts;
+  for (std::size_t seat = 0; seat < seats.holders.size(); ++seat) {
+    const auto at = static_cast<double>(seat);
+    const double part =
+        seat < seats.dealt ? std::min(span.to, at + 1) - std::max(span.from, at) : span.size() / seats.dealt;
+    if (part > 0) parts[seats.holders[seat]] = part;
+  }
+  return parts;
 }
 
 // Tiles of a field that is too large for this share keys, and so are dealt together.

@@ -40,40 +40,54 @@ Router::Router(const job::Job& job, const exchange::Exchange& exchange, std::mt1
 void Router::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   view_ = std::move(view);
   self_ = self;
+  pools_ = Pools(job_, *view_, joined_);
+}
+
+void Router::set_joined(const std::vector<std::uint32_t>& joined) {
+  if (std::exchange(joined_, joined) != joined) pools_ = Pools(job_, *view_, joined_);
 }
 
 void Router::set_cut(job::Cut cut) {
-  cut_ = std::move(cut);
+  const auto shared = std::make_shared<const job::Cut>(std::move(cut));
+  std::erase_if(cuts_, [&](const auto& entry) { return entry.second->pool == shared->pool; });
+  for (const auto& [member, tree] : shared->trees) cuts_[member] = shared;
+  if (shared->pool != own_pool()) return;
+  is_passed_over_ = std::ranges::binary_search(shared->passed_over, self_);
   streams_.clear();
   strays_ = 0;
 }
 
+std::uint32_t Router::cut_version(std::uint32_t member) const {
+  const auto cut = cuts_.find(member);
+  return cut == cuts_.end() ? 0 : cut->second->version;
+}
+
+std::map<std::uint32_t, job::Ownership> Router::ownerships() const {
+  std::map<std::uint32_t, job::Ownership> all;
+  for (const auto& [member, cut] : cuts_) all[member] = tree_of(member).owners;
+  return all;
+}
+
 std::span<const Share> Router::owners_of(const Batch& batch) {
-  const auto tree = cut_.trees.find(batch.member);
-  if (tree == cut_.trees.end()) return {};
+  if (!has_blocks(batch.member)) return {};
+  const job::Cut::Tree& tree = tree_of(batch.member);
   const job::BrickGrid& grid = job_.plan.grid;
-  if (!grid.has_owners() || std::ranges::binary_search(tree->second.shed, batch.brick)) {
-    find_owners(grid, tree->second, batch.brick, owners_);
+  if (!grid.has_owners() || std::ranges::binary_search(tree.shed, batch.brick)) {
+    find_owners(grid, tree, batch.brick, owners_);
     return owners_;
   }
-  const auto can_step = [this](NodeId node) {
-    return view_->present(node) && !std::ranges::binary_search(cut_.passed_over, node);
+  const auto can_step = [this, &cut = *cuts_.at(batch.member)](NodeId node) {
+    return view_->present(node) && !std::ranges::binary_search(cut.passed_over, node);
   };
-  const NodeId owner = owner_of(grid, batch.member, middle_of(job_.plan, batch.brick), tree->second.owners,
-                                view_->seats(), can_step);
+  const NodeId owner = owner_of(grid, batch.member, middle_of(job_.plan, batch.brick), tree.owners, can_step);
   owners_.assign(owner == no_node ? 0 : 1, {owner, 1});
   return owners_;
 }
 
-std::span<const NodeId> Router::nodes_of(std::uint32_t member) const {
-  const auto tree = cut_.trees.find(member);
-  return tree == cut_.trees.end() ? std::span<const NodeId>() : tree->second.nodes;
-}
-
 bool Router::is_left_out(std::uint32_t member) const {
   if (!has_blocks(member)) return false;
-  return job_.plan.grid.has_owners() ? std::ranges::binary_search(cut_.passed_over, self_)
-                                     : std::ranges::count(nodes_of(member), self_) == 0;
+  return job_.plan.grid.has_owners() ? is_passed_over_ || cuts_.at(member)->pool != own_pool()
+                                     : std::ranges::count(tree_of(member).nodes, self_) == 0;
 }
 
 exchange::Exchange::Backlog Router::backlog_of(NodeId node) const {
@@ -89,7 +103,7 @@ double Router::round_us() const {
 
 // Its neighbours in the tree, who have some of its wind. If every home kept its own part, all would load it.
 NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
-  const std::span<const NodeId> nodes = nodes_of(member);
+  const std::span<const NodeId> nodes = tree_of(member).nodes;
   const std::size_t count = std::min<std::size_t>(stand_ins, nodes.size());
   const std::size_t place = std::ranges::find(nodes, lost) - nodes.begin();
   const std::size_t first = std::min(place - std::min(place, count / 2), nodes.size() - count);
@@ -101,11 +115,10 @@ NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
 
 // A crowd may have moved into a brick since the reports, and would bury its owner.
 bool Router::is_unforeseen_crowd(const Batch& batch) const {
-  const auto tree = cut_.trees.find(batch.member);
-  return job_.plan.grid.has_owners() && tree != cut_.trees.end() && !is_left_out(batch.member) &&
+  return job_.plan.grid.has_owners() && has_blocks(batch.member) && !is_left_out(batch.member) &&
          batch.work_us * fetch_share_max >= load_us_ &&
-         !std::ranges::binary_search(tree->second.shed, batch.brick) &&
-         !std::ranges::binary_search(tree->second.recalled, batch.brick);
+         !std::ranges::binary_search(tree_of(batch.member).shed, batch.brick) &&
+         !std::ranges::binary_search(tree_of(batch.member).recalled, batch.brick);
 }
 
 std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced) {
@@ -182,23 +195,21 @@ bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) co
   return victims_us >= 4 * least_us && thiefs_us <= thief_share * victims_us;
 }
 
-bool Router::may_steal() const {
-  return view_->present(self_) && !std::ranges::binary_search(cut_.passed_over, self_);
-}
-
 NodeId Router::find_laggard(std::uint32_t tag) {
-  const std::vector<NodeId> laggards = exchange_.laggards(tag);
+  std::vector<NodeId> laggards = exchange_.laggards(tag);
+  std::erase_if(laggards, [this](NodeId node) { return pools_.of_node(node) != own_pool(); });
   return laggards.empty() || !may_steal() ? no_node : laggards[random_() % laggards.size()];
 }
 
 NodeId Router::find_victim(double backlog_us, unsigned threads) {
   if (!may_steal()) return no_node;
   const double ours_us = std::max(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
-  const std::size_t nodes = view_->members.size(), first = random_() % nodes;
+  const std::vector<NodeId>& nodes = pools_[own_pool()].nodes;
+  const std::size_t first = random_() % nodes.size();
   NodeId victim = no_node, stranger = no_node;
   double most_us = 0;
-  for (std::size_t at = 0, found = 0; at < nodes && found < victims_compared; ++at) {
-    const auto node = static_cast<NodeId>((first + at) % nodes);
+  for (std::size_t at = 0, found = 0; at < nodes.size() && found < victims_compared; ++at) {
+    const NodeId node = nodes[(first + at) % nodes.size()];
     const auto theirs = node != self_ && view_->alive(node) ? exchange_.backlog(node) : std::nullopt;
     if (!theirs || !exchange_.answers(node)) continue;
     if (!exchange_.has_link(node)) stranger = node;

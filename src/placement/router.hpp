@@ -3,7 +3,7 @@
 //
 // A new cut moves every particle to its brick's owner, once. Between cuts a particle that enters another's
 // brick hops only if that is cheaper than fetching the wind, and the owner is not far busier. A node that
-// runs out of work steals some.
+// runs out of work steals some in its pool.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -11,6 +11,7 @@
 
 #include "exchange/exchange.hpp"
 #include "placement/blocks.hpp"
+#include "placement/pools.hpp"
 
 namespace tidewright::placement {
 
@@ -39,9 +40,15 @@ class Router {
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void set_load_us(double load_us) { load_us_ = load_us; }
+  void set_joined(const std::vector<std::uint32_t>& joined);  // as Pools takes it
+  const Pools& pools() const { return pools_; }
+  std::uint32_t own_pool() const { return pools_.of_node(self_); }
+  // It takes the place of its pool's last one.
   void set_cut(job::Cut cut);
-  std::uint32_t cut_version() const { return cut_.version; }
-  bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
+  // Of the cut that has the member, or 0.
+  std::uint32_t cut_version(std::uint32_t member) const;
+  bool has_blocks(std::uint32_t member) const { return cuts_.contains(member); }
+  std::map<std::uint32_t, job::Ownership> ownerships() const;  // by member
 
   // Whether the member has blocks, and this node none of them.
   bool is_left_out(std::uint32_t member) const;
@@ -58,7 +65,7 @@ class Router {
   // How much of this node's backlog a thief should get.
   double spare_us(double backlog_us, double thiefs_us, unsigned threads) const;
 
-  // Loads since the cut, of bricks outside this node's block.
+  // Loads since its pool's cut, of bricks outside this node's block.
   double strays() const { return strays_; }
   double load_us() const { return load_us_; }
 
@@ -66,7 +73,7 @@ class Router {
   NodeId find_laggard(std::uint32_t tag);
 
  private:
-  bool may_steal() const;
+  bool may_steal() const { return view_->present(self_) && !is_passed_over_; }
   // The work that this node has lately had for a brick.
   struct Stream {
     std::uint32_t window = 0;
@@ -74,7 +81,8 @@ class Router {
     bool kept = false, kept_before = false;
   };
 
-  std::span<const NodeId> nodes_of(std::uint32_t member) const;
+  // The member must have blocks.
+  const job::Cut::Tree& tree_of(std::uint32_t member) const { return cuts_.at(member)->trees.at(member); }
   bool is_unforeseen_crowd(const Batch& batch) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
@@ -90,7 +98,10 @@ class Router {
   double load_us_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
-  job::Cut cut_;
+  Pools pools_;
+  std::vector<std::uint32_t> joined_;
+  std::map<std::uint32_t, std::shared_ptr<const job::Cut>> cuts_;  // by member
+  bool is_passed_over_ = false;
   boost::unordered_flat_map<std::uint64_t, Stream> streams_;  // by member and brick
   double strays_ = 0;
   std::vector<Share> owners_;

@@ -31,12 +31,12 @@ double most_on_a_node(const Spans& spans, const std::map<std::uint32_t, double>&
 
 }  // namespace
 
-job::NodeSpan first_span(const job::Pools& pools, std::uint32_t member, const Spans& others) {
-  job::NodeSpan best = pools.span_of(member);
-  if (member < pools.places()) return best;
+job::NodeSpan first_span(const job::FirstSpans& first, std::uint32_t member, const Spans& others) {
+  job::NodeSpan best = first.span_of(member);
+  if (member < first.places()) return best;
   double least = crowding_of(best, others);
-  for (std::uint32_t turn = 1; turn < pools.places() && least > rounding; ++turn) {
-    const job::NodeSpan span = pools.span_of(member + turn);
+  for (std::uint32_t turn = 1; turn < first.places() && least > rounding; ++turn) {
+    const job::NodeSpan span = first.span_of(member + turn);
     if (const double crowding = crowding_of(span, others); crowding < least - rounding)
       best = span, least = crowding;
   }
@@ -51,16 +51,16 @@ Spans plan_spans(Spans spans, const std::map<std::uint32_t, double>& work, std::
   if (most_on_a_node(spans, work, nodes) <= std::max(excess_max * all / count, all / count + moving_cost))
     return spans;
 
-  const job::Pools pools(work.size(), nodes);
+  const job::FirstSpans first(work.size(), nodes);
   const double least = span_min * all, whole = all + least * static_cast<double>(work.size());
-  std::vector<std::uint32_t> pooled;
+  std::vector<std::uint32_t> sharing;
   double from = 0, to = 0;
   for (std::uint32_t place = 0; const auto& [member, its_work] : work) {
-    pooled.push_back(member);
+    sharing.push_back(member);
     to += count * (its_work + least) / whole;
     const bool is_last = ++place == work.size();
-    if (!is_last && pools.span_of(place) == pools.span_of(place - 1)) continue;
-    for (const std::uint32_t one : std::exchange(pooled, {}))
+    if (!is_last && first.span_of(place) == first.span_of(place - 1)) continue;
+    for (const std::uint32_t one : std::exchange(sharing, {}))
       spans[one] = {from, is_last ? count : std::min(to, count)};
     from = to;
   }

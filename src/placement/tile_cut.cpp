@@ -31,7 +31,7 @@ double median_of(std::vector<double> values) {
 void TileCutter::add(NodeId node, const job::Workload& workload) {
   shares_wind_ |= workload.shares_wind;
   for (const auto& [member, work] : workload.members) {
-    if (!(work.particles > 0) || member >= members_) continue;
+    if (!(work.particles > 0)) continue;
     Member& its = work_[member];
     windows_left_ = std::max(windows_left_, work.windows_left);
     const double step_ns = its.steps_ns.emplace_back(std::max(sane(work.step_ns), 1e-3));
@@ -53,11 +53,10 @@ void TileCutter::price(Member& member) {
 
 std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut& before,
                                                                  bool may_move) const {
-  const std::size_t nodes = view_.seats().size();
   std::map<std::uint32_t, job::NodeSpan> spans;
   std::map<std::uint32_t, double> costs;
   for (const auto& [member, its] : work_) {
-    if (const auto tree = before.trees.find(member); tree != before.trees.end() && members_ > 1)
+    if (const auto tree = before.trees.find(member); tree != before.trees.end())
       spans[member] = tree->second.owners.span;
     double& cost = costs[member];
     for (const auto& [node, stepping] : its.unlisted) cost += stepping;
@@ -66,17 +65,13 @@ std::map<std::uint32_t, job::NodeSpan> TileCutter::place_members(const job::Cut&
       cost += its.holdings[i].stepping + (is_new ? reading_share * its.loading : 0);
     }
   }
-  // Nodes have lost their seats since.
-  if (std::ranges::any_of(spans,
-                          [&](const auto& each) { return each.second.to > static_cast<double>(nodes); }))
-    spans.clear();
-  const job::Pools pools(plan_.teams > 0 ? std::min(plan_.teams, members_) : members_, nodes);
+  const job::FirstSpans first = pool_.first_spans();
   for (const auto& [member, its] : work_)
-    if (!spans.contains(member) || pools.is_one()) spans[member] = first_span(pools, member, spans);
+    if (!spans.contains(member)) spans[member] = first_span(first, pool_.rank_of(member), spans);
   double threads = 0;
   for (const Share& node : shares_) threads += node.size;
   const double moving_s = 2 * plan_.grid.settling_s * threads / static_cast<double>(shares_.size());
-  return may_move ? plan_spans(std::move(spans), costs, nodes, moving_s) : spans;
+  return may_move ? plan_spans(std::move(spans), costs, pool_.seats.dealt, moving_s) : spans;
 }
 
 void TileCutter::list_bricks(std::uint32_t member, const job::Ownership& owners,
@@ -88,7 +83,7 @@ void TileCutter::list_bricks(std::uint32_t member, const job::Ownership& owners,
   for (const auto [brick, node, stepping] : its.holdings) {
     if (bricks.empty() || bricks.back().member != member || bricks.back().brick != brick) {
       const field::Index middle = middle_of(plan_, brick);
-      const NodeId owner = owner_of(plan_.grid, member, middle, owners, view_.seats(), can_step);
+      const NodeId owner = owner_of(plan_.grid, member, middle, owners, can_step);
       bricks.push_back({member, brick, owner, 0, reading_share * its.loading, sending_share * its.loading,
                         tile_of(plan_.grid, middle)});
       costs_now[owner] += bricks.back().reading;
@@ -104,21 +99,20 @@ void TileCutter::list_bricks(std::uint32_t member, const job::Ownership& owners,
 
 void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, double>& unlisted,
                             std::span<OwnedBrick> bricks, job::Cut& cut) const {
-  std::map<std::uint32_t, job::NodeSpan> beginners;
+  std::vector<std::uint32_t> beginners;
   for (const auto& [member, tree] : cut.trees)
-    if (!before.trees.contains(member)) beginners[member] = tree.owners.span;
+    if (!before.trees.contains(member)) beginners.push_back(member);
   const std::uint32_t windows_done = before.windows_left - std::min(before.windows_left, windows_left_);
   cut.windows_left = windows_left_;
   cut.movable = std::min(before.movable + movable_each_window * windows_done, movable_max);
   // Tiles come back only slowly. So none is dealt while many nodes are slow, or have yet to report.
-  NodeId staying = 0;
-  for (NodeId node = 0; node < view_.members.size(); ++node) staying += view_.stays(node) ? 1 : 0;
-  if (static_cast<double>(shares_.size()) < stepping_share_min * staying) return;
+  const auto staying = std::ranges::count_if(pool_.nodes, [this](NodeId node) { return view_.stays(node); });
+  if (static_cast<double>(shares_.size()) < stepping_share_min * static_cast<double>(staying)) return;
   if (beginners.empty() && windows_left_ >= windows_worth_a_move)
     cut.movable = relieve_owners(bricks, shares_, unlisted, cut.movable);
-  for (const auto& [member, span] : beginners)
-    deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_, span,
-                 view_.seats());
+  for (const std::uint32_t member : beginners)
+    deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_,
+                 parts_in_span(cut.trees.at(member).owners));
 
   // Readers know only the view. So the tiles of a node that is passed over are listed too.
   const auto can_read = [this](NodeId node) { return view_.present(node); };
@@ -126,7 +120,7 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
     std::map<job::TileKey, NodeId> moved;
     for (const OwnedBrick& brick : std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member)) {
       const NodeId reader =
-          owner_of(plan_.grid, member, middle_of(plan_, brick.brick), tree.owners, view_.seats(), can_read);
+          owner_of(plan_.grid, member, middle_of(plan_, brick.brick), tree.owners, can_read);
       if (brick.owner != no_node && brick.owner != reader) moved[brick.tile] = brick.owner;
     }
     reassign(tree.owners, std::move(moved));
@@ -143,11 +137,9 @@ void TileCutter::divide(const Shedding& shedding, const job::Cut& before, job::C
   }
   // Its own nodes come first, since they have its homes and some of its wind.
   for (auto& [member, demand] : demands) {
-    const job::NodeSpan span = cut.trees.at(member).owners.span;
+    const std::map<NodeId, double> parts = parts_in_span(cut.trees.at(member).owners);
     for (const Share& taker : shedding.takers)
-      if (const auto seat = static_cast<double>(view_.seats().seat_of(taker.node));
-          seat + 1 > span.from && seat < span.to)
-        demand.held.push_back({taker.node, demand.work});
+      if (parts.contains(taker.node)) demand.held.push_back({taker.node, demand.work});
   }
   for (const auto& [member, nodes] : share_nodes(demands, shedding.takers)) {
     const auto old = before.trees.find(member);
@@ -170,7 +162,8 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
     const bool stays = before.trees.contains(member) && before.trees.at(member).owners.span == span;
     next.moves_members |= !stays;
     job::Ownership& owners = next.cut.trees[member].owners;
-    owners = stays && !shares_wind_ ? before.trees.at(member).owners : job::Ownership{span};
+    owners = {pool_.seats, span};
+    if (stays && !shares_wind_) owners.dealt = before.trees.at(member).owners.dealt;
     list_bricks(member, owners, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;
   }
@@ -183,7 +176,7 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
   for (const OwnedBrick& brick : bricks)
     if (brick.stepping > 2 * brick.sending) next.cut.trees.at(brick.member).recalled.push_back(brick.brick);
   next.cost_s = shedding.level;
-  for (NodeId node = 0; node < view_.members.size(); ++node)
+  for (const NodeId node : pool_.nodes)
     if (view_.alive(node) && !std::ranges::binary_search(shares_, node, {}, &Share::node))
       next.cut.passed_over.push_back(node);
   return next;

@@ -1,8 +1,8 @@
-// Makes the cut of a field whose tiles have owners, from the nodes' reports: it places the members on the
-// nodes, chooses the bricks to shed, and divides those into compact blocks among the nodes with room.
+// Makes a pool's cut of a field whose tiles have owners, from the nodes' reports: it places the members on
+// the nodes, chooses the bricks to shed, and divides those into compact blocks among the nodes with room.
 #pragma once
 
-#include "membership/view.hpp"
+#include "placement/pools.hpp"
 #include "placement/shedding.hpp"
 #include "placement/tile_deal.hpp"
 
@@ -12,9 +12,9 @@ namespace tidewright::placement {
 class TileCutter {
  public:
   // `shares` are the nodes that may step, in order of id. There is one at least.
-  TileCutter(const job::Plan& plan, std::uint32_t members, const membership::View& view,
+  TileCutter(const job::Plan& plan, const Pool& pool, const membership::View& view,
              std::span<const Share> shares)
-      : plan_(plan), members_(members), view_(view), shares_(shares) {}
+      : plan_(plan), pool_(pool), view_(view), shares_(shares) {}
 
   void add(NodeId node, const job::Workload& workload);
 
@@ -45,14 +45,13 @@ class TileCutter {
   // Also adds to `costs_now` what the nodes would spend if the particles stayed where they are.
   void list_bricks(std::uint32_t member, const job::Ownership& owners, std::vector<OwnedBrick>& bricks,
                    std::map<NodeId, double>& costs_now) const;
-  std::vector<Share> shares_within(job::NodeSpan span) const;
   // Changes the owners of `bricks` too.
   void deal_tiles(const job::Cut& before, const std::map<NodeId, double>& unlisted,
                   std::span<OwnedBrick> bricks, job::Cut& cut) const;
   void divide(const Shedding& shedding, const job::Cut& before, job::Cut& cut) const;
 
   const job::Plan& plan_;
-  std::uint32_t members_;
+  const Pool& pool_;
   const membership::View& view_;
   std::span<const Share> shares_;
   std::map<std::uint32_t, Member> work_;

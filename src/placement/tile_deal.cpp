@@ -35,16 +35,6 @@ void take_owners(const Tiles& tiles, std::span<OwnedBrick> bricks) {
   for (OwnedBrick& brick : bricks) brick.owner = tiles.at({brick.member, brick.tile}).owner;
 }
 
-std::vector<Share> shares_within(std::span<const Share> nodes, job::NodeSpan span, membership::Seats seats) {
-  std::vector<Share> within;
-  for (const auto [node, size] : nodes) {
-    const auto seat = static_cast<double>(seats.seat_of(node));
-    if (const double part = std::min(span.to, seat + 1) - std::max(span.from, seat); part > part_min)
-      within.push_back({node, part * size});
-  }
-  return within;
-}
-
 // Gives the nodes in turn their parts of `cost`, but none more than a level. Returns whether all tiles found
 // room. Each member rounds differently, or the same nodes would get the odd tile of all.
 bool fill(std::span<const Share> nodes, double cost, double level, Tiles& tiles) {
@@ -93,9 +83,11 @@ bool move_a_tile(Owner& from, std::span<Owner> owners, double& movable_reading) 
 
 }  // namespace
 
-void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span,
-                  membership::Seats seats) {
-  const std::vector<Share> owners = shares_within(nodes, span, seats);
+void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
+                  const std::map<NodeId, double>& parts) {
+  std::vector<Share> owners;
+  for (const auto [node, size] : nodes)
+    if (parts.contains(node) && parts.at(node) > part_min) owners.push_back({node, parts.at(node) * size});
   Tiles tiles = weigh_tiles(bricks, true);
   double cost = 0, heaviest = 0;
   for (const auto& [key, tile] : tiles) {

@@ -4,15 +4,14 @@
 // Both functions change the owners of `bricks`. `nodes` are in order of id, with their threads as sizes.
 #pragma once
 
-#include "membership/seats.hpp"
 #include "placement/shedding.hpp"
 
 namespace tidewright::placement {
 
-// If one member's tiles are many and about equally filled, gives each node of the span one run of them.
+// If one member's tiles are many and about equally filled, gives each node one run of them, by its part.
 // Neighbours on one node exchange no halo and no particles.
-void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes, job::NodeSpan span,
-                  membership::Seats seats);
+void deal_in_runs(std::span<OwnedBrick> bricks, std::span<const Share> nodes,
+                  const std::map<NodeId, double>& parts);
 
 // Moves tiles from nodes that would have too much even without their crowds, to those with the least.
 // `unlisted` is the stepping that each node has besides. It stops once the share `movable` of the wind has

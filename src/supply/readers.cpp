@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "field/rings/ring_parts.hpp"
-#include "job/pools.hpp"
 #include "placement/owners.hpp"
 
 namespace tidewright::supply {
@@ -24,7 +23,7 @@ std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
 
 }  // namespace
 
-Readers::Readers(const job::Job& job) : field_(job.field), grid_(job.plan.grid), teams_(job.teams()) {
+Readers::Readers(const job::Job& job) : job_(job), field_(job.field), grid_(job.plan.grid) {
   for (const field::Variable& variable : field_.variables)
     name_hashes_.push_back(XXH3_64bits(variable.name.data(), variable.name.size()));
 }
@@ -83,23 +82,34 @@ bool Readers::share_tile(field::SlabKey a, field::SlabKey b) const {
          });
 }
 
+// Members that are stored together may be of several pools, so those are read by any nodes.
+const job::Ownership& Readers::first_owners(std::uint32_t member, std::uint32_t together,
+                                            const membership::View& view) const {
+  if (std::exchange(version_, view.version) != view.version) {
+    pools_ = placement::Pools(job_, view);
+    first_owners_.clear();
+  }
+  const auto [owners, is_new] = first_owners_.try_emplace({member % job_.teams(), together});
+  if (!is_new) return owners->second;
+  const placement::Pool pool =
+      together == 1 ? pools_[pools_.of_member(member)] : placement::Pool::of_all(job_.teams(), view);
+  return owners->second = {pool.seats, pool.first_spans().span_of(pool.rank_of(member), together)};
+}
+
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,
                    NodeId avoided) const {
   const field::Slabs slabs(field_, slab);
-  const membership::Seats seats = view.seats();
   const std::uint32_t together = slabs.layout().slab_members, first = slabs.leader().member;
   const auto moved = together == 1 ? spans.find(first) : spans.end();
-  job::Ownership fixed;
-  if (moved == spans.end())
-    fixed.span = job::Pools(teams_, seats.size()).span_of(first, std::min(together, field_.members - first));
-  const job::Ownership& owners = moved == spans.end() ? fixed : moved->second;
-  const job::NodeSpan span = owners.span;
+  const job::Ownership& owners = moved == spans.end()
+                                     ? first_owners(first, std::min(together, field_.members - first), view)
+                                     : moved->second;
   const auto can_read = [&](NodeId node) { return node != avoided && view.present(node); };
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
-    return placement::owner_of(grid_, first, *cell, owners, seats, can_read);
-  const std::uint64_t turn = turn_of(slabs, span.size());
+    return placement::owner_of(grid_, first, *cell, owners, can_read);
+  const std::uint64_t turn = turn_of(slabs, owners.span.size());
   const double time = field_.times[slabs.leader().snapshot];
-  return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), span, seats, can_read);
+  return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), owners, can_read);
 }
 
 }  // namespace tidewright::supply

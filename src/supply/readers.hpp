@@ -6,9 +6,7 @@
 #pragma once
 
 #include "field/slab.hpp"
-#include "job/cut.hpp"
-#include "job/job.hpp"
-#include "membership/view.hpp"
+#include "placement/pools.hpp"
 
 namespace tidewright::supply {
 
@@ -20,20 +18,28 @@ class Readers {
   explicit Readers(const job::Job& job);
 
   // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
-  // Members that `spans` lacks have those of their pools.
+  // Members that `spans` lacks have their first ones. No two views may have the same version, unless they
+  // have the same seats.
   NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
             NodeId avoided = no_node) const;
   // Whether both lie in one tile, and so have the same reader in every view.
   bool share_tile(field::SlabKey a, field::SlabKey b) const;
 
  private:
+  const job::Ownership& first_owners(std::uint32_t member, std::uint32_t together,
+                                     const membership::View& view) const;
   std::optional<field::Index> cell_in_tile(const field::Slabs& slabs) const;
   std::uint64_t turn_of(const field::Slabs& slabs, double nodes) const;
 
+  const job::Job& job_;
   const field::Description& field_;
   const job::BrickGrid& grid_;
-  std::uint32_t teams_;
   std::vector<std::uint64_t> name_hashes_;  // by variable
+  // These follow from the view of this version.
+  mutable std::optional<std::uint64_t> version_;
+  mutable placement::Pools pools_;
+  mutable std::map<std::pair<std::uint32_t, std::uint32_t>, job::Ownership>
+      first_owners_;  // by place and count
 };
 
 }  // namespace tidewright::supply

@@ -56,29 +56,40 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
 
 void Dispatcher::hear(const job::Pulse& pulse) {
   cluster_frontier_ = pulse.occupancy.frontier();
-  may_steal_ = pulse.settled;
+  const job::PoolNews& news = pulse.pools;
+  router_.set_joined(news.joined);
+  const job::PoolNews::Pool own =
+      router_.own_pool() < news.pools.size() ? news.pools[router_.own_pool()] : job::PoolNews::Pool{survey_};
+  may_steal_ = own.settled;
   // Loads are weighed against steps, whose times include the wait for a core.
   if (scheduler_.generates_on_shared_core()) router_.set_load_us(kit_.load_ns() / 1000 * costs_.crowding());
   // A survey late, so that the next one surely finds the particles at one end or the other.
-  if (std::exchange(survey_, pulse.survey) != pulse.survey) {
+  if (std::exchange(survey_, own.survey) != own.survey) {
     const platform::Instant delivered = std::exchange(delivered_until_, exchange_.delivered_until());
     std::erase_if(sent_, [&](const auto& entry) { return entry.second < delivered; });
   }
 
-  Queues& queues = scheduler_.queues();
-  if (pulse.cut && pulse.cut->version > router_.cut_version()) {
-    router_.set_cut(*pulse.cut);
-    supply::Spans spans;
-    for (const auto& [member, tree] : pulse.cut->trees) spans[member] = tree.owners;
-    scheduler_.set_spans(std::move(spans), pulse.cut->passed_over);
-    if (kit_.job->field.members > 1) scheduler_.set_starting_line(cluster_frontier_);
-    stepped_s_at_cut_ = costs_.stepped_s();
-    queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },
-                   [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
-    busy_at_ = displaced_at_ = clock_.now();
-    dealing_ = true;
+  if (news.since <= cut_version_) {
+    for (const job::Cut& cut : news.cuts)
+      if (cut.version > cut_version_) take_cut(cut);
+    cut_version_ = std::max(cut_version_, news.version);
   }
-  early_.take_if(always, [&](QueueKey key, Pile particles) { queues.adopt(key, std::move(particles)); });
+  early_.take_if(always,
+                 [&](QueueKey key, Pile particles) { scheduler_.queues().adopt(key, std::move(particles)); });
+}
+
+// It moves the particles of its own members, and no others.
+void Dispatcher::take_cut(const job::Cut& cut) {
+  router_.set_cut(cut);
+  scheduler_.set_spans(router_.ownerships(), cut.passed_over);
+  scheduler_.queues().take_if(
+      [&](QueueKey key) { return !key.stays_home && cut.trees.contains(key.member); },
+      [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
+  if (cut.pool != router_.own_pool()) return;
+  if (kit_.job->field.members > 1) scheduler_.set_starting_line(cluster_frontier_);
+  stepped_s_at_cut_ = costs_.stepped_s();
+  busy_at_ = displaced_at_ = clock_.now();
+  dealing_ = true;
 }
 
 void Dispatcher::take_released(std::vector<Released> released) {
@@ -102,11 +113,8 @@ void Dispatcher::take_message(ByteView message) {
   costs_.hear(key.member, key.brick, {head.visit_ns, head.step_ns});
   router_.note_arrival(batch_of(key, particles.size()));
   // Only what was sent under an older cut is passed on, so nothing goes round in circles.
-  const std::uint32_t cut = router_.cut_version();
-  (head.cut > cut                                      ? early_
-   : head.cut < cut && router_.has_blocks(head.member) ? displaced_
-                                                       : scheduler_.queues())
-      .add(key, particles);
+  const std::uint32_t cut = router_.cut_version(head.member);
+  (head.cut > cut ? early_ : head.cut < cut ? displaced_ : scheduler_.queues()).add(key, particles);
 }
 
 placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) const {
@@ -117,7 +125,7 @@ placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) c
 
 void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   const Costs::Cost cost = costs_.measured(key.member, key.brick);
-  ParticlesHead head{kit_.id,       key.window,   key.member, key.brick, router_.cut_version(),
+  ParticlesHead head{kit_.id,       key.window,   key.member, key.brick, router_.cut_version(key.member),
                      cost.visit_ns, cost.step_ns, key.is_copy};
   const double work_us = batch_of(key, particles.size()).work_us / threads_;
   exchange_.add_work(to, static_cast<std::uint32_t>(std::min(work_us + 1, 1e8)));
@@ -134,7 +142,7 @@ void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, ByteV
 }
 
 void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
-  const bool displaced = cut < router_.cut_version() && !from.stays_home && router_.has_blocks(from.member);
+  const bool displaced = cut < router_.cut_version(from.member) && !from.stays_home;
   Queues& queues = displaced ? displaced_ : scheduler_.queues();
   std::vector<ByteView> kept;
   for (Bins::Bin& bin : bins) {
@@ -173,7 +181,7 @@ void Dispatcher::bring_forth() {
   if (unborn_.empty()) return;
   const platform::Instant now = clock_.now();
   if (!scheduler_.is_empty() || !released_.empty()) busy_at_ = now;
-  const bool idle = now - busy_at_ > 2 * exchange_.batch_delay() && router_.cut_version() > 0;
+  const bool idle = now - busy_at_ > 2 * exchange_.batch_delay() && cut_version_ > 0;
   if (idle) busy_at_ = now;
 
   const auto here = scheduler_.oldest_windows();
@@ -338,7 +346,7 @@ job::Occupancy Dispatcher::occupancy(const std::multiset<Source>& unsent) const 
 
 job::Workload Dispatcher::workload() const {
   job::Workload workload{
-      .cut = router_.cut_version(),
+      .cut = cut_version_,
       .settled = !dealing_ && displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
       .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
       .straying_s = static_cast<float>(router_.strays() * kit_.load_ns() * costs_.crowding() / 1e9)};

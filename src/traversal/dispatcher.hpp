@@ -41,7 +41,10 @@ class Dispatcher {
   void shed(std::size_t bytes);
 
   placement::Router& router() { return router_; }
-  std::uint32_t cut_version() const { return router_.cut_version(); }
+  const placement::Pools& pools() const { return router_.pools(); }
+  const placement::Pool& own_pool() const { return pools()[router_.own_pool()]; }
+  std::uint32_t survey() const { return survey_; }            // of that pool
+  std::uint32_t cut_version() const { return cut_version_; }  // it has all cuts up to this
   bool is_empty() const {
     return unborn_.empty() && released_.empty() && displaced_.empty() && early_.empty();
   }
@@ -58,6 +61,7 @@ class Dispatcher {
   placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
   void send(NodeId to, QueueKey key, ByteView particles);
   void note_dropped(std::size_t bytes, const char* why);
+  void take_cut(const job::Cut& cut);
   void bring_forth();
   double spare_for_leader_ns(std::uint32_t member);
   void place_from(Queues& pool, bool are_hops);
@@ -80,7 +84,7 @@ class Dispatcher {
   Bytes packing_room_;
   job::Frontier cluster_frontier_;
   std::map<Source, platform::Instant> sent_;
-  std::uint32_t survey_ = 0;
+  std::uint32_t cut_version_ = 0, survey_ = 0;
   platform::Instant delivered_until_{};  // as of that survey
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
   std::map<std::uint32_t, std::pair<std::uint32_t, int>>

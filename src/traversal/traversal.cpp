@@ -65,10 +65,12 @@ void Traversal::drop_orphans(const job::LegLimits& limits) {
     if (!limits.contains(member)) homeless[member] = surveys_homeless_[member] + 1;
   surveys_homeless_ = std::move(homeless);
   if (surveys_homeless_.empty()) return;
-  dispatcher_.drop([&](std::uint32_t member) {
-    const auto found = surveys_homeless_.find(member);
-    return found != surveys_homeless_.end() && found->second > surveys_homeless_max;
-  }, "their member has no home");
+  dispatcher_.drop(
+      [&](std::uint32_t member) {
+        const auto found = surveys_homeless_.find(member);
+        return found != surveys_homeless_.end() && found->second > surveys_homeless_max;
+      },
+      "their member has no home");
 }
 
 void Traversal::hear(const job::Pulse& pulse) {
@@ -76,7 +78,7 @@ void Traversal::hear(const job::Pulse& pulse) {
   dispatcher_.hear(pulse);
   sum_homes_.hear(pulse);
   sum_outbox_.hear(pulse);
-  if (std::exchange(survey_, pulse.survey) == pulse.survey) return;
+  if (std::exchange(survey_, dispatcher_.survey()) == dispatcher_.survey()) return;
   costs_.age();
   drop_orphans(pulse.leg_limits);
   // Copies that stay home are never shed, and more of them would be stepped no sooner.

@@ -33,6 +33,7 @@ class Traversal {
   void abandon(std::uint32_t shard);
   const physics::Program& program() const { return *kit_->program; }
   const Scheduler& scheduler() const { return scheduler_; }
+  const placement::Pool& pool() const { return dispatcher_.own_pool(); }
 
   // Its use of the particle memory.
   std::size_t reserved_bytes() const { return ledger_.reserved_bytes(); }

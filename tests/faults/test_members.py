@@ -70,3 +70,21 @@ def test_a_done_job_is_traced_again_in_waves(local):
         with trial.fault("wipe every node", after_done=True):
             wipe(rig, rig.nodes)
         trial.await_mended(job)
+
+
+def test_pools_lose_a_node_the_coordinator_and_then_a_whole_pool(local):
+    with local(6) as trial:
+        rig, job = trial.rig, trial.write(members=3, leg_s=0.4, kind=jobs.on_files)
+        job.settings = ("tuning.pool_nodes=2",)
+        trial.start_members(job)
+        ids = {entry["id"]: entry["node"] for entry in rig.status()["nodes"]}
+        with trial.fault("pause a node"), frozen(rig.pids([ids[4]])):
+            trial.trace_more(job)
+        with trial.fault("restart the coordinator"):
+            kill(rig.pids(rig.in_role("coordinator")))
+            rig.up()
+        trial.trace_more(job)
+        with trial.fault("kill a pool for good"):
+            kill(rig.pids([ids[1], ids[4]]))  # seats go to the pools in turn
+        trial.finish(job)
+        assert rig.count_in_logs(r"cut \d+ in pool 2, since").total() and rig.count_in_logs("are joined").total()

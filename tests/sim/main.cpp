@@ -63,7 +63,8 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--disk-spread", options.disk_spread, "Disks, likewise")->check(CLI::Range(0.0, 0.99));
   command.add_option("--wander", options.wander, "Hosts take up to this share of the processors, varying")
       ->check(CLI::Range(0.0, 0.9));
-  command.add_option("--starved", options.starved, "This share of machines have a quarter of theirs, in spells")
+  command
+      .add_option("--starved", options.starved, "This share of machines have a quarter of theirs, in spells")
       ->check(CLI::Range(0.0, 0.5));
   command.add_option("--sync-ms", options.sync_ms, "For one fsync");
 

@@ -48,6 +48,8 @@ constexpr std::array rare_events = {
 
 constexpr std::array rare_events_if_unequal = {
     "a fault struck during a cut",
+    "seeds in which a job had several pools",
+    "seeds in which pools were joined",
     "seeds in which a late release was made again",
     "seeds in which a leg limit fell",
     "seeds in which a node passed to a member that began late",

@@ -21,6 +21,7 @@ struct NodeFacts {
   EtcdRoom etcd_room;
   bool has_told_notes = false;  // its list of disks, its deeds and its deletions
   Steadiness steadiness;
+  Duration late_for{};       // if it is slow: from the first time that it was late to the last
   bool cannot_step = false;  // one job, in the census that Unfit makes for it
 };
 

@@ -54,9 +54,10 @@ void Coordinator::on_join(Roster::Joined joined) {
   nodes_->extend(roster_.addresses());
   for (auto& [node, member] : joined) {
     // A request left by an earlier process at this address must not unseat this one.
-    nodes_->join(node, member.address == self_.address ? self_ : std::move(member));
+    if (member.address == self_.address) member = self_;
   }
   platform_.log.info("let in {} of {} nodes", joined.size(), roster_.addresses().size());
+  nodes_->join(std::move(joined));
   pulse_soon();
 }
 
@@ -231,6 +232,7 @@ void Coordinator::pulse() {
       definitions.push_back({id, std::move(bytes), [job](NodeId node) { return job->has_started(node); }});
     }
   }
+  is_tracing_ = informed_ && !beat.traced.empty();
   if (!beat.traced.empty()) nodes_->sample_load();
   nodes_->send_pulses(std::move(beat), definitions, std::move(orders), busy_);
   pulse_alarm_->set(nodes_->census().pace.beat());
@@ -240,6 +242,7 @@ void Coordinator::pulse() {
 
 void Coordinator::follow_roster() {
   nodes_->follow(roster_);
+  nodes_->seat(roster_, is_tracing_);
   const std::vector<membership::Member>& members = nodes_->view().members;
   const std::function end_of_places = [this] {
     std::uint64_t end = 0;

@@ -70,6 +70,7 @@ class Coordinator final : private Nodes::Listener {
 
   Desk::Outlook outlook_;
   bool informed_ = false, told_ready_ = false, busy_ = false;
+  bool is_tracing_ = false;  // as of the last pulse
   Duration began_at_{}, busy_at_{}, repaired_at_{};
   std::uint64_t unrepaired_ = 0;     // shards of done jobs that lacked a copy, at the last pulse
   std::uint64_t last_deletion_ = 0;  // the version of the bulletin that has it

@@ -5,7 +5,6 @@
 
 #include "base/arithmetic.hpp"
 #include "control/coordinator/starvation.hpp"
-#include "job/pools.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -16,16 +15,50 @@ constexpr std::uint32_t shards_per_node_max = 1024;
 constexpr Duration settled_after =
     10s;  // a home that turns slow later than this was not made so by a new shard
 // Moved shards fall behind, and all the others wait for them. A slow home costs less than that in this time.
-constexpr Duration passing_slowness = 2s;
+constexpr Duration passing_slowness = 2s, passing_lateness = 5s;
 constexpr std::uint32_t legs_worth_a_move = 6;  // from a starved home
+
+// The nodes of a zone fail together, but are found absent one after another. These are the present ones that
+// have not been heard since one of their zone fell silent, unless that is most of the cluster.
+std::set<NodeId> unheard_since_a_loss(const Census& census) {
+  const membership::View& view = census.view;
+  const auto zone_of = [&](NodeId node) -> std::string_view {
+    return view.members[node].zone.empty() ? view.members[node].host : view.members[node].zone;
+  };
+  std::map<std::string_view, Duration> lost_at;
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (!view.alive(node))
+      lost_at[zone_of(node)] = std::max(lost_at[zone_of(node)], census.nodes[node].as_of);
+  std::set<NodeId> unheard;
+  std::size_t present = 0;
+  for (NodeId node = 0; node < census.nodes.size() && !lost_at.empty(); ++node) {
+    if (!view.present(node)) continue;
+    ++present;
+    const auto loss = lost_at.find(zone_of(node));
+    if (loss != lost_at.end() && loss->second > 0s &&
+        census.nodes[node].as_of <= loss->second + 2 * census.pace.beat())
+      unheard.insert(node);
+  }
+  return 2 * unheard.size() > present ? std::set<NodeId>() : unheard;
+}
 
 }  // namespace
 
-// Deals shards to the least loaded nodes.
+// Deals shards to the least loaded nodes of a pool.
 class Homes::Chooser {
  public:
-  Chooser(const Homes& homes, const membership::View& view, std::span<const double> weights)
-      : homes_(homes), view_(view), weights_(weights), shards_(view.members.size()), sums_(shards_.size()) {
+  Chooser(const Homes& homes, const membership::View& view, placement::Pool pool,
+          std::span<const double> weights)
+      : homes_(homes),
+        view_(view),
+        pool_(std::move(pool)),
+        weights_(weights),
+        shards_(view.members.size()),
+        sums_(shards_.size()),
+        turns_(shards_.size()) {
+    const std::vector<NodeId>& seated = pool_.seats.holders;
+    for (std::size_t seat = 0; seat < seated.size(); ++seat)
+      turns_[seated[seat]] = (seat + homes.id_ % seated.size()) % seated.size();
     for (std::uint32_t index = 0; index < homes.shards_.size(); ++index) {
       const Shard& shard = homes.shards_[index];
       if (shard.ordered) add(shard.chosen, index, 1);
@@ -33,11 +66,10 @@ class Homes::Chooser {
     }
     for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
       if (!queue_.empty()) break;
-      for (NodeId node = 0; node < shards_.size(); ++node) {
-        if (view.members[node].standing != standing) continue;
-        queue_.insert(place_of(node));
-        row_.insert(row_.end(), threads_of(node), node);
-      }
+      for (const NodeId node : pool_.nodes)
+        if (view.members[node].standing == standing) queue_.insert(place_of(node));
+      for (const NodeId node : seated)
+        if (view.members[node].standing == standing) row_.insert(row_.end(), threads_of(node), node);
     }
     TW_CHECK(!queue_.empty());  // the coordinator is alive
   }
@@ -51,7 +83,8 @@ class Homes::Chooser {
     });
     if (pick == queue_.end() || avoid == no_node) pick = first_to_take(shard, avoid);
     if (pick == queue_.end()) pick = first_to_take(shard, no_node);
-    const std::size_t share = divide_up(homes_.outline_.shards_at_once(), queue_.size());
+    const std::size_t share =
+        divide_up(homes_.outline_.shards_per_member() * pool_.places.size(), queue_.size());
     for (const NodeId holder : holders) {
       const auto entry = queue_.find(place_of(holder));
       if (holder == avoid || entry == queue_.end() || is_stocked(holder, shard)) continue;
@@ -65,14 +98,13 @@ class Homes::Chooser {
 
   // The first members have their homes where they will be stepped, so that results have not far to go.
   NodeId choose_first(std::uint32_t shard) {
-    const std::uint32_t shards = homes_.outline_.shards_at_once();
-    if (homes_.outline_.teams() == 1 || shard >= shards) return choose(shard, {}, no_node);
     const job::Job& job = homes_.outline_;
-    const std::uint32_t each = job.shards_per_member();
-    const double place =
-        job.plan.grid.has_owners()
-            ? job::Pools(job.teams(), view_.seats().size()).home_of(shard / each, shard % each, each)
-            : (shard + 0.5) / shards;
+    if (pool_.places.size() == 1 || shard >= job.shards_at_once() || row_.empty())
+      return choose(shard, {}, no_node);
+    const std::uint32_t each = job.shards_per_member(), rank = pool_.rank_of(shard / each);
+    const double place = job.plan.grid.has_owners() ? pool_.first_spans().home_of(rank, shard % each, each)
+                                                    : (rank * each + shard % each + 0.5) / each /
+                                                          static_cast<double>(pool_.places.size());
     const NodeId node = row_[static_cast<std::size_t>(place * static_cast<double>(row_.size()))];
     if (weights_[node] < 1 || is_full(node, shard) || is_stocked(node, shard))
       return choose(shard, {}, no_node);
@@ -102,11 +134,8 @@ class Homes::Chooser {
   int threads_of(NodeId node) const { return std::max<int>(view_.members[node].threads, 1); }
   double capacity_of(NodeId node) const { return threads_of(node) * weights_[node]; }
 
-  // Ties go round from a node that depends on the job, so that small jobs do not all share one home.
   Queue::value_type place_of(NodeId node) const {
-    const membership::Seats seats = view_.seats();
-    return {(shards_[node] + 1.0) / capacity_of(node),
-            (seats.seat_of(node) + homes_.id_ % seats.size()) % seats.size(), node};
+    return {(shards_[node] + 1.0) / capacity_of(node), turns_[node], node};
   }
 
   bool is_of_sums(std::uint32_t shard) const { return shard >= homes_.outline_.particle_shards(); }
@@ -131,8 +160,12 @@ class Homes::Chooser {
 
   const Homes& homes_;
   const membership::View& view_;
+  const placement::Pool pool_;
   std::span<const double> weights_;
   std::vector<std::uint32_t> shards_, sums_;  // by NodeId: all its shards, and the sum shards among them
+  // By NodeId. Ties go round from a seat that depends on the job, so that small jobs do not all share one
+  // home.
+  std::vector<std::uint32_t> turns_;
   Queue queue_;
   std::vector<NodeId> row_;  // once for each thread
 };
@@ -190,9 +223,12 @@ bool Homes::is_tended(std::uint32_t index, const Census& census) const {
 
 bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
   const auto serves = [&](NodeId node) {
-    const bool passing = shard.slow_until && census.now < *shard.slow_until;
+    // A node is called slow for some time after it was last late, so that alone does not show that it lasts.
+    const NodeFacts& facts = census.nodes[node];
+    const bool passing = (shard.slow_until && census.now < *shard.slow_until) ||
+                         (!facts.cannot_step && facts.late_for < passing_lateness);
     const bool borne = (passing || census.now - shard.chosen_at < shard.slowness_borne) &&
-                       !census.nodes[node].cannot_store && census.view.stays(node);
+                       !facts.cannot_store && census.view.stays(node);
     return anyone_present && !borne ? census.view.present(node) : census.view.alive(node);
   };
   if (std::ranges::any_of(shard.homes, serves)) return false;
@@ -253,6 +289,12 @@ void Homes::note_failing_nodes(const Census& census) {
   for (NodeId node = 0; node < census.nodes.size(); ++node)
     if (census.view.present(node) && census.nodes[node].steadiness.keeps_failing(began_at_, census.now))
       failing_.insert(node);
+  failing_.merge(unheard_since_a_loss(census));
+}
+
+bool Homes::can_be_home_to_itself(const placement::Pool& pool, const membership::View& view) const {
+  const auto is_sound = [&](NodeId node) { return view.present(node) && !failing_.contains(node); };
+  return 2 * std::ranges::count_if(pool.nodes, is_sound) > std::ssize(pool.seats.holders);
 }
 
 // Moving a shard wastes the leg in hand, so it is done only when the cluster has grown by half, and settled.
@@ -357,8 +399,8 @@ void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Ce
   }
 }
 
-std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
-                             OrdersByNode& orders) {
+std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const placement::Pools& pools,
+                             const SeedSource& seeds, OrdersByNode& orders) {
   const std::size_t present =
       std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
   note_failing_nodes(census);
@@ -367,7 +409,11 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);
   const std::vector<double> weights = home_weights(census.view, census.nodes);
   const std::vector<std::uint32_t> round_ends = ends_of_rounds(catalog);
-  std::optional<Chooser> chooser;
+  // By pool, and last for all the nodes, which serve the pools that have lost too many.
+  std::vector<std::optional<Chooser>> choosers(pools.count() + 1);
+  std::vector<std::uint32_t> chooser_of(pools.count());
+  for (std::uint32_t pool = 0; pool < pools.count(); ++pool)
+    chooser_of[pool] = can_be_home_to_itself(pools[pool], census.view) ? pool : pools.count();
   std::size_t placed = 0;
   has_holes_ = lacks_room_ = false;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
@@ -404,7 +450,13 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const bool lags = may_move && weights[seen.homes.front()] < 1 && stored + 2 <= foremost &&
                       foremost + legs_worth_a_move <= legs;
     if (!homeless && !(spread && may_move) && !lags) continue;
-    if (!chooser) chooser.emplace(*this, census.view, weights);
+    const std::uint32_t pool = chooser_of[pools.of_member(outline_.member_of_shard(index))];
+    std::optional<Chooser>& chooser = choosers[pool];
+    if (!chooser)
+      chooser.emplace(
+          *this, census.view,
+          pool < pools.count() ? pools[pool] : placement::Pool::of_all(outline_.teams(), census.view),
+          weights);
     // An order that was lost must not take the room that is needed to give it again.
     if (homeless && seen.ordered) {
       chooser->withdraw(seen.chosen, index);

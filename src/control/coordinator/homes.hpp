@@ -6,6 +6,7 @@
 #include "control/coordinator/catalog.hpp"
 #include "control/coordinator/census.hpp"
 #include "control/messages.hpp"
+#include "placement/pools.hpp"
 
 namespace tidewright::control {
 
@@ -33,8 +34,8 @@ class Homes {
   // by then. Otherwise slowness that wanders from node to node would throw away every leg.
   void set_leg_time(Duration leg_time) { leg_time_ = leg_time; }
   // The orders must leave in the next pulse. Returns the number of shards given a home.
-  std::size_t reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
-                        OrdersByNode& orders);
+  std::size_t reconcile(const Catalog& catalog, const Census& census, const placement::Pools& pools,
+                        const SeedSource& seeds, OrdersByNode& orders);
 
   // Whether a living node is its home, or was a moment ago, so that its copies may be on their way.
   bool is_tended(std::uint32_t shard, const Census& census) const;
@@ -64,6 +65,7 @@ class Homes {
   class Chooser;
 
   void note_failing_nodes(const Census& census);
+  bool can_be_home_to_itself(const placement::Pool& pool, const membership::View& view) const;
   bool cluster_has_grown(std::size_t present, Duration now);
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
   void release(std::uint32_t index, const Census& census, OrdersByNode& orders) const;
@@ -89,7 +91,8 @@ class Homes {
   std::size_t present_ = 0;
   Duration present_since_{}, leg_time_{};
   std::set<NodeId> stocked_;
-  // Present, but not for long. They are no growth, and get no shard that has lost a home, if others can.
+  // Present, but probably not for long. They are no growth, and get no shard that has lost a home, if others
+  // can.
   std::set<NodeId> failing_;
   Duration began_at_{};
   bool has_holes_ = false, lacks_room_ = false;

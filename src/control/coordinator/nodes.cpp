@@ -9,8 +9,7 @@
 namespace tidewright::control {
 namespace {
 
-constexpr Duration unseated_after =
-    10min;  // a machine that only restarts keeps its tiles, and its cached wind
+constexpr Duration gone_after = 10min;  // longer than a machine takes to restart
 using membership::Service;
 using membership::Standing;
 
@@ -53,7 +52,6 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
 
 void Nodes::post(NodeId node, membership::Member member) {
   if (member.service == Service::draining) member.standing = std::min(member.standing, Standing::slow);
-  member.is_unseated &= member.standing == Standing::absent;
   if (view().alive(node) &&
       (member.standing == Standing::absent || member.incarnation != view().members[node].incarnation))
     facts_[node].steadiness.note_loss(watch_.now());
@@ -62,11 +60,13 @@ void Nodes::post(NodeId node, membership::Member member) {
   facts_.resize(view().members.size());
 }
 
-void Nodes::unseat(NodeId node) {
-  if (view().alive(node) || view().members[node].is_unseated) return;
-  membership::Member member = view().members[node];
-  member.is_unseated = true;
-  post(node, std::move(member));
+void Nodes::seat(Roster& roster, bool is_tracing) {
+  const auto has_gone = [this, now = watch_.now()](NodeId node) {
+    const std::optional<Duration>& since = lines_[node].absent_since;
+    return since && (view().members[node].service != Service::serving || now - *since > gone_after);
+  };
+  roster.set_seating(seat_nodes(roster.seating(), view(), has_gone, is_tracing));
+  if (roster.seating().seats != view().seats) editor_.post(roster.seating().seats);
 }
 
 void Nodes::judge_disk(NodeId node, bool is_faulty) {
@@ -110,7 +110,6 @@ void Nodes::follow(Roster& roster) {
     std::optional<Duration>& since = lines_[node].absent_since;
     if (view().alive(node)) since.reset();
     if (!view().alive(node) && !since) since = watch_.now();
-    if (since && (service != Service::serving || watch_.now() - *since > unseated_after)) unseat(node);
     if (view().members[node].service == service) continue;
     membership::Member member = view().members[node];
     if (std::exchange(member.service, service) == Service::draining && view().alive(node)) {
@@ -125,15 +124,19 @@ void Nodes::follow(Roster& roster) {
 }
 
 void Nodes::extend(const std::vector<std::string>& addresses) {
-  // Newcomers move the tiles anyway, and have probably come to replace those that are absent.
-  for (NodeId node = 0; node < lines_.size() && addresses.size() > lines_.size(); ++node) unseat(node);
   for (auto node = static_cast<NodeId>(lines_.size()); node < addresses.size(); ++node) {
     detector_.admit(node, Standing::absent, {});
     post(node, {.address = addresses[node]});
   }
 }
 
-void Nodes::join(NodeId node, membership::Member member) {
+void Nodes::join(Roster::Joined joined) {
+  const std::uint64_t version = view().version;
+  for (auto& [node, member] : joined) let_in(node, std::move(member));
+  if (view().version != version) recount();
+}
+
+void Nodes::let_in(NodeId node, membership::Member member) {
   if (view().members[node].incarnation == member.incarnation) return;
   platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
   const Duration now = watch_.now();
@@ -151,14 +154,13 @@ void Nodes::join(NodeId node, membership::Member member) {
   facts_[node] = {.joined_at = now, .steadiness = facts_[node].steadiness};
   detector_.admit(node, standing, now + first_report_within);
   listener_.on_new_incarnation(node);
-  recount();
 }
 
 bool Nodes::on_report(const Report& report, NodeId relay) {
   const NodeId node = report.node;
   if (node >= lines_.size() || relay >= lines_.size()) return false;
   if (report.self && report.self->address == view().members[node].address && node != self_) {
-    join(node, *report.self);
+    join({{node, *report.self}});
   }
   const Duration now = watch_.now();
   Line& line = lines_[node];
@@ -211,6 +213,7 @@ bool Nodes::on_inventory(const Report& report) {
 
 bool Nodes::judge() {
   const auto verdicts = detector_.judge(self_, watch_.now(), pace_);
+  for (NodeId node = 0; node < facts_.size(); ++node) facts_[node].late_for = detector_.late_for(node);
   pace_.slack = detector_.slack();
   pace_.strain = detector_.strain();
   for (const auto& [node, standing, reason] : verdicts) {

@@ -42,9 +42,10 @@ class Nodes {
   void presume_strain(Duration strain) { detector_.presume_strain(strain); }
   // The roster has grown. Its new nodes are absent until they join.
   void extend(const std::vector<std::string>& addresses);
-  void join(NodeId node, membership::Member member);
+  void join(Roster::Joined joined);
   // Puts its services into the view, and has it take back the forgotten that are alive.
   void follow(Roster& roster);
+  void seat(Roster& roster, bool is_tracing);  // after that
   // Returns false if the report is stale, and is to be ignored.
   bool on_report(const Report& report, NodeId relay);
   // Returns false if the delta does not follow what has arrived, and is to be ignored.
@@ -84,7 +85,7 @@ class Nodes {
     job::TimeSpent sampled;
   };
   void post(NodeId node, membership::Member member);
-  void unseat(NodeId node);
+  void let_in(NodeId node, membership::Member member);
   void judge_disk(NodeId node, bool is_faulty);
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;

@@ -15,6 +15,7 @@ const std::string serials_key = keys::roster + "/serials";  // written with keys
 const std::string disks_key = keys::roster + "/disks";
 const std::string left_disks_key = keys::roster + "/left";
 const std::string starts_key = keys::roster + "/starts";
+const std::string seats_key = keys::roster + "/seats";
 
 }  // namespace
 
@@ -119,11 +120,17 @@ bool Roster::has_run_since_before(NodeId node, std::uint64_t incarnation, std::u
          place >= starts_[node].first_place;
 }
 
+void Roster::set_seating(Seating seating) {
+  have_disks_changed_ |= seating != seating_;
+  seating_ = std::move(seating);
+}
+
 void Roster::write_disks() {
   if (!have_disks_changed_ || std::exchange(writing_disks_, true)) return;
   have_disks_changed_ = false;
   tenure_.commit({.put = {{disks_key, wire::encode(disks_)},
                           {starts_key, wire::encode(starts_)},
+                          {seats_key, wire::encode(seating_)},
                           {left_disks_key, wire::encode(left_disks_)}}},
                  [this](const Result<Tenure::Revision>& revision) {
                    writing_disks_ = false;
@@ -187,6 +194,8 @@ void Roster::load() {
         left_disks_ = wire::decode<decltype(left_disks_)>(entry.value).value_or(left_disks_);
       } else if (entry.key == starts_key && starts_.empty()) {
         starts_ = wire::decode<std::vector<Start>>(entry.value).value_or(starts_);
+      } else if (entry.key == seats_key && seating_.seats.holders.empty()) {
+        seating_ = wire::decode<Seating>(entry.value).value_or(seating_);
       }
     }
     for (const auto& [address, service] : services_) serials_.try_emplace(address, 1);  // 0.11.0 wrote none

@@ -1,7 +1,9 @@
-// Gives addresses their ids, for good, keeps their services, and lets in the processes that have asked to
-// join. Nodes ask through the registry, since a thousand at once could not each dial the coordinator.
+// Gives addresses their ids, for good, keeps their services and seats, and lets in the processes that have
+// asked to join. Nodes ask through the registry, since a thousand at once could not each dial the
+// coordinator.
 #pragma once
 
+#include "control/coordinator/seating.hpp"
 #include "control/coordinator/tenure.hpp"
 #include "store/drain_notes.hpp"
 
@@ -31,6 +33,9 @@ class Roster {
   std::uint64_t service_serial(NodeId node) const;  // as the registry has it
   // Takes up those of a disk's notes that are later than what the registry has.
   void recall(const store::Drains& drains);
+
+  const Seating& seating() const { return seating_; }
+  void set_seating(Seating seating);  // it is written soon
 
   // The disk that a node has now, or 0 if it is forgotten. If that is another one, the jobs so far may have
   // files on the last, which may only be unmounted. `end_of_places` gives a place after all of theirs.
@@ -94,6 +99,7 @@ class Roster {
   std::vector<Start> starts_;  // likewise, and written with those
   // Likewise: the disks that each has left, with the first place of the jobs that they cannot hold.
   std::map<NodeId, std::map<DiskId, std::uint64_t>> left_disks_;
+  Seating seating_;  // written with those too
   bool have_disks_changed_ = false, writing_disks_ = false;
 };
 

@@ -47,7 +47,6 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs(), outline_.copies),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
-      balancer_(outline_.plan, outline_.field.members),
       state_(recorded_.state),
       reason_(recorded_.reason) {
   if (recorded_.state == JobState::done) note_done();
@@ -107,7 +106,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   known.trouble = std::move(trouble);
   known.has_given_up = activity->trouble && activity->trouble->kind != Error::Kind::unavailable;
   unfit_.report(node, activity->unfit);
-  balancer_.report(node, activity->workload);
+  division_.report(node, activity->workload, census.view);
   homes_.report(node, activity->shards, census);
   homes_.set_stocked(node, activity->has_rows_enough);
   recounts_.report(node, activity->sums);
@@ -116,7 +115,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
 void Supervisor::retire(NodeId node) {
   unfit_.report(node, std::nullopt);
   troubled_.erase(node);
-  balancer_.forget(node);
+  division_.forget(node);
   homes_.set_stocked(node, false);
   recounts_.report(node, {});
   const auto gone = nodes_.extract(node);
@@ -143,7 +142,7 @@ bool Supervisor::owes_pulse(const Census& census) {
   const Duration gap = census.pace.gap();
   if (3 * gap > census.pace.beat() && census.now - walked_at_ < gap / 4) return false;
   walked_at_ = census.now;
-  return balancer_.owes_first_cut(census.view) || owes_limits(census.view) ||
+  return division_.owes_first_cut(census.view) || owes_limits(census.view) ||
          (recounts_.awaits_short_wave(census) && is_surveyed(census));
 }
 
@@ -277,7 +276,9 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   const Duration leg_time_max =
       std::max<Duration>(1min, headway_.run_for() / std::max<std::int64_t>(legs, 1));
   homes_.set_leg_time(std::min(age / std::max<std::int64_t>(legs, 1), leg_time_max));
-  if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
+  if (const std::size_t placed =
+          homes_.reconcile(catalog_, census, division_.pools(census.view), seeds, orders);
+      placed > 0) {
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
@@ -526,22 +527,15 @@ bool Supervisor::owes_limits(const membership::View& view) const {
 }
 
 job::Pulse Supervisor::pulse(const Census& census) {
-  const bool surveyed = is_surveyed(census);
-  if (surveyed) {
+  if (is_surveyed(census)) {
     ++survey_;
     survey_began_at_ = census.now;
   }
-  if (surveyed || balancer_.owes_first_cut(census.view)) {
-    if (const char* reason = balancer_.review(unfit_.apply_to(census).view, unfit_.is_any(census.view)))
-      log_.info("job {}: cut {}, since {}", job_id_text(recorded_.id), balancer_.cut().version, reason);
-  }
-
-  job::Pulse pulse{.survey = survey_, .settled = balancer_.has_settled()};
+  job::Pulse pulse{.pools = division_.review(unfit_.apply_to(census), unfit_.is_any(census.view))};
   pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);
-  if (!balancer_.everyone_has_cut(census.view)) pulse.cut = balancer_.cut();
   return pulse;
 }
 

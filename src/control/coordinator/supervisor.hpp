@@ -5,12 +5,12 @@
 #include "control/coordinator/blocker.hpp"
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
+#include "control/coordinator/division.hpp"
 #include "control/coordinator/forecast.hpp"
 #include "control/coordinator/headway.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/recounts.hpp"
 #include "control/coordinator/unfit.hpp"
-#include "placement/balancer.hpp"
 
 namespace tidewright::control {
 
@@ -168,9 +168,9 @@ class Supervisor {
   Duration untraced_at_{}, unstored_at_{};  // when it was last so; the latter, if a leg lacked two copies
   double share_reached_max_ = 0;
   std::uint64_t legs_traced_max_ = 0;
-  placement::Balancer balancer_;
+  Division division_{recorded_.id, outline_, log_};
   job::LegLimits limits_sent_;
-  std::uint32_t survey_ = 0;
+  std::uint32_t survey_ = 0;  // of all the pools at once
   Duration survey_began_at_{}, walked_at_{};
   std::map<NodeId, Node> nodes_;  // that have started the job
   std::set<NodeId> troubled_;     // of those

@@ -25,7 +25,7 @@ struct TaskCosts {
   // A node that finds no task does not look again for this long. The real one does, so this only saves our
   // time.
   Duration rest{};
-  std::vector<double> dearness;  // of a step, by member; 1 for those beyond it
+  std::vector<double> dearness;       // of a step, by member; 1 for those beyond it
   bool tells_processor_time = false;  // as a real system does, so that nodes know their availability
 };
 

@@ -149,7 +149,8 @@ class LargeRun {
   void wander(std::shared_ptr<Cores> cores, Dice dice, double share, bool is_starved) {
     constexpr double starved_share = 0.25, recovery = 0.05;
     share += (1 - options_.wander * dice.below(1001) / 1000 - share) / 2;
-    is_starved = dice.chance(is_starved ? 1 - recovery : recovery * options_.starved / (1 - options_.starved));
+    is_starved =
+        dice.chance(is_starved ? 1 - recovery : recovery * options_.starved / (1 - options_.starved));
     cores->set_share(is_starved ? starved_share : share);
     world_.after(500ms, [=, this] { wander(cores, dice, share, is_starved); });
   }

@@ -414,7 +414,7 @@ TEST(Regression, ANodeOfHalfTheSpeedGetsASmallerBlock) {
       const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
       const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
       if (pulse != nullptr && !pulse->beat.traced.empty())
-        cut = pulse->beat.traced.front().pulse.cut.value_or(cut);
+        for (const job::Cut& sent : pulse->beat.traced.front().pulse.pools.cuts) cut = sent;
       return false;
     });
   }));

@@ -19,17 +19,27 @@ bool CutWatcher::on_pulse(JobId id, const job::Pulse& pulse) {
     const auto now = pulse.leg_limits.find(member);
     if (now != pulse.leg_limits.end() && now->second < limit) note("a leg limit fell");
   }
-  if (!pulse.cut) moving_.erase(id);
-  if (!pulse.cut || pulse.cut->version == cuts_[id].version) return false;
-  const job::Cut before = std::exchange(cuts_[id], *pulse.cut);
-  for (const auto& [member, tree] : pulse.cut->trees) {
+  const job::PoolNews& news = pulse.pools;
+  if (news.pools.size() > 1) note("a job had several pools");
+  for (std::uint32_t pool = 0; pool < news.joined.size(); ++pool)
+    if (news.joined[pool] != pool) note("pools were joined");
+  if (news.cuts.empty()) moving_.erase(id);
+  bool is_any_new = false;
+  for (const job::Cut& cut : news.cuts) is_any_new |= on_cut(id, cut);
+  return is_any_new;
+}
+
+bool CutWatcher::on_cut(JobId id, const job::Cut& cut) {
+  if (cut.version == cuts_[{id, cut.pool}].version) return false;
+  const job::Cut before = std::exchange(cuts_[{id, cut.pool}], cut);
+  for (const auto& [member, tree] : cut.trees) {
     if (!tree.shed.empty()) note("bricks were shed by their owners");
     if (!tree.owners.dealt.empty()) note("tiles were dealt to other nodes than their fixed owners");
     if (before.trees.contains(member) && before.trees.at(member).owners.span != tree.owners.span)
       note("a member's tiles passed to other owners");
   }
   if (before.version == 0) return false;
-  compare(before, *pulse.cut);
+  compare(before, cut);
   moving_.insert(id);
   return true;
 }

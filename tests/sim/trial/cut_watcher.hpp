@@ -18,10 +18,11 @@ class CutWatcher {
 
  private:
   void note(const std::string& what) { findings_.marks["seeds in which " + what] = 1; }
+  bool on_cut(JobId id, const job::Cut& cut);
   void compare(const job::Cut& before, const job::Cut& after);
 
   Findings& findings_;
-  std::map<JobId, job::Cut> cuts_;
+  std::map<std::pair<JobId, std::uint32_t>, job::Cut> cuts_;  // by pool too
   std::set<JobId> moving_;
   std::map<JobId, job::LegLimits> limits_;
 };

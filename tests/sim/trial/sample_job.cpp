@@ -125,6 +125,7 @@ class JobText {
     if (dice.chance(0.9)) set("tuning.shard_size", dice.between(count / 12 + 1, count / 2 + 1));
     if (dice.chance(0.9)) set("tuning.leg_steps", dice.between(steps_ / 16 + 1, steps_ / 2 + 1));
     if (steps_ % 3 == 0) set("tuning.teams", 1 + count % 2);
+    if (steps_ % 8 < 4) set("tuning.pool_nodes", 1 + count % 4);
   }
   const std::string& text() const { return text_; }
 
@@ -312,6 +313,7 @@ SampleJob draw_unequal_job(Dice dice, bool with_grids) {
   text += fmt::format("tuning.shard_size = {}\n", dice.between(count / 6 + 1, count));
   text += fmt::format("tuning.leg_steps = {}\n", dice.between(steps / 30 + 1, steps / 4));
   text += fmt::format("tuning.teams = {}\n", dice.one_of<std::uint64_t>({1, 2, members, members}));
+  if (steps % 3 == 0) text += fmt::format("tuning.pool_nodes = {}\n", 1 + count % 4);
   // A worker for each node is slow to simulate, so most have only a release that goes on.
   const bool has_lives = dice.chance(0.4);
   if (!has_lives) text += fmt::format("particles.release = [0, {}]\n", length * dice.one_of({0.1, 0.6, 1.0}));

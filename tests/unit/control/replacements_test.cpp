@@ -1,6 +1,6 @@
 // A cluster whose machines have been replaced many times is as even as a new one.
-#include "job/pools.hpp"
 #include "placement/owners.hpp"
+#include "placement/pools.hpp"
 #include "store/seeds.hpp"
 #include "unit/control/cluster.hpp"
 
@@ -73,9 +73,9 @@ TEST(Replacements, LeaveTilesEvenInEveryNodesView) {
     for (const std::uint32_t members : {1, 8, 32}) {
       std::map<NodeId, int> tiles;
       for (std::uint32_t member = 0; member < members; ++member) {
-        const job::NodeSpan span = job::Pools(members, view.seats().size()).span_of(member);
+        const job::NodeSpan span = placement::Pool::of_all(members, view).first_spans().span_of(member);
         for (int row = 0; row < 32; ++row)
-          ++tiles[placement::owner_of({.tile = {1, 1, 1}}, member, {0, row, 0}, {span}, view.seats(),
+          ++tiles[placement::owner_of({.tile = {1, 1, 1}}, member, {0, row, 0}, {view.seats, span},
                                       [&](NodeId node) { return view.present(node); })];
       }
       const int share = static_cast<int>(members * 32 / size);
@@ -89,7 +89,7 @@ TEST(Replacements, ANodeKeepsItsSeatUntilItIsForgottenOrLongGoneAndGetsItBack) {
   Cluster cluster(size);
   const NodeId one = cluster.other(0), other = cluster.other(1);
   const auto seats_after = [&](Duration time) {
-    return cluster.world.run_for(time), cluster.view().seats().size();
+    return cluster.world.run_for(time), cluster.view().seats.holders.size();
   };
   for (const NodeId node : {one, other}) cluster.nodes[node].machine->kill();
   EXPECT_EQ(seats_after(5min), size);

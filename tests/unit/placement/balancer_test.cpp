@@ -10,7 +10,14 @@ namespace {
 using membership::Standing;
 
 struct FourNodes : testing::Test {
-  FourNodes() { view.members.resize(4, {.standing = Standing::present}); }
+  FourNodes() {
+    view.members.resize(4, {.standing = Standing::present});
+    balancer.set_pool(Pool::of_all(2, view));
+  }
+
+  const char* review(bool only_present = false) {
+    return balancer.review(view, balancer.cut().version + 1, only_present);
+  }
 
   // The node steps a million particles of the member in a brick of its own.
   void report(NodeId node, float left_s, std::uint32_t member = 0, float step_s = 1e-7F) {
@@ -25,7 +32,7 @@ struct FourNodes : testing::Test {
     int cuts = 0;
     while (reviews-- > 0) {
       for (NodeId node = 0; node < 4; ++node) each_report(node);
-      cuts += balancer.review(view) != nullptr ? 1 : 0;
+      cuts += review() != nullptr ? 1 : 0;
     }
     return cuts;
   }
@@ -34,14 +41,14 @@ struct FourNodes : testing::Test {
   }
 
   membership::View view;
-  Balancer balancer{{.grid = {.counts = {4, 1, 1}}}, 2};
+  Balancer balancer{{.grid = {.counts = {4, 1, 1}}}};
   float moving_s = 0.01F;
 };
 
 TEST_F(FourNodes, TheFirstCutWaitsAMomentForEveryNodeButNotForGood) {
   for (NodeId node = 0; node < 3; ++node) report(node, 10);
   EXPECT_FALSE(balancer.owes_first_cut(view));
-  EXPECT_EQ(balancer.review(view), nullptr);
+  EXPECT_EQ(review(), nullptr);
   EXPECT_EQ(run(5, [](NodeId) {}), 1);
 }
 
@@ -52,7 +59,7 @@ TEST_F(FourNodes, ACutOfTheSameVersionThatLacksAMemberIsReplaced) {
   job::Workload workload{.cut = balancer.cut().version, .settled = true, .moving_s = moving_s};
   workload.members[0] = {.bricks = {{3, 10, 0.1F}}, .particles = 1e6, .unplaced = true};
   balancer.report(3, workload);
-  EXPECT_STREQ(balancer.review(view), "a member has begun");
+  EXPECT_STREQ(review(), "a member has begun");
   EXPECT_EQ(run_evenly(10), 0);
 }
 
@@ -86,7 +93,7 @@ TEST_F(FourNodes, ANodeThatCanNoLongerBeTimedCountsAsUsual) {
   run(2, [&](NodeId node) { report(node, 10, 0, node == 0 ? 1e-5F : 1e-7F); });
   run(40, [&](NodeId node) { report(node, 10, 0, node == 0 ? INFINITY : 1e-7F); });
   view.members[3].standing = Standing::absent;
-  ASSERT_NE(balancer.review(view, true), nullptr);
+  ASSERT_NE(review(true), nullptr);
   std::vector<Share> owners;
   find_owners({.counts = {4, 1, 1}}, balancer.cut().trees.at(0), 0, owners);
   EXPECT_EQ(owners.at(0).node, 0);
@@ -100,34 +107,23 @@ TEST_F(FourNodes, TheLastMemberGetsEveryNode) {
   EXPECT_EQ(balancer.cut().trees.at(3).nodes.size(), 4U);
 }
 
-TEST_F(FourNodes, ANewCoordinatorsCutIsNewerThanAnyThatNodesHave) {
-  report(0, 10);
-  balancer.report(1, {.cut = 41, .settled = true});
-  balancer.review(view);
-  EXPECT_EQ(balancer.cut().version, 42U);
-}
-
-TEST(ManyOwners, AFewStarvedNodesArePassedOverAndReturnAfterAWhile) {
+TEST(ManyOwners, StarvationThatComesAndGoesIsNoReasonToCut) {
   constexpr NodeId nodes = 24;
   membership::View view;
   view.members.resize(nodes, {.standing = Standing::present});
-  Balancer balancer({.bricks = {{16, 16, 6}}, .grid = {.counts = {1, nodes, 1}, .tile = {16, 16, 6}}}, 1);
-  const auto passed_over_after = [&](int reviews, NodeId starved) {
-    while (reviews-- > 0) {
-      for (NodeId node = 0; node < nodes; ++node) {
-        job::Workload workload{.cut = balancer.cut().version, .settled = true};
-        workload.availability = node < starved ? 0.1F : 0.7F;
-        workload.members[0] = {.bricks = {{node, 10}}, .loading_s = 1, .step_ns = 1, .particles = 1e6};
-        balancer.report(node, workload);
-      }
-      balancer.review(view);
+  Balancer balancer({.bricks = {{16, 16, 6}}, .grid = {.counts = {1, nodes, 1}, .tile = {16, 16, 6}}});
+  balancer.set_pool(Pool::of_all(1, view));
+  for (int review = 0; review < 200; ++review) {
+    for (NodeId node = 0; node < nodes; ++node) {
+      // Moving the particles would cost more than any cut could gain.
+      job::Workload workload{.cut = balancer.cut().version, .settled = true, .moving_s = 100};
+      workload.availability = node == review / 10 ? 0.1F : 0.7F;
+      workload.members[0] = {.bricks = {{node, 10}}, .loading_s = 1, .step_ns = 1, .particles = 1e6};
+      balancer.report(node, workload);
     }
-    return balancer.cut().passed_over;
-  };
-  EXPECT_TRUE(passed_over_after(10, 0).empty());
-  EXPECT_EQ(passed_over_after(1, 5), (std::vector<NodeId>{0, 1}));
-  EXPECT_EQ(passed_over_after(20, 0).size(), 2);
-  EXPECT_TRUE(passed_over_after(100, 0).empty());
+    balancer.review(view, balancer.cut().version + 1);
+  }
+  EXPECT_EQ(balancer.cut().version, 1);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace tidewright::placement {
 namespace {
 
 constexpr std::size_t nodes = 102;
+const Seats seats = Seats::in_order(nodes);
 const job::BrickGrid grid{.tile = {2400, 16, 12}};
 
 // Of the tiles in these rows and layers.
@@ -16,7 +17,7 @@ std::vector<NodeId> owners_of(int rows, int layers, job::NodeSpan span, const No
   std::vector<NodeId> owners;
   for (int layer = 0; layer < layers; ++layer)
     for (int row = 0; row < rows; ++row)
-      owners.push_back(owner_of(grid, 0, {0, 16 * row, 12 * layer}, {span}, nodes, can_serve));
+      owners.push_back(owner_of(grid, 0, {0, 16 * row, 12 * layer}, {seats, span}, can_serve));
   return owners;
 }
 
@@ -41,7 +42,7 @@ TEST(Owners, APlumeIsSpreadOverManyNodes) {
 TEST(Owners, MembersOfOneSpanHaveTheSameTileOnDifferentNodes) {
   std::vector<NodeId> owners(8);
   for (std::uint32_t member = 0; member < 8; ++member)
-    owners[member] = owner_of(grid, member, {}, {{0, 16}}, nodes, any);
+    owners[member] = owner_of(grid, member, {}, {seats, {0, 16}}, any);
   EXPECT_EQ(counts_of(owners).size(), 8);
 }
 
@@ -72,8 +73,8 @@ TEST(Owners, ASpanWithNoNodeLeftIsServedByOthers) {
 
 TEST(Owners, AMalformedSpanGivesSomeNodeAndNoNodeGivesNone) {
   for (const job::NodeSpan span : {job::NodeSpan{}, {5, 1e30}, {NAN, 3}, {-4, 2}})
-    EXPECT_LT(owner_of(grid, 0, {}, {span}, nodes, any), nodes);
-  EXPECT_EQ(owner_of(grid, 0, {}, {{0, nodes}}, nodes, [](NodeId) { return false; }), no_node);
+    EXPECT_LT(owner_of(grid, 0, {}, {seats, span}, any), nodes);
+  EXPECT_EQ(owner_of(grid, 0, {}, {seats, {0, nodes}}, [](NodeId) { return false; }), no_node);
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ struct FourOwners : testing::Test {
     for (field::BrickIndex brick = 0; brick < 32; ++brick) hold(brick / 8, brick, left_s);
   }
   TileCutter::Proposal propose(std::uint32_t members = 1, const job::Cut& before = {}) {
-    TileCutter cutter(plan, members, view, shares);
+    const Pool pool = Pool::of_all(members, view);
+    TileCutter cutter(plan, pool, view, shares);
     for (const auto& [node, workload] : reports) cutter.add(node, workload);
     return cutter.propose(before, true).value();
   }
@@ -125,7 +126,7 @@ struct SixteenTiles : FourOwners {
     std::vector<NodeId> owners(16);
     for (int row = 0; row < 16; ++row)
       owners[row] =
-          owner_of(plan.grid, 0, {0, 16 * row, 0}, cut.trees.at(0).owners, 4, [](NodeId) { return true; });
+          owner_of(plan.grid, 0, {0, 16 * row, 0}, cut.trees.at(0).owners, [](NodeId) { return true; });
     return owners;
   }
   // Leaves the reports that would follow it.
@@ -154,7 +155,7 @@ TEST_F(SixteenTiles, TheOddTilesOfMembersGoToDifferentNodes) {
     std::vector<OwnedBrick> bricks;
     for (job::TileKey tile = 0; tile < 9; ++tile)
       bricks.push_back({.member = member, .stepping = 1, .tile = tile});
-    deal_in_runs(bricks, shares, {0, 4}, view.seats());
+    deal_in_runs(bricks, shares, parts_in_span({Seats::in_order(4), {0, 4}}));
     for (const OwnedBrick& brick : bricks) ++counts.at(brick.owner);
   }
   for (const int count : counts) EXPECT_NEAR(count, 18, 1);
@@ -194,7 +195,7 @@ TEST_F(SixteenTiles, OneOfManyNodesThatIsPassedOverReadsNone) {
   shares.clear();
   for (NodeId node = 1; node < 16; ++node) shares.push_back({node, 1});
   for (field::BrickIndex brick = 0; brick < 8 * 16; ++brick) hold(brick / 8, brick, 1);
-  EXPECT_NE(owner_of(plan.grid, 0, {}, propose().cut.trees.at(0).owners, 16, [](NodeId) { return true; }), 0);
+  EXPECT_NE(owner_of(plan.grid, 0, {}, propose().cut.trees.at(0).owners, [](NodeId) { return true; }), 0);
 }
 
 }  // namespace

@@ -299,12 +299,12 @@ TEST_F(SupplyTest, WhatWasAskedOfANodeThatIsPassedOverIsAskedOfItsSuccessor) {
   const WindFiles files(1, {});
   start(files, 4, 4);
   nodes_[3]->process.loop.pause();
-  wind(0).set_spans({{0, {.span = {3, 4}}}}, {});
+  wind(0).set_spans({{0, {Seats::in_order(4), {3, 4}}}}, {});
   fetch(0, {});
   ASSERT_FALSE(run_for(50ms));
-  wind(0).set_spans({{0, {.span = {0, 3}}}}, {});
+  wind(0).set_spans({{0, {Seats::in_order(4), {0, 3}}}}, {});
   ASSERT_FALSE(run_for(50ms));
-  wind(0).set_spans({{0, {.span = {0, 3}}}}, std::array<NodeId, 1>{3});
+  wind(0).set_spans({{0, {Seats::in_order(4), {0, 3}}}}, std::array<NodeId, 1>{3});
   EXPECT_TRUE(run_for(50ms));
 }
 
@@ -454,7 +454,7 @@ TEST_F(WhoReads, TheOwnerOfATileReadsItsSlabsAtEverySnapshot) {
   job::Job tiled = *job;
   tiled.plan.grid.tile = {WindFiles::nx, 4, 2};
   for (field::Layout& layout : tiled.field.files.layouts) layout.slab = {WindFiles::nx, 2, 1};
-  const Spans moved{{0, {.span = {5, 8}}}};
+  const Spans moved{{0, {Seats::in_order(8), {5, 8}}}};
   for (field::SlabKey key; key.snapshot < 3; ++key.snapshot) {
     const field::Slabs slabs(tiled.field, key);
     for (key.slab = 0; key.slab < slabs.count(); ++key.slab) {
@@ -462,7 +462,8 @@ TEST_F(WhoReads, TheOwnerOfATileReadsItsSlabsAtEverySnapshot) {
       for (int axis = 0; axis < 3; ++axis)
         cell[axis] = std::min(cell[axis], tiled.field.axes[axis].cells() - 1);
       const auto owner_within = [&](job::NodeSpan span) {
-        return placement::owner_of(tiled.plan.grid, 0, cell, {span}, 8, [](NodeId) { return true; });
+        return placement::owner_of(tiled.plan.grid, 0, cell, {Seats::in_order(8), span},
+                                   [](NodeId) { return true; });
       };
       EXPECT_EQ(Readers(tiled).of(key, view, {}), owner_within({0, 8}));
       EXPECT_EQ(Readers(tiled).of(key, view, moved), owner_within({5, 8}));
@@ -476,13 +477,13 @@ TEST_F(WhoReads, WholeLevelsAreDealtAmongTheMembersNodes) {
   tiled.plan.grid.tile = {WindFiles::nx, 4, 2};
   std::set<NodeId> of_one_level;
   for (field::SlabKey key; key.snapshot < WindFiles::snapshots; ++key.snapshot)
-    of_one_level.insert(Readers(tiled).of(key, view, {{0, {.span = {0, 4}}}}));
+    of_one_level.insert(Readers(tiled).of(key, view, {{0, {Seats::in_order(8), {0, 4}}}}));
   EXPECT_EQ(of_one_level, (std::set<NodeId>{0, 1, 2, 3}));
 }
 
 TEST_F(WhoReads, ALostNodeMovesOnlyItsOwnSlabs) {
   set_nodes(8);
-  const Spans half{{0, {.span = {0, 4}}}};
+  const Spans half{{0, {Seats::in_order(8), {0, 4}}}};
   const auto before = deal(0, half);
   view.members[1].standing = membership::Standing::absent;
   const auto after = deal(0, half);

@@ -1,6 +1,6 @@
-// Where the members of an ensemble on files begin: the nodes that own their tiles and are their homes.
+// Where in their pool the members of an ensemble on files begin: the seats of their tiles and homes.
 //
-// Nobody knows beforehand which members will be dear or end early. So several members share a pool of nodes,
+// Nobody knows beforehand which members will be dear or end early. So several members share a span of nodes,
 // and each lies on all of it. Its nodes then have even work whatever those members do, and nothing has to
 // move. But a member with fewer than two nodes keeps to itself, since its wind and records then cross no
 // link.
@@ -10,13 +10,12 @@
 
 namespace tidewright::job {
 
-class Pools {
+class FirstSpans {
  public:
   // `places` is the number of members that are traced at once. There is one at least.
-  Pools(std::uint32_t places, std::size_t nodes);
+  FirstSpans(std::uint32_t places, std::size_t nodes);
 
   std::uint32_t places() const { return places_; }
-  bool is_one() const { return count_ == 1; }
   // A member that waits its turn has the place of an earlier one.
   NodeSpan span_of(std::uint32_t member) const { return span_of(member, 1); }
   NodeSpan span_of(std::uint32_t first, std::uint32_t members) const;  // which covers all of theirs
@@ -26,10 +25,10 @@ class Pools {
   double home_of(std::uint32_t member, std::uint32_t shard, std::uint32_t shards) const;
 
  private:
-  struct Pool {
+  struct Group {
     std::uint64_t first, end;  // places
   };
-  Pool pool_of(std::uint32_t member) const;
+  Group group_of(std::uint32_t member) const;
 
   std::uint32_t places_;
   std::size_t nodes_;

@@ -1,0 +1,84 @@
+// What one machine's trouble does to the members of an ensemble.
+#include "control/messages.hpp"
+#include "sim/cluster/throttle.hpp"
+#include "sim/stories/story.hpp"
+#include "traversal/work.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+// Member m has the nodes whose ids leave m when divided by 3.
+Scenario three_pools() {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"});
+  scenario.errands[0].job = sample_job(R"(
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5, members = 3}
+      time = {start = 0, end = 8, step = 0.03125, record_every = 0.5}
+      particles.count = 96
+      physics.name = "euler"
+      tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 16, pool_nodes = 4})");
+  scenario.costs.step_ns = 100e9 / scenario.steps();
+  return scenario;
+}
+
+struct Record {
+  std::array<std::set<NodeId>, 3> steppers;  // by member
+  std::set<std::uint32_t> copied;            // members whose particles were released again
+  std::vector<NodeId> new_homes;             // after the first were dealt
+
+  void watch(const Stage& stage) {
+    stage.cluster.on_work = [this](const traversal::Work& work) {
+      for (const traversal::Work::Visit& visit : work.visits) {
+        steppers.at(visit.queue.member).insert(work.self);
+        if (visit.queue.is_copy) copied.insert(visit.queue.member);
+      }
+    };
+    drop_frames(stage, [this, stage](std::size_t, std::size_t, platform::Channel channel, ByteView frame) {
+      const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+      const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+      if (pulse == nullptr || pulse->relayed || stage.world.now() < 3s) return false;
+      for (const control::Directive& directive : pulse->directives)
+        new_homes.insert(new_homes.end(), directive.orders.trace.size(), directive.node);
+      return false;
+    });
+  }
+};
+
+TEST(Pools, ALostMachinesWorkAndHomesStayInItsPool) {
+  Record record;
+  EXPECT_SOUND(tell(three_pools(), [&](const Stage& stage) {
+    record.watch(stage);
+    stage.world.after(3s, [stage] { stage.cluster.machine(7).lose_power(); });
+    // The other pools end sooner, and then lend their nodes.
+    stage.world.after(7s, [stage] { stage.cluster.on_work = [](const auto&) {}; });
+  }));
+  for (std::uint32_t member = 0; member < 3; ++member) {
+    EXPECT_EQ(record.steppers[member].size(), 4);
+    for (const NodeId node : record.steppers[member]) EXPECT_EQ(node % 3, member);
+  }
+  EXPECT_EQ(record.copied, std::set<std::uint32_t>{1});
+  EXPECT_EQ(record.new_homes.size(), 3);
+  for (const NodeId node : record.new_homes) EXPECT_EQ(node % 3, 1);
+}
+
+TEST(Pools, AMemberWhosePoolIsLostWholeIsTracedByAnother) {
+  EXPECT_SOUND(tell(three_pools(), [](const Stage& stage) {
+    for (const std::size_t node : {1, 4, 7, 10})
+      stage.world.after(3s, [stage, node] { stage.cluster.machine(node).lose_power(); });
+  }));
+}
+
+TEST(Pools, AHomeMovesOnlyForSlownessThatLasts) {
+  for (const Duration length : {2s, 60s}) {
+    Record record;
+    Scenario scenario = three_pools();
+    scenario.costs.step_ns *= 2;
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      record.watch(stage);
+      stage.world.after(3s, [=] { throttle(stage.world, stage.cluster.machine(7), length, 0.9); });
+    }));
+    EXPECT_EQ(record.new_homes.size(), length == 2s ? 0 : 3);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::sim
