@@ -323,7 +323,6 @@ std::vector<job::Activity> Tracing::activities() const {
     activities.back().job = id;
     if (settings_.loop_processor_time && !shares_core())
       activities.back().workload.availability = static_cast<float>(availability_.value());
-    activities.back().workload.shares_wind = settings_.cache_disk_bytes > 0 || runs_.size() > 1;
     if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;

@@ -63,6 +63,18 @@ void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self
 void Fetcher::open(const std::shared_ptr<Shelf>& shelf) {
   jobs_.emplace(shelf->id, Job{shelf});
   server_.open(shelf);
+  find_sharers();
+}
+
+// Jobs that have a file in common have its session too.
+void Fetcher::find_sharers() {
+  std::map<std::uint64_t, JobId> first_users;  // by session
+  for (auto& [id, job] : jobs_) {
+    job.shares_wind = false;
+    for (const std::uint64_t session : job.shelf->sessions)
+      if (const JobId first = first_users.try_emplace(session, id).first->second; first != id)
+        job.shares_wind = jobs_.at(first).shares_wind = true;
+  }
 }
 
 void Fetcher::close(JobId job) {
@@ -70,6 +82,7 @@ void Fetcher::close(JobId job) {
     for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
   jobs_.erase(job);
   server_.close(job);
+  find_sharers();
   for (Batches* batches : {&unsent_, &gathered_})
     std::erase_if(*batches, [&](const auto& entry) { return entry.first.job == job; });
   std::erase_if(requests_, [&](const auto& entry) { return entry.second.job == job; });
@@ -153,7 +166,7 @@ NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
   // Jobs that run together share their reading only if they agree on the readers.
   static const Spans equal;
-  const Spans& spans = jobs_.size() == 1 ? job.spans : equal;
+  const Spans& spans = job.shares_wind ? equal : job.spans;
   NodeId reader = job.readers.of(need.part.slab, *view_, spans);
   if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, spans, reader);
   return reader == self_ ? here : reader;

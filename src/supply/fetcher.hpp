@@ -20,6 +20,7 @@ class Fetcher final : private SlabServer::Asker,
   void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
+  bool shares_wind(JobId job) const { return jobs_.at(job).shares_wind; }
   void set_spans(JobId job, Spans spans, std::span<const NodeId> passed_over);
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
@@ -69,6 +70,7 @@ class Fetcher final : private SlabServer::Asker,
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
     Spans spans;
+    bool shares_wind = false;      // with another job that is open
     NodeId lost_reader = no_node;  // the last that went while it was being asked
     platform::Instant lost_at{};
     std::optional<platform::Instant> held_at;
@@ -93,6 +95,7 @@ class Fetcher final : private SlabServer::Asker,
   void on_slabs_released() override { server_.wake(); }
 
   platform::Peer peer_of(NodeId node) const { return platform_.network.peer(view_->members[node].address); }
+  void find_sharers();
   Job* job_of(const Fetch& fetch);
   NodeId reader_of(const Job& job, const Need& need) const;
   void on_watch(platform::Peer from, const Watch& watch);

@@ -137,6 +137,10 @@ class Supply::Parts::Handle final : public JobSupply {
       parts_.fetcher.set_spans(shelf_->id, std::move(spans), passed_over);
   }
 
+  bool shares_wind() const override {
+    return shelf_->dataset && (parts_.settings.has_disk_cache || parts_.fetcher.shares_wind(shelf_->id));
+  }
+
   Provider provider() const override { return Provider(shelf_); }
   std::optional<Error> trouble() const override {
     if (grid_->trouble()) return grid_->trouble();

@@ -95,6 +95,9 @@ class JobSupply {
 
   // A hint for choosing readers, from a cut.
   virtual void set_spans(Spans spans, std::span<const NodeId> passed_over) = 0;
+  // With another job, now or through the disk cache. The readers are then the fixed ones, whatever a cut
+  // says.
+  virtual bool shares_wind() const = 0;
 
   virtual Provider provider() const = 0;
   // As in job::Activity. Bricks that are held go on being tried while the source is `unavailable`.

@@ -319,6 +319,7 @@ job::Activity Traversal::activity() const {
   activity.counts.steps = steps_;
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;
+  activity.workload.shares_wind = supply_->shares_wind();
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure();
   activity.unfit = fitness_.report(around_.platform.clock.now());

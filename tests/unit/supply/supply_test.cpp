@@ -154,6 +154,17 @@ TEST_F(SupplyTest, AJobThatAsksForLittleIsNotStarvedByOneThatAsksForAll) {
   EXPECT_FALSE(advance());
 }
 
+TEST_F(SupplyTest, OnlyJobsOnTheSameFilesMustAgreeOnReaders) {
+  const WindFiles files(1, {}), others(1, {});
+  start(files, 1, 2);
+  const auto apart = nodes_[0]->supply.open(job_id + 1, others.job());
+  EXPECT_FALSE(wind(0).shares_wind() || apart->shares_wind());
+  open(job_id + 2);
+  EXPECT_TRUE(wind(0).shares_wind() && wind(0, job_id + 2).shares_wind() && !apart->shares_wind());
+  nodes_[0]->jobs.erase(job_id + 2);
+  EXPECT_FALSE(wind(0).shares_wind());
+}
+
 TEST_F(SupplyTest, JobsShareTheRoomAndEachCanHoldAFewBricks) {
   const WindFiles files(1, {});
   start(files, 1, 2);
