@@ -27,9 +27,11 @@ These are from a Zen 5 with AVX-512, as per cent of RK4's own time in the same p
 | The precise clock is read only when the coarse one has moved | 5.7 | 1.4 |
 | What a step may have to undo is copied in vectors | 5.9 | 6.3: nothing |
 | A worker's outcomes are inspected and sorted 18 KiB at a time, against 24 bytes that are kept of each particle | 13.6 | 16.3: worse |
-| And those bytes are prefetched for the records | 16.3 | 11.5 |
+| And those bytes are prefetched for the records | 16.3 | 13.6 |
+| Those two together, with all the node's copies counted. Three pairs, side by side | 55, 58, 59 | 48, 52, 53 |
 
 We had taken the inspection's cost for its tests. But two fifths of it was one load, of the particle as it came: a task's wind pushes everything out of the second cache. The first cure only moved that miss to the records, which come in the lanes' order.
+What is gained in the end is in the copies, and is a sixtieth of the job. A task still passes through about 4 MB of buffers.
 
 ## What failed: RK4
 
