@@ -11,7 +11,7 @@ using membership::Standing;
 constexpr std::size_t outliers_min = 8;  // strained nodes that are just slow, and no sign of a crowd
 constexpr int slow_lateness_factor = 6;
 constexpr Duration stranded_max = 3s;
-constexpr Duration slow_hold = 2s;
+constexpr Duration slow_hold = 2s, late_lately = 10s;
 constexpr std::uint32_t relapses_max = 4;
 
 // The greatest value once an eighth of them, and at least one, are left out.
@@ -115,6 +115,8 @@ const char* Detector::reason_for_absence(NodeId id, NodeId self, const Climate& 
   // A node that is merely late answers those who work with it, so their word makes the allowances needless.
   Duration limit = enough(node.unreached) ? climate.witnessed_silence
                                           : climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
+  // But one that has lately been kept from its processors may answer nobody for a while, and is seldom lost.
+  if (node.late_at > 0s && node.heard_at - node.late_at < late_lately) limit += climate.silence * 2;
   if (node.relay != id && node.relay < nodes_.size()) {
     const Node& relay = nodes_[node.relay];
     const bool relay_failed =
