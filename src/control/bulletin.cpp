@@ -2,6 +2,11 @@
 
 namespace tidewright::control {
 
+bool may_have_id(std::string_view address, NodeId node, const membership::View& view, NodeId self) {
+  return node >= view.members.size() || view.members[node].address == address ||
+         (node != self && view.members[node].service == membership::Service::forgotten);
+}
+
 News News::since(std::uint64_t later_base) const {
   News news{later_base, version, view_version, coordinator, nodes, {}, {}, more};
   if (seats && seats->changed_in > later_base) news.seats = seats;
@@ -72,11 +77,10 @@ News Editor::since(std::uint64_t base) const {
   return news;
 }
 
-bool Bulletin::contradicts(const News& news) const {
+bool Bulletin::contradicts(const News& news, NodeId self) const {
   if (news.view_version <= view_->version) return false;
-  return news.nodes < view_->members.size() || std::ranges::any_of(news.members, [this](const auto& entry) {
-           return entry.first < view_->members.size() &&
-                  view_->members[entry.first].address != entry.second.value.address;
+  return news.nodes < view_->members.size() || std::ranges::any_of(news.members, [&](const auto& entry) {
+           return !may_have_id(entry.second.value.address, entry.first, *view_, self);
          });
 }
 
@@ -86,7 +90,7 @@ void Bulletin::apply(const News& news) {
 
   if (news.view_version > view_->version) {
     auto view = std::make_shared<membership::View>(*view_);
-    // Ids are never given up, and each new one comes with its entry.
+    // Ids never become fewer, and each new one comes with its entry.
     if (news.nodes < view->members.size() || news.nodes > view->members.size() + news.members.size()) return;
     if (news.coordinator >= news.nodes) return;
     view->version = news.view_version;

@@ -14,6 +14,9 @@ namespace tidewright::control {
 constexpr Epoch epoch_of(std::uint64_t version) { return version >> 24; }
 constexpr std::uint64_t first_version_of(Epoch epoch) { return epoch << 24; }
 
+// Whether a node that has this view can go on when it learns of that. Only a forgotten id changes hands.
+bool may_have_id(std::string_view address, NodeId node, const membership::View& view, NodeId self);
+
 struct News {
   template <class T>
   struct Entry {
@@ -68,8 +71,8 @@ class Bulletin {
  public:
   // Ignores news that is old, malformed, or follows a version that this node missed.
   void apply(const News& news);
-  // Whether it gives an id to another address, or has fewer. Then the registry is not the one that it was.
-  bool contradicts(const News& news) const;
+  // Whether it gives an id to an address that may not have it, or has fewer. Then the node must begin again.
+  bool contradicts(const News& news, NodeId self) const;
   // Fresher counts for a job that is being traced.
   void refresh(const JobStatus& status);
 

@@ -233,7 +233,7 @@ class Control::Parts final : public platform::Network::Receiver {
     const Reign reign{pulse.beat.epoch, pulse.beat.coordinator};
     if (reign.epoch < beat_.epoch || reign == renewal_.lapsed || reign.clashes_with(election_->reign()))
       return;
-    if (bulletin_.contradicts(pulse.news)) return election_->check_roster(bulletin_.view(), {});
+    if (bulletin_.contradicts(pulse.news, id_)) return election_->check_roster(bulletin_.view(), {});
     if (reign.epoch >= heard_.epoch) heard_ = reign;
     election_->note(reign);
     const auto own = std::ranges::find_if(pulse.directives, [&](const Directive& directive) {
@@ -307,11 +307,11 @@ class Control::Parts final : public platform::Network::Receiver {
     platform::Path addresses;
     for (NodeId node = 0; node < view().members.size(); ++node) {
       const membership::Member& member = view().members[node];
-      if (view().members.size() != reachability().nodes().size()) addresses.push_back(member.address);
+      addresses.push_back(member.address);
       if (view().has_lost(node, before) || (view().alive(node) && !before.alive(node)))
         reachability().forget(member.address);
     }
-    if (!addresses.empty()) reachability().set_nodes(std::move(addresses));
+    reachability().set_nodes(std::move(addresses));
   }
 
   void report_soon() {

@@ -1,6 +1,7 @@
 #include "control/election.hpp"
 
 #include "base/wire.hpp"
+#include "control/bulletin.hpp"
 #include "membership/groups.hpp"
 
 namespace tidewright::control {
@@ -76,7 +77,10 @@ void Election::check_roster(std::shared_ptr<const membership::View> view, Durati
     if (!entries->empty())
       addresses = wire::decode<decltype(addresses)>(entries->front().value).value_or(addresses);
     addresses.resize(view->members.size());
-    if (!std::ranges::equal(addresses, view->members, {}, {}, &membership::Member::address)) on_lapse_();
+    const NodeId self =
+        std::ranges::find(view->members, self_.address, &membership::Member::address) - view->members.begin();
+    for (NodeId node = 0; node < addresses.size(); ++node)
+      if (addresses[node].empty() || !may_have_id(addresses[node], node, *view, self)) return on_lapse_();
   });
 }
 

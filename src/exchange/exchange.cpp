@@ -51,6 +51,12 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
   if (!before || before->members.size() != nodes) routes_ = Routes(nodes, self);
   links_.resize(std::max(nodes, links_.size()));
   batch_delay_ = batch_delay_for(nodes);
+  // An id may have passed to another address, whose link begins afresh.
+  std::erase_if(linked_, [&](NodeId node) {
+    if (before->members[node].address == view_->members[node].address) return false;
+    waiting_bytes_ -= std::exchange(links_[node], nullptr)->waiting_bytes();
+    return true;
+  });
   for (const NodeId node : std::vector(linked_))
     if (!view_->alive(node)) reroute(*links_[node]);
   // Patrols cease while only absent nodes owe an echo, and one of those may be back.

@@ -56,7 +56,7 @@ void Coordinator::on_join(Roster::Joined joined) {
     // A request left by an earlier process at this address must not unseat this one.
     if (member.address == self_.address) member = self_;
   }
-  platform_.log.info("let in {} of {} nodes", joined.size(), roster_.addresses().size());
+  if (!joined.empty()) platform_.log.info("let in {} of {} nodes", joined.size(), roster_.addresses().size());
   nodes_->join(std::move(joined));
   pulse_soon();
 }

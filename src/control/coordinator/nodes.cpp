@@ -10,6 +10,8 @@ namespace tidewright::control {
 namespace {
 
 constexpr Duration gone_after = 10min;  // longer than a machine takes to restart
+// A node that has not heard of a forgetting takes the next holder of the id for the sign of a new registry.
+constexpr Duration id_free_after = 30s;
 using membership::Service;
 using membership::Standing;
 
@@ -44,6 +46,7 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
     if (node == self_) member.standing = Standing::present;
     detector_.admit(node, member.standing, watch.now());
     post(node, std::move(member));
+    lines_[node].known_at = watch.now();
     if (known && !inherited.alive(node) && inherited.members[node].is_expected())
       facts_[node].steadiness.inherit_absence(watch.now());
   }
@@ -101,6 +104,7 @@ void Nodes::recount() {
 
 void Nodes::follow(Roster& roster) {
   const std::uint64_t version = view().version;
+  std::vector<NodeId> free_ids;
   for (NodeId node = 0; node < lines_.size(); ++node) {
     Service service = roster.service(node);
     if (service == Service::forgotten && view().alive(node)) {
@@ -110,6 +114,9 @@ void Nodes::follow(Roster& roster) {
     std::optional<Duration>& since = lines_[node].absent_since;
     if (view().alive(node)) since.reset();
     if (!view().alive(node) && !since) since = watch_.now();
+    if (service != Service::forgotten || view().members[node].service != service)
+      lines_[node].known_at = watch_.now();
+    if (watch_.now() - lines_[node].known_at > id_free_after) free_ids.push_back(node);
     if (view().members[node].service == service) continue;
     membership::Member member = view().members[node];
     if (std::exchange(member.service, service) == Service::draining && view().alive(node)) {
@@ -120,13 +127,23 @@ void Nodes::follow(Roster& roster) {
     post(node, std::move(member));
     listener_.on_standing_change(node);
   }
+  roster.set_free_ids(std::move(free_ids));
   if (view().version != version) recount();
 }
 
 void Nodes::extend(const std::vector<std::string>& addresses) {
-  for (auto node = static_cast<NodeId>(lines_.size()); node < addresses.size(); ++node) {
+  for (NodeId node = 0; node < addresses.size(); ++node) {
+    const bool is_used = node < lines_.size();
+    if (is_used && view().members[node].address == addresses[node]) continue;
     detector_.admit(node, Standing::absent, {});
-    post(node, {.address = addresses[node]});
+    post(node,
+         {.address = addresses[node], .service_serial = is_used ? view().members[node].service_serial : 0});
+    if (!is_used) continue;
+    platform_.log.info("node {} is now {}", node, addresses[node]);
+    lines_[node] = {};
+    facts_[node] = {};
+    listener_.on_new_incarnation(node);
+    recount();
   }
 }
 
@@ -150,7 +167,7 @@ void Nodes::let_in(NodeId node, membership::Member member) {
   if (!is_restless) last_join_at_ = now;
   // One that keeps dying before it has checked its disk must not hold up repairs for ever.
   const bool is_checking = !facts_[node].status.ready && facts_[node].joined_at > 0s;
-  lines_[node] = {.checking_since = is_checking ? lines_[node].checking_since : now};
+  lines_[node] = {.checking_since = is_checking ? lines_[node].checking_since : now, .known_at = now};
   facts_[node] = {.joined_at = now, .steadiness = facts_[node].steadiness};
   detector_.admit(node, standing, now + first_report_within);
   listener_.on_new_incarnation(node);
@@ -159,9 +176,8 @@ void Nodes::let_in(NodeId node, membership::Member member) {
 bool Nodes::on_report(const Report& report, NodeId relay) {
   const NodeId node = report.node;
   if (node >= lines_.size() || relay >= lines_.size()) return false;
-  if (report.self && report.self->address == view().members[node].address && node != self_) {
-    join({{node, *report.self}});
-  }
+  if (report.self && report.self->address != view().members[node].address) return false;
+  if (report.self && node != self_) join({{node, *report.self}});
   const Duration now = watch_.now();
   Line& line = lines_[node];
   const bool recognised = report.incarnation == view().members[node].incarnation;

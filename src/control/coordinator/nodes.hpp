@@ -40,7 +40,7 @@ class Nodes {
   std::uint32_t with_sound_disks() const;  // of those alive
 
   void presume_strain(Duration strain) { detector_.presume_strain(strain); }
-  // The roster has grown. Its new nodes are absent until they join.
+  // The roster has new addresses. Their nodes are absent until they join.
   void extend(const std::vector<std::string>& addresses);
   void join(Roster::Joined joined);
   // Puts its services into the view, and has it take back the forgotten that are alive.
@@ -75,6 +75,7 @@ class Nodes {
     NodeId relay = no_node;  // by which its last report came
     Duration checking_since{}, reported_at{};
     std::optional<Duration> absent_since;
+    Duration known_at{};  // when it was last not forgotten, as far as this coordinator can tell
     std::optional<Duration> disk_faulty_since;
     Duration disk_faulty_at{};
     std::uint64_t serial = 0, inventory = 0;

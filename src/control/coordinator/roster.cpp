@@ -176,6 +176,7 @@ void Roster::load() {
     waiting_ = false;
     if (!entries) return;
     revision_ = services_revision_ = 0;
+    const std::vector<std::string> before = addresses_;
     for (const auto& entry : *entries) {
       if (entry.key == keys::roster) {
         revision_ = entry.revision;
@@ -199,7 +200,10 @@ void Roster::load() {
       }
     }
     for (const auto& [address, service] : services_) serials_.try_emplace(address, 1);  // 0.11.0 wrote none
+    ids_.clear();
     for (NodeId node = 0; node < addresses_.size(); ++node) ids_[addresses_[node]] = node;
+    std::erase_if(changes_, [this](const auto& change) { return !ids_.contains(change.first); });
+    if (!self_ && std::ranges::mismatch(before, addresses_).in1 != before.end()) on_join_({});
     poll();
   });
 }
@@ -233,7 +237,7 @@ void Roster::admit(const Tenure::Entries& joins) {
     if (const auto known = ids_.find(address); known != ids_.end()) {
       joined[known->second] = member;
       keys.push_back(keys::join(address));
-    } else if (addresses_.size() + newcomers.size() < nodes_max) {
+    } else if (addresses_.size() + newcomers.size() < nodes_max + free_ids_.size()) {
       newcomers.push_back(address);
     }
   }
@@ -259,11 +263,26 @@ bool Roster::newcomers_have_gathered(std::size_t newcomers) {
 void Roster::extend(std::vector<std::string> newcomers) {
   std::ranges::sort(newcomers, address_before);
   std::vector<std::string> addresses = addresses_;
-  addresses.insert(addresses.end(), newcomers.begin(), newcomers.end());
+  Services services = services_;
+  Serials serials = serials_;
+  auto newcomer = newcomers.begin();
+  for (const NodeId node : std::exchange(free_ids_, {})) {
+    if (newcomer == newcomers.end() || coming_service(node) != membership::Service::forgotten) continue;
+    // The newcomer has the old address's serial, so that the sum of those in a view never falls.
+    serials[*newcomer] = service_serial(node);
+    serials.erase(addresses[node]);
+    services.erase(addresses[node]);
+    addresses[node] = *newcomer++;
+  }
+  platform::Registry::Transaction transaction{.expect = {{keys::roster, *revision_}}};
+  if (newcomer != newcomers.begin()) {
+    transaction.expect.push_back({keys::services, services_revision_});
+    transaction.put = {{keys::services, wire::encode(services)}, {serials_key, wire::encode(serials)}};
+  }
+  while (newcomer != newcomers.end() && addresses.size() < nodes_max) addresses.push_back(*newcomer++);
+  transaction.put.push_back({keys::roster, wire::encode(addresses)});
   newcomers_ = 0;
   waiting_ = true;
-  platform::Registry::Transaction transaction{.expect = {{keys::roster, *revision_}},
-                                              .put = {{keys::roster, wire::encode(addresses)}}};
   if (*revision_ == 0 && !has_list_) transaction.put.push_back({keys::disks, wire::encode(DiskRecord())});
   tenure_.commit(std::move(transaction), [this](Result<Tenure::Revision>) {
     revision_.reset();

@@ -1,6 +1,8 @@
-// Gives addresses their ids, for good, keeps their services and seats, and lets in the processes that have
-// asked to join. Nodes ask through the registry, since a thousand at once could not each dial the
-// coordinator.
+// Gives addresses their ids, keeps their services and seats, and lets in the processes that have asked to
+// join. Nodes ask through the registry, since a thousand at once could not each dial the coordinator.
+//
+// An address keeps its id until it is forgotten and a newcomer takes that. Nothing on a disk names an id, so
+// to the others this is a restart on another disk, and a process that still has the old id begins again.
 #pragma once
 
 #include "control/coordinator/seating.hpp"
@@ -16,13 +18,17 @@ class Roster {
  public:
   using Joined = std::map<NodeId, membership::Member>;
 
-  // `on_join` is called with durable ids. Its first call includes `self`, and perhaps others.
+  // `on_join` is called with durable ids. Its first call includes `self`, and perhaps others. It is called
+  // with none when an id has changed hands.
   Roster(platform::Clock& clock, Tenure& tenure, Watch& watch, membership::Member self,
          std::function<void(Joined)> on_join);
 
   void tick();
   const std::vector<std::string>& addresses() const { return addresses_; }
   NodeId id_of(const std::string& address) const;  // or no_node
+
+  // The ids that newcomers may take: every living node should have heard that they are forgotten.
+  void set_free_ids(std::vector<NodeId> ids) { free_ids_ = std::move(ids); }
 
   membership::Service service(NodeId node) const;  // as the registry has it
   // It is written soon, and is meanwhile the coming one.
@@ -87,6 +93,7 @@ class Roster {
   std::optional<Tenure::Revision> revision_;  // nothing while the registry may differ from addresses_
   std::vector<std::string> addresses_;
   std::map<std::string, NodeId> ids_;
+  std::vector<NodeId> free_ids_;
   Services services_;
   Serials serials_;
   std::map<std::string, Change> changes_;

@@ -1,7 +1,7 @@
 // What one machine's trouble does to the members of an ensemble.
 #include "control/messages.hpp"
 #include "sim/cluster/throttle.hpp"
-#include "sim/stories/story.hpp"
+#include "sim/stories/operator.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::sim {
@@ -78,6 +78,27 @@ TEST(Pools, AHomeMovesOnlyForSlownessThatLasts) {
     }));
     EXPECT_EQ(record.new_homes.size(), length == 2s ? 0 : 3);
   }
+}
+
+TEST(Pools, ANewcomerWorksUnderAForgottenIdWhileItsLastHolderWakes) {
+  Scenario scenario = three_pools();
+  scenario.nodes.push_back({{.address = "m:12", .host = "m", .field_memory_bytes = MiB}, 50s});
+  scenario.errands.push_back(scenario.errands[0]);
+  scenario.errands[1].job.submission.job.name = "second";
+  scenario.errands[1].submitted_at = 55s;
+  operate(scenario, [](Operator& it) {
+    std::map<NodeId, int> visits;
+    it.stage.cluster.machine(7).latest().loop.pause();
+    ASSERT_TRUE(it.await([&] { return it.set({7}, membership::Service::forgotten).has_value(); }));
+    ASSERT_TRUE(it.await([&] { return it.stage.world.now() > 54s; }));
+    EXPECT_EQ(it.stage.onlooker.view().members.at(7).address, "m:12");
+    it.stage.cluster.on_work = [&](const traversal::Work& work) { visits[work.self] += work.visits.size(); };
+    EXPECT_TRUE(it.await([&] { return visits[7] > 50; }, 10s));
+    it.stage.cluster.on_work = [](const auto&) {};
+    it.stage.cluster.machine(7).latest().loop.resume();
+    sleep(it.client, 20s);
+    EXPECT_TRUE(it.stage.onlooker.view().present(7));
+  });
 }
 
 }  // namespace

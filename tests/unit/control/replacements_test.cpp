@@ -100,5 +100,55 @@ TEST(Replacements, ANodeKeepsItsSeatUntilItIsForgottenOrLongGoneAndGetsItBack) {
   EXPECT_EQ(seats_after(5s), size);
 }
 
+void forget(Cluster& cluster, NodeId node) {
+  cluster.world.run_for(5s);
+  ASSERT_TRUE(std::holds_alternative<Accepted>(
+      cluster.ask(ask::SetService{{cluster.nodes[node].machine->address}, membership::Service::forgotten})));
+}
+
+TEST(Replacements, ANewcomerTakesAForgottenIdAndNoNodeBeginsAgainForThat) {
+  Cluster cluster(size);
+  cluster.submit(1, 16, 2);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 30s));
+  const NodeId old = cluster.other(2), away = cluster.other(3);
+  for (const NodeId node : {old, away}) cluster.nodes[node].machine->kill();
+  forget(cluster, old);
+  cluster.world.run_for(1min);
+  const membership::View before = cluster.view();
+  cluster.add_node();
+  cluster.add_node();
+  ASSERT_TRUE(cluster.await([&] { return cluster.present() == size; }, 30s));
+  cluster.world.run_for(10s);
+
+  ASSERT_EQ(cluster.view().members.size(), size + 1);
+  EXPECT_EQ(cluster.nodes[size].tracer->self, old);
+  EXPECT_EQ(cluster.view().members[old].service, membership::Service::serving);
+  for (NodeId node = 0; node < size; ++node) EXPECT_FALSE(cluster.view().has_lost(node, before)) << node;
+  cluster.submit(2, 16, 2);
+  ASSERT_TRUE(cluster.await(2, JobState::done, 30s));
+  EXPECT_FALSE(cluster.nodes[size].tracer->orders.empty());
+  for (const JobId id : {1, 2}) EXPECT_GE(cluster.least_copies(id, 16, 2), 2);
+}
+
+TEST(Replacements, AProcessThatWakesToFindItsIdTakenJoinsUnderAnother) {
+  Cluster cluster(size);
+  const NodeId old = cluster.other(2);
+  cluster.nodes[old].process().loop.pause();
+  forget(cluster, old);
+  cluster.world.run_for(1min);
+  cluster.add_node();
+  ASSERT_TRUE(cluster.await([&] { return cluster.present() == size; }, 30s));
+  const membership::View before = cluster.view();
+  cluster.submit(1, 16, 20);
+  cluster.nodes[old].process().loop.resume();
+  ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 30s));
+
+  EXPECT_EQ(cluster.nodes[old].tracer->self, size);
+  EXPECT_EQ(cluster.nodes[size].tracer->self, old);
+  for (NodeId node = 0; node < size; ++node) EXPECT_FALSE(cluster.view().has_lost(node, before)) << node;
+  ASSERT_TRUE(cluster.await(1, JobState::done, 30s));
+  EXPECT_GE(cluster.least_copies(1, 16, 20), 2);
+}
+
 }  // namespace
 }  // namespace tidewright::control
