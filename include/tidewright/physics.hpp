@@ -127,9 +127,8 @@ class Field {
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
   // `distance` is in axis units. On a sphere its first two are in metres, along a great circle.
   [[gnu::always_inline]] Vec moved(const Vec& position, const Vec& distance) const {
-    return {detail::moved_x(position[0], position[1], distance[0], distance[1], degrees_per_metre_),
-            detail::moved_y(position[1], distance[0], distance[1], degrees_per_metre_),
-            position[2] + distance[2]};
+    const auto [x, y] = detail::moved(position[0], position[1], distance[0], distance[1], degrees_per_metre_);
+    return {x, y, position[2] + distance[2]};
   }
 
   // The grid itself, with indices in the order that the files store their coordinates.

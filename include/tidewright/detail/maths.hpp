@@ -1,6 +1,10 @@
-// Functions that also have forms for whole registers, so that g++ can vectorise a loop which calls them
-// outside any branch. All forms of one have the same bits, on every processor. See src/field/maths.
+// Functions that also have forms for whole registers, so that clang can vectorise a loop which calls them
+// (src/physics/compile/clang.hpp). All forms of one have the same bits, on every processor. See
+// src/field/maths.
 #pragma once
+
+#include <array>
+#include <cstdint>
 
 #ifdef __clang__  // which only lints this
 #define TIDEWRIGHT_VECTORISED [[gnu::const]]
@@ -30,5 +34,30 @@ TIDEWRIGHT_VECTORISED double moved_x(double x, double y, double east, double nor
                                      double degrees_per_metre) noexcept asm("tidewright_vector_moved_x");
 TIDEWRIGHT_VECTORISED double moved_y(double y, double east, double north, double degrees_per_metre) noexcept
     asm("tidewright_vector_moved_y");
+
+namespace one_lane {
+using Real = double;
+using Word = std::uint64_t;
+using Truth = bool;
+constexpr double degree = 3.14159265358979323846 / 180;
+[[gnu::always_inline]] inline Real fused(Real a, Real b, Real c) { return __builtin_fma(a, b, c); }
+#include "arc.hpp"
+}  // namespace one_lane
+
+// This is made true for clang, whose forms all have fused products.
+constexpr bool has_arcs_in_line = false;
+
+// As moved_x() and moved_y(). In line, the two share their arc, and a vectorised loop makes no call.
+[[gnu::always_inline]] inline std::array<double, 2> moved(double x, double y, double east, double north,
+                                                          double degrees_per_metre) {
+  if constexpr (has_arcs_in_line) {
+    if (degrees_per_metre == 0) return {x + east, y + north};
+    bool is_short = false;
+    const one_lane::Arc arc(y, east, north, degrees_per_metre, is_short);
+    if (is_short) [[likely]]
+      return {arc.moved_x(x), arc.moved_y(y)};
+  }
+  return {moved_x(x, y, east, north, degrees_per_metre), moved_y(y, east, north, degrees_per_metre)};
+}
 
 }  // namespace tidewright::detail

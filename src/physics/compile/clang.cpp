@@ -57,6 +57,7 @@ constexpr std::pair<std::string_view, std::string_view> respellings[] = {
     {"integer_sequence<_Tp, __integer_pack(_Num)...>", "__make_integer_seq<integer_sequence, _Tp, _Num>"},
     {"integer_sequence<_Tp, __integer_pack(_Tp(_Num))...>",
      "__make_integer_seq<integer_sequence, _Tp, _Num>"},
+    {"has_arcs_in_line = false", "has_arcs_in_line = true"},
     {"_Complex _Float", "_Float"},
     {"0.0bf16", "__bf16()"}};
 
@@ -120,7 +121,6 @@ class VectorForms {
       text_ += fmt::format("declare hidden {} @{}({}) {}\n", types[0], symbol, fmt::join(types, ", "), pure);
       variants.push_back(fmt::format("_ZGV_LLVM_N{}{}_{}({})", width, letters, name, symbol));
       kept_.push_back("ptr @" + symbol);
-      if (arity > 2) continue;  // all lanes of `moved` must have its true last argument
       define_masked(symbol, arity, width);
       variants.push_back(fmt::format("_ZGV_LLVM_M{}{}_{}(masked{})", width, letters, name, symbol));
     }
@@ -145,11 +145,17 @@ class VectorForms {
     std::vector<std::string> arguments;
     for (std::size_t n = 0; n < arity; ++n) {
       parameters += fmt::format("{} %given{}, ", real, n);
+      // All lanes of `moved` must have its true last argument.
+      if (n > 2 && n + 1 == arity) {
+        arguments.push_back(fmt::format("{} %given{}", real, n));
+        continue;
+      }
       selections +=
           fmt::format("%safe{0} = select {1} %mask, {2} %given{0}, {2} splat (double 1.0)\n", n, mask, real);
       arguments.push_back(fmt::format("{} %safe{}", real, n));
     }
-    text_ += fmt::format(R"(define internal {real} @masked{symbol}({parameters}{mask} %mask) {pure} {{
+    text_ +=
+        fmt::format(R"(define internal {real} @masked{symbol}({parameters}{mask} %mask) alwaysinline {pure} {{
       %bits = bitcast {mask} %mask to i{width}
       %idle = icmp eq i{width} %bits, 0
       br i1 %idle, label %none, label %some
@@ -157,14 +163,14 @@ class VectorForms {
       ret {real} %given0
     some:
       {selections}
-      %result = tail call {real} @{symbol}({arguments})
+      %result = tail call {real} @{symbol}({arguments}) {rarity}
       ret {real} %result
     }}
 )",
-                         fmt::arg("real", real), fmt::arg("mask", mask), fmt::arg("symbol", symbol),
-                         fmt::arg("parameters", parameters), fmt::arg("pure", pure), fmt::arg("width", width),
-                         fmt::arg("selections", selections),
-                         fmt::arg("arguments", fmt::format("{}", fmt::join(arguments, ", "))));
+                    fmt::arg("real", real), fmt::arg("mask", mask), fmt::arg("symbol", symbol),
+                    fmt::arg("parameters", parameters), fmt::arg("pure", pure), fmt::arg("width", width),
+                    fmt::arg("rarity", arity > 2 ? "cold" : ""), fmt::arg("selections", selections),
+                    fmt::arg("arguments", fmt::format("{}", fmt::join(arguments, ", "))));
     kept_.push_back("ptr @masked" + symbol);
   }
 
@@ -220,9 +226,11 @@ std::vector<std::string> front_end_options() {
 
 std::vector<std::string> back_end_options() {
   return words_of(
-      "-w -O2 -fPIC -march=x86-64 -ffp-contract=off -fno-math-errno "
+      "-w -O2 -fPIC -march=x86-64 -mfma -ffp-contract=off -fno-math-errno "
       // So that a loop over a batch makes no calls.
       "-mllvm -inline-threshold=2000 "
+      // A test that is the same for all lanes, such as whether the grid is flat, moves out of their loop.
+      "-mllvm -enable-nontrivial-unswitch "
       // Clang's own assembler would not see the macros of unequal_instructions().
       "-fno-integrated-as");
 }

@@ -379,16 +379,23 @@ struct Run {
     if (const auto found = ambiguity_in_step(SyntaxTree(read_file(folder / "tree"))))
       return "it has " + *found;
     const std::string ir = read_file(folder / "steps.ll");
-    std::vector<std::optional<pid_t>> started;
-    for (std::size_t form = 1; form < forms.size(); ++form) {
-      const fs::path input = folder / named("steps.ll", form);
-      std::vector<std::string> arguments = split(forms[form].options, " ");
-      arguments.insert(arguments.end(), {"-c", input, "-o", folder / named("steps.o", form)});
-      started.push_back(write_file(input, clang::ir_for(forms[form], ir))
-                            ? start_clang(clang::back_end_options(), arguments, named("clang-log", form))
-                            : std::nullopt);
-    }
-    if (all_succeed(started)) return std::nullopt;
+    bool is_sound = true;
+    for (std::size_t form = 1; form < forms.size(); ++form)
+      is_sound &= write_file(folder / named("steps.ll", form), clang::ir_for(forms[form], ir));
+    const auto run_back_end = [&](const char* from, const char* to, const char* options) {
+      std::vector<std::optional<pid_t>> started;
+      for (std::size_t form = 1; form < forms.size(); ++form) {
+        std::vector<std::string> arguments = split(fmt::format("{} {}", forms[form].options, options), " ");
+        arguments.insert(arguments.end(), {folder / named(from, form), "-o", folder / named(to, form)});
+        started.push_back(start_clang(clang::back_end_options(), arguments, named("clang-log", form)));
+      }
+      return all_succeed(started);
+    };
+    // The vectoriser runs after the inliner, so only a second run inlines the masked forms that it has
+    // chosen.
+    if (is_sound && run_back_end("steps.ll", "steps.bc", "-c -emit-llvm") &&
+        run_back_end("steps.bc", "steps.o", "-c -fno-vectorize -fno-slp-vectorize -fno-unroll-loops"))
+      return std::nullopt;
     return "clang cannot compile it:" +
            summary_of(read_file(folder / named("clang-log", forms.size() - 1)), folder);
   }

@@ -15,6 +15,7 @@ EMBED(kit_same_name, "tidewright/detail/same_name.hpp");
 EMBED(kit_forward, "tidewright/detail/forward.hpp");
 EMBED(kit_random, "tidewright/detail/random.hpp");
 EMBED(kit_declarations, "tidewright/detail/maths.hpp");
+EMBED(kit_arc, "tidewright/detail/arc.hpp");
 EMBED(kit_formulas, "formulas.o");
 EMBED(kit_maths, "maths.o");
 
@@ -31,6 +32,7 @@ std::span<const File> files() {
                              {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},
                              {"tidewright/detail/random.hpp", {kit_random, kit_random_end}},
                              {"tidewright/detail/maths.hpp", {kit_declarations, kit_declarations_end}},
+                             {"tidewright/detail/arc.hpp", {kit_arc, kit_arc_end}},
                              {"formulas.o", {kit_formulas, kit_formulas_end}},
                              {"maths.o", {kit_maths, kit_maths_end}}};
   return all;
