@@ -42,3 +42,9 @@ Our one wrong answer in testing came from C++'s order of arguments: the units' t
 ## Heights in seed tables
 
 A column `height` places a seed only if the table has nothing for z, which was refused before. An export has both, so there z still decides. `columns.height` overrules that.
+
+## Files as they come
+
+We wrote files from memory in the layouts of EDGAR 6 and 8, CAMS, GFAS, CarbonTracker, GFED, ODIAC and a packed CMIP variable without leap days. No real one was at hand.
+Each gave its integral to 3e-13, in 0.1 to 0.5 s from Python with 5,000 particles, or first named the key that it lacked. GFED 4 keeps its maps in HDF5 groups, which are not read.
+Thinking over `coarsen` found one trap: it averages the bounds too, which leaves narrow cells with gaps between them. That is refused.

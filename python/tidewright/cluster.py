@@ -127,6 +127,13 @@ class Cluster:
         """What `tidewright status --json` prints."""
         return dict(json.loads(run("status", "--json", "--cluster", self.file)))
 
+    def jobs(self) -> list["Job"]:
+        """All that are not deleted, the oldest first. status()["jobs"] has their names and states."""
+        status = self.status()
+        if status["trouble"] and (not status["jobs"] or "not listed" in status["trouble"]):
+            raise TidewrightError(f"the cluster may not know all its jobs just now: {status['trouble']}")
+        return [Job(self, each["id"]) for each in status["jobs"]]
+
     def job(self, job_id: str) -> "Job":
         """A job that was submitted earlier."""
         job = Job(self, job_id)
@@ -237,6 +244,10 @@ class Job:
         options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
         options |= {"class_": class_, "class_is": class_is}
         return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
+
+    def sample(self, name: str, *, molar_mass: float | None = None, member: int | None = None) -> xr.Dataset:
+        """A [[sample]] of a job that is done, in memory: its mixing ratios and particles, by member and row."""
+        return self.grid(name, molar_mass=molar_mass, member=member)
 
     def export_grid(
         self,

@@ -2,6 +2,7 @@
 
 import os
 import warnings
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +39,11 @@ def draw_coasts(panel: Axes, *, fill: bool) -> None:
         warnings.warn("no coastlines: install python-cartopy-data, or set TIDEWRIGHT_COASTLINES to a shapefile")
         return
     panel.add_collection(LineCollection(lines, colors="0.2", linewidths=0.5, zorder=2.5), autolim=False)
+
+
+def turned_near(lon: Array, zoom: Sequence[float]) -> Array:
+    """By whole turns, to within 180 degrees of the middle of a picture with that left and right."""
+    return np.asarray(lon - 360 * np.round((lon - (zoom[0] + zoom[1]) / 2) / 360))
 
 
 def _rings(path: Path) -> list[Array]:

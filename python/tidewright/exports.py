@@ -17,6 +17,7 @@ from xarray.core import indexing
 from .command import BadInput, StrPath, TidewrightError
 from .netcdf import open_raw, write
 from .same_export import open_tied
+from .samples import with_names
 from .times import NUMPY_CALENDARS
 
 Array = npt.NDArray[Any]
@@ -64,6 +65,8 @@ def _dates_by_rows(time: xr.Variable) -> Array:
 
 
 def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
+    if "tidewright_sample" in raw.attrs:
+        return with_names(xr.decode_cf(raw, decode_timedelta=False))
     if not raw.attrs.keys() & {"tidewright_start", "tidewright_grid"}:
         raw.close()
         raise BadInput("that file is no export of Tidewright's; open it with xarray.open_dataset")

@@ -22,6 +22,7 @@ from .language.physics import Physics
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
 from .provenance import bound_values, described
+from .samples import is_sample_table, write_sample_tables
 from .seeds import (
     SeedTable,
     add_attributes,
@@ -93,7 +94,7 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
     for key, value in changes.items():
         *sections, last = key.split(".")
         inner = table
-        if sections and sections[0] in ("release", "grid"):
+        if sections and sections[0] in ("release", "grid", "sample"):
             inner, sections = _entry_for(table, key), sections[2:]
         for section in sections:
             if isinstance(inner.get(section), Physics):
@@ -106,7 +107,7 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
             inner.pop("source", None)
         inner[last] = _plain(value, key)
     for key, value in (("", job), *changes.items()):
-        _note_attributes(table, re.sub(r"^(release|grid)\..*\.", r"\1.", key), value)
+        _note_attributes(table, re.sub(r"^(release|grid|sample)\..*\.", r"\1.", key), value)
     return table
 
 
@@ -190,6 +191,7 @@ def write_job(
     """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
     _anchor_paths(table, home)
     write_fluxes(table, path.parent)
+    write_sample_tables(table, path.parent)
     if program:
         path.with_name("physics.json").write_text(program, encoding="utf-8")
         others = {key: value for key, value in table["physics"].items() if key not in ("name", "parameters")}
@@ -220,6 +222,8 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
     message = re.sub(rf"{folder}/flux-\d+\.nc", "the flux map", message)
+    message = re.sub(rf"{folder}/sample-\d+\.csv, line (\d+)", lambda m: f"row {int(m[1]) - 2}", message)
+    message = re.sub(rf"{folder}/sample-\d+\.csv", "the table", message)
     message = re.sub(seeds, "seeds", re.sub(rf"particles\.file: (?={seeds}: )", "", message))
     message = _with_keywords(message, arguments) if arguments else message
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key
@@ -273,8 +277,8 @@ def _load(path: Path) -> dict[str, Any]:
 
 
 def _plain(value: Any, key: str) -> Any:
-    """A copy made of the types that TOML has. A physics and a flux map stay objects."""
-    if is_flux_map(key, value):
+    """A copy made of the types that TOML has. A physics, a flux map and a table of samples stay objects."""
+    if is_flux_map(key, value) or is_sample_table(key, value):
         return value
     value = bare(value)
     if key in ("physics", "physics.source") and not isinstance(value, Mapping | str | os.PathLike):
@@ -340,6 +344,9 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
             release["file"] = anchored(release["file"], str(folder))
         if isinstance(release, dict) and isinstance(flux := release.get("flux"), dict) and "files" in flux:
             flux["files"] = anchored(flux["files"], escaped(str(folder)))
+    for sample in table["sample"] if isinstance(table.get("sample"), list) else ():
+        if isinstance(sample, dict) and "file" in sample:
+            sample["file"] = anchored(sample["file"], str(folder))
     if "inputs" in table:
         table["inputs"] = as_input(table["inputs"])
     # A physics may open what a parameter names. The text itself is the physics' own, and stays.

@@ -1,6 +1,6 @@
 """Pictures of trajectories, and of how busy the nodes were."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,22 +11,37 @@ from matplotlib.collections import LineCollection
 from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
 
-from .coasts import draw_coasts
+from .coasts import draw_coasts, turned_near
 from .command import BadInput
 from .exports import Array
 from .maps import plot_grid
+from .sample_pictures import plot_samples
 
 SEGMENTS_MAX = 400_000  # about ten seconds of drawing
 
 
-def plot(dataset: xr.Dataset, count: int = 500, *, time: int | None = None, layer: int | None = None) -> Figure:
+def plot(
+    dataset: xr.Dataset,
+    count: int = 500,
+    *,
+    time: int | None = None,
+    layer: int | None = None,
+    zoom: Sequence[float] | None = None,
+) -> Figure:
     """Draws a sample of at most `count` trajectories, coloured by time, with a dot at each one's end.
 
     They are seen from above, on a map for a sphere, and also from the side if they move vertically.
-    A grid is drawn as a map instead: see maps.plot_grid, which takes `time` and `layer`.
+    A grid is drawn as a map instead: see maps.plot_grid, which takes `time` and `layer`. Samples are series or dots.
+    `zoom` is the left, right, bottom and top of what is shown, in the units of the picture's axes.
     """
+    if zoom is not None and not (
+        len(zoom) == 4 and np.isfinite(zoom).all() and zoom[0] < zoom[1] and zoom[2] != zoom[3]
+    ):
+        raise BadInput("zoom: give the left, right, bottom and top, such as 170,190,-10,10 across the date line")
+    if "tidewright_sample" in dataset.attrs:
+        return plot_samples(dataset, zoom)
     if "tidewright_grid" in dataset.attrs:
-        return plot_grid(dataset, time=time, layer=layer)
+        return plot_grid(dataset, time=time, layer=layer, zoom=zoom)
     sphere = "lon" in dataset.variables and "lat" in dataset.variables
     across, along = ("lon", "lat") if sphere else ("x", "y")
     if across not in dataset.variables or along not in dataset.variables:
@@ -43,20 +58,27 @@ def plot(dataset: xr.Dataset, count: int = 500, *, time: int | None = None, laye
     if x.isnull().all():
         raise BadInput("there is nothing to draw: no record is stored yet")
     if sphere:
-        x = _away_from_the_seam(x)
+        x = (
+            _away_from_the_seam(x)
+            if zoom is None
+            else x.copy(data=turned_near(x.values, zoom)).assign_attrs(modulo=360)
+        )
     z = sample["z"].load() if "z" in sample.variables else None
     if z is not None and z.min() == z.max():
         z = None
     elapsed, time_label = _elapsed(sample["time"], x.notnull().values)
 
     # A degree of longitude is shorter than one of latitude.
-    aspect = 1 / max(0.3, np.cos(np.radians(float(y.min() + y.max()) / 2))) if sphere else 1.0
-    shape = aspect * float(y.max() - y.min()) / max(float(x.max() - x.min()), 1e-300)
+    left, right, bottom, top = map(float, (x.min(), x.max(), y.min(), y.max()) if zoom is None else zoom)
+    aspect = 1 / max(0.3, np.cos(np.radians(bottom + top) / 2)) if sphere else 1.0
+    shape = aspect * abs(top - bottom) / max(right - left, 1e-300)
     heights = [float(np.clip(6.5 * shape, 2.5, 5.0))] + ([] if z is None else [2.2])
     figure = Figure(figsize=(8, sum(heights) + 0.9), dpi=110, layout="constrained")
     panels = figure.subplots(len(heights), squeeze=False, height_ratios=heights)[:, 0]
 
     lines = _draw(panels[0], x, y, elapsed)
+    if zoom is not None:
+        panels[0].set(xlim=(left, right), ylim=(bottom, top))
     panels[0].legend(loc="upper right", markerscale=2, fontsize="small", handletextpad=0)
     if sphere:
         draw_coasts(panels[0], fill=True)

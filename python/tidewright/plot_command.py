@@ -1,6 +1,6 @@
 """The drawing half of `tidewright plot`, which has checked the arguments.
 
-python -m tidewright.plot_command PNG file PATH COUNT TIME LAYER | job ID COUNT CLUSTER_FILE | load < HISTORY.json
+python -m tidewright.plot_command PNG file PATH COUNT TIME LAYER ZOOM | job ID COUNT CLUSTER_FILE ZOOM | load < HISTORY.json
 """
 
 import contextlib
@@ -30,12 +30,16 @@ def _place(text: str) -> int | None:
     return None if text == "-" else int(text)
 
 
+def _limits(text: str) -> list[float] | None:
+    return [float(each) for each in text.split(",")] if text else None
+
+
 def _figure(arguments: list[str]) -> Figure:
     match arguments:
-        case ["file", path, count, time, layer]:
-            return plot(_export(path), int(count), time=_place(time), layer=_place(layer))
-        case ["job", job_id, count, cluster_file]:
-            return plot(Job(Cluster(cluster_file), job_id).dataset(partial=True), int(count))
+        case ["file", path, count, time, layer, zoom]:
+            return plot(_export(path), int(count), time=_place(time), layer=_place(layer), zoom=_limits(zoom))
+        case ["job", job_id, count, cluster_file, zoom]:
+            return plot(Job(Cluster(cluster_file), job_id).dataset(partial=True), int(count), zoom=_limits(zoom))
         case _:
             return plot_load(json.load(sys.stdin))
 

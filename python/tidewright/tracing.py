@@ -51,6 +51,7 @@ def trace(
     releases: Sequence[Mapping[str, Any]] = (),
     continue_from: StrPath | Job | xr.Dataset | None = None,
     grid: Mapping[str, Any] | None = None,
+    sample: Mapping[str, Any] | None = None,
     parameters: Mapping[str, Any] | None = None,
     changes: Mapping[str, Any] | None = None,
     cluster: Cluster | StrPath | None = None,
@@ -71,7 +72,7 @@ def trace(
     seeds     a DataFrame, a dict of arrays, or rows of x, y, z. Or give lon=, lat=, z=, time= and the physics'
               keywords as arguments; or count= and region=
     """
-    arrays = list(arrays_in([field, seeds, more, releases, continue_from, grid, parameters, changes]))
+    arrays = list(arrays_in([field, seeds, more, releases, continue_from, grid, sample, parameters, changes]))
     # Changes to the physics and the field come first, since those are compiled and written before the job is.
     early = {key: value for key, value in (changes or {}).items() if _comes_first(key)}
     changes = {key: value for key, value in (changes or {}).items() if key not in early}
@@ -86,11 +87,16 @@ def trace(
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
     if grid is not None and not isinstance(grid, Mapping):
         raise BadInput(_ONE_GRID)
+    if sample is not None and (grid is not None or not isinstance(sample, Mapping)):
+        raise BadInput("sample: give one dict and no grid, since the result is that sample; for more, use Cluster.submit")
+    summed = [f"--sample={sample.get('name', 'samples')}"] if sample is not None else _grid_flags(grid)
     if (end is None) == (runtime is None):
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
     sections, values = _sorted(more, keywords, has_seeds=seeds is not None or bool(ALIASES.keys() & more.keys()))
     columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
     placed_by_the_job = releases or continue_from is not None or {"count", "region"} & sections["particles"].keys()
+    if columns and (releases or continue_from is not None):
+        raise BadInput("seeds: `releases` or `continue_from` places the particles too; leave out one or the other")
     if bool(columns) == bool(placed_by_the_job):
         raise BadInput("give either seeds, or lon= and lat=, or else count= and perhaps region=")
     if columns and (replaced := changes.keys() & {"particles.count", "particles.region", "particles.file"}):
@@ -134,6 +140,7 @@ def trace(
             | {"from": earlier, "dropped": columns and path.with_name("dropped.txt")},
             "release": list(releases) or None,
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
+            "sample": None if sample is None else [{"name": "samples", **sample}],
             "physics": given["physics"],
         }
         with _in_own_words(path):
@@ -143,11 +150,11 @@ def trace(
             note_sources(job, arrays)
             write_job(path, job, whole or program, columns, Path.cwd(), seeds, python)
             if cluster:
-                dataset = _on_a_cluster(cluster, path, out, overwrite, progress, _grid_flags(grid))
+                dataset = _on_a_cluster(cluster, path, out, overwrite, progress, summed)
             else:
                 talk = Conversation(python, parameters or {}) if plain and python else None
-                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid), flags + _replacing(overwrite))
-        if columns and not grid and job["particles"].get("outside") == "drop":
+                dataset = _here(path, out, threads, progress, talk, summed, flags + _replacing(overwrite))
+        if columns and not summed and job["particles"].get("outside") == "drop":
             dropped = np.array(Path(job["particles"]["dropped"]).read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
             name = "seed"
@@ -193,7 +200,7 @@ def _earlier(given: StrPath | Job | xr.Dataset | None, cluster: Cluster | None, 
 def _grid_flags(grid: Mapping[str, Any] | None) -> list[str]:
     if not grid:
         return []
-    options = [f"{flag}={str(grid[key]).replace('_', '-')}" for key, flag in _GRID_OPTIONS.items() if key in grid]
+    options = [f"{flag}={str(grid[key]).replace('_', '-')}" for key, flag in _GRID_OPTIONS.items() if grid.get(key) is not None]
     return [f"--grid={grid.get('name', 'grid')}", *options]
 
 

@@ -48,7 +48,9 @@ const std::map<std::string, exports::Quantity>& quantities_by_name() {
 }
 
 CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) {
-  CLI::Option* grid = command.add_option("--grid", request.grid, "Write this [[grid]], and no trajectories")
+  CLI::Option* grid = command
+                          .add_option("--grid,--sample", request.grid,
+                                      "Write this [[grid]] or [[sample]], and no trajectories")
                           ->type_name("NAME");
   command
       .add_option_function<std::string>(

@@ -1,6 +1,7 @@
 // `plot` checks its arguments, and then becomes python/tidewright/plot_command.py, which has matplotlib.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -25,6 +26,7 @@ struct Options {
   std::uint32_t count = 500;
   bool load = false, overwrite = false;
   std::string time = "-", layer = "-";
+  std::vector<double> zoom;
 };
 
 // Returns only if it fails.
@@ -116,22 +118,24 @@ Result<> plot(const Options& options) {
     return become_python({options.png, "load"});
   }
   if (options.subject.empty()) return bad_input("say what to draw: an export, a job's id, or --load");
-  const std::string count = std::to_string(options.count);
+  const std::string count = std::to_string(options.count),
+                    zoom = fmt::format("{}", fmt::join(options.zoom, ","));
   if (fs::exists(options.subject, ignored))
-    return become_python({options.png, "file", options.subject, count, options.time, options.layer});
+    return become_python({options.png, "file", options.subject, count, options.time, options.layer, zoom});
   if (!control::parse_job_id(options.subject)) {
     return bad_input(
         fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
   }
   TW_TRY(open_client(options.cluster_file));
-  return become_python({options.png, "job", options.subject, count, options.cluster_file});
+  return become_python({options.png, "job", options.subject, count, options.cluster_file, zoom});
 }
 
 }  // namespace
 
 void add_plot(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("plot", "Draw trajectories, a grid, or the load on each node");
+  CLI::App& command =
+      *app.add_subcommand("plot", "Draw trajectories, a grid, samples, or the load on each node");
   command.add_option("ID-or-OUT", options->subject, "A job, finished or not, or an export");
   command.add_option("-o,--output", options->png, "The picture: .png, .pdf or .svg")->required();
   add_overwrite_option(command, options->overwrite);
@@ -142,11 +146,18 @@ void add_plot(CLI::App& app, Action& action) {
       ->check(CLI::TypeValidator<int>());
   command.add_option("--layer", options->layer, "Of a grid: only this layer, counted from 0")
       ->check(CLI::TypeValidator<int>());
+  CLI::Option* zoom =
+      command.add_option("--zoom", options->zoom, "Only this part of the picture, in its axes' units")
+          ->type_name("LEFT,RIGHT,BOTTOM,TOP")
+          ->delimiter(',')
+          ->expected(4)
+          ->allow_extra_args(false);
   // Shows how evenly the nodes worked. Off, since that picture takes the place of the trajectories. Turn it
   // on to find a node that is slow or crowded. No gain was measured. journal/python-and-plots.md is about
   // `plot`, though not this switch.
-  command.add_flag("--load", options->load,
-                   "Draw each node's load over time: during the job, or else of late");
+  command
+      .add_flag("--load", options->load, "Draw each node's load over time: during the job, or else of late")
+      ->excludes(zoom);
   add_cluster_option(command, options->cluster_file);
   command.footer(
       "Examples:\n"

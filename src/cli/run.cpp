@@ -197,7 +197,8 @@ void add_run(CLI::App& app, Action& action) {
   add_trust_option(command);
   command.footer(
       "Without --nodes there is one for each core. Their data goes in a folder under TMPDIR, which is "
-      "removed.\nEvery other grid of the job is written beside the output, as OUT.grid-NAME.nc.\n\n"
+      "removed.\nEvery other grid of the job is written beside the output, as OUT.grid-NAME.nc,\nand every "
+      "sample as OUT.sample-NAME.nc.\n\n"
       "Example:\n"
       "  tidewright run gyre.toml --nodes 4 --set particles.count=10000 -o gyre.nc");
   when_chosen(command, action, [options] { return run(*options); });

@@ -41,9 +41,12 @@ Result<std::vector<exports::GridRequest>> side_grids(const job::Job& job, const 
   const fs::path out = main.out.has_filename() ? main.out : main.out.parent_path();
   std::vector<exports::GridRequest> requests;
   for (const job::Grid& grid : job.grids) {
-    const std::string ending = grid.cells() > exports::dense_cells_max ? ".parquet" : out.extension();
+    const std::string ending = grid.cells() > exports::dense_cells_max         ? ".parquet"
+                               : grid.samples && out.extension() == ".parquet" ? ".nc"
+                                                                               : out.extension();
     if (grid.name != main.grid) {
-      requests.push_back({.out = fs::path(out).replace_extension(".grid-" + grid.name + ending),
+      requests.push_back({.out = fs::path(out).replace_extension((grid.samples ? ".sample-" : ".grid-") +
+                                                                 grid.name + ending),
                           .overwrite = main.overwrite,
                           .grid = grid.name});
     }

@@ -8,6 +8,7 @@
 #include "export/footprint.hpp"
 #include "export/grid_layout.hpp"
 #include "export/netcdf_file.hpp"
+#include "export/sample_export.hpp"
 #include "export/sparse_grid.hpp"
 #include "export/zarr_store.hpp"
 #include "job/grids.hpp"
@@ -176,6 +177,7 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input("--summary is of all members; leave out --member");
   const Result<Format> format = format_of_destination(request.out, job, request.overwrite);
   TW_TRY(format);
+  if (grid.samples) return check_samples(request, *format);
   if (format != Format::parquet && !request.only_class && grid.cells() > dense_cells_max)
     return bad_input(fmt::format(
         "the grid \"{}\" is too large to write with its zeros; export it as .parquet, or one --class",
@@ -195,6 +197,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
                                const sums::SheetSource& source, const GridRequest& request) {
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
+  if (job.grids[grid].samples) return write_samples(job, grid, tracks, source, request);
   Losses losses(job, job.grids[grid], request.only_member);
   const Result<std::vector<double>> weights = read_tracks(job, tracks, request, losses);
   TW_TRY(weights);

@@ -91,6 +91,8 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
 
 }  // namespace
 
+double ppm_per_mixing_ratio(double molar_mass) { return 1e6 * air_molar_mass / (molar_mass / 1000); }
+
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass,
                            std::span<const double> released) {
   const std::string weight = job::weight_units(job, grid);
@@ -127,7 +129,7 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
       TW_TRY(divide_by_air(job, grid, scaling));
       if (molar_mass != 0 && weight != "kg")
         return bad_input("--molar-mass needs a grid whose weight is recorded in kg");
-      if (molar_mass != 0) std::ranges::fill(scaling.by_class, 1e6 * air_molar_mass / (molar_mass / 1000));
+      if (molar_mass != 0) std::ranges::fill(scaling.by_class, ppm_per_mixing_ratio(molar_mass));
       scaling.name = "mixing_ratio";
       scaling.long_name = molar_mass != 0 ? "mole fraction" : "mixing ratio of " + what;
       scaling.units = molar_mass != 0 ? "ppm" : product(weight, "kg-1");

@@ -21,6 +21,8 @@ struct Scaling {
   }
 };
 
+double ppm_per_mixing_ratio(double molar_mass);  // in g/mol
+
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.
 // A footprint needs the weight that each class `released`.
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass,

@@ -28,15 +28,15 @@ bool is_ours(const Job& job, const std::string& name) {
   return !job.physics.builtin.empty() || std::ranges::count(job.physics.columns, name, &Column::name) == 0;
 }
 
-// In metres above any ground. Warm air is thicker than the standard atmosphere.
+}  // namespace
+
+// Warm air is thicker than the standard atmosphere.
 double height_max(const field::Description& field) {
   const auto [low, high] = extent_of(field, 2);
   if (field.vertical.heights) return high - low;
   if (!has_walls(field) || low <= 0) return far;
   return 1.3 * field::standard::altitude(low * field.vertical.pascals_per_unit) + 1000;
 }
-
-}  // namespace
 
 bool reaches(const field::Description& field, int axis, Span span) {
   if (field.mesh && !*field.mesh->locator) return true;

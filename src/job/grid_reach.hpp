@@ -9,6 +9,9 @@ namespace tidewright::job {
 // stored job does not know even that: there the answer is yes.
 bool reaches(const field::Description& field, int axis, Span span);
 
+// No particle is higher, in metres above any ground.
+double height_max(const field::Description& field);
+
 // Bad input, if no particle can ever be in the grid. Its vertical_units are known.
 Result<> check_reach(const Job& job, const Grid& grid);
 

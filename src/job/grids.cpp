@@ -7,6 +7,7 @@
 #include "dataset/cf/units.hpp"
 #include "job/grid_reach.hpp"
 #include "job/same_units.hpp"
+#include "job/samples/sample_keys.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
@@ -81,20 +82,14 @@ Grid grid_in(const Section& section, const Job& job) {
   section.allow_only(
       {"name", "x", "y", "z", "every", "weight", "weight_is", "vertical", "class", "classes", "class_is"});
   Grid grid{.name = section.text("name", "\"residence\""), .every = job.timeline.steps};
-  if (!is_plain_name(grid.name))
-    section.refuse("name", "becomes a variable's; use letters, digits and _, and not a coordinate's name");
-  if (std::ranges::count(job.grids, grid.name, &Grid::name) > 0)
-    section.refuse("name", "is another grid's too; change one");
+  check_name(section, grid, job);
   read_edges(section, job.field, grid);
   if (section.has("every")) grid.every = std::min(steps_in(section, "every", job), job.timeline.steps);
   read_weight(section, job.physics, grid);
   if (section.has("vertical")) grid.vertical = section.text("vertical", "\"height\"");
   if (section.has("vertical") && !section.has("z"))
     section.refuse("vertical", "has no use without z; give the layers' edges");
-  if (section.has("class") || section.has("classes")) {
-    grid.class_column = section.text("class", "\"source\"");
-    grid.classes = section.whole("classes", 1, 1 << 20);
-  }
+  read_classes(section, grid);
   if (section.has("class_is")) {
     if (!section.has("class")) section.refuse("class_is", "has no use without a class; remove it");
     const std::string kind = section.text("class_is", "\"receptor\"");
@@ -153,6 +148,19 @@ Result<> complete(Grid& grid, const Job& job) {
 
 }  // namespace
 
+void check_name(const Section& section, const Grid& grid, const Job& job) {
+  if (!is_plain_name(grid.name))
+    section.refuse("name", "becomes a variable's; use letters, digits and _, and not a coordinate's name");
+  if (std::ranges::count(job.grids, grid.name, &Grid::name) > 0)
+    section.refuse("name", "is another grid's too; change one");
+}
+
+void read_classes(const Section& section, Grid& grid) {
+  if (!section.has("class") && !section.has("classes")) return;
+  grid.class_column = section.text("class", "\"source\"");
+  grid.classes = section.whole("classes", 1, 1 << 20);
+}
+
 void read_grids(const Section& root, Job& job) {
   const std::vector<Section> sections = root.sections("grid");
   if (sections.size() > grids_max) root.refuse("grid", fmt::format("a job may have {} at most", grids_max));
@@ -160,7 +168,7 @@ void read_grids(const Section& root, Job& job) {
 }
 
 Result<> complete_grids(Job& job) {
-  for (Grid& grid : job.grids) TW_TRY(complete(grid, job));
+  for (Grid& grid : job.grids) TW_TRY(grid.samples ? check_sampled_columns(job, grid) : complete(grid, job));
   return {};
 }
 
@@ -213,7 +221,8 @@ Result<std::uint32_t> grid_named(const Job& job, std::string_view name) {
   const auto found = std::ranges::find(job.grids, name, &Grid::name);
   if (found != job.grids.end()) return found - job.grids.begin();
   if (job.grids.empty())
-    return bad_input(fmt::format("--grid {}: the job has no grids; add a [[grid]] to its file", name));
+    return bad_input(
+        fmt::format("--grid {}: the job has no grids; add a [[grid]] or a [[sample]] to its file", name));
   std::vector<std::string> names;
   for (const Grid& grid : job.grids) names.push_back(grid.name);
   return bad_input(

@@ -8,6 +8,9 @@ namespace tidewright::job {
 
 // The job has its field, timeline and seeding.
 void read_grids(const Section& root, Job& job);
+// These two are for samples too.
+void check_name(const Section& section, const Grid& grid, const Job& job);
+void read_classes(const Section& section, Grid& grid);
 // Once the physics' columns are known.
 Result<> complete_grids(Job& job);
 

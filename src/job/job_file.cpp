@@ -14,6 +14,7 @@
 #include "job/inputs.hpp"
 #include "job/levels.hpp"
 #include "job/ocean.hpp"
+#include "job/samples/sample_keys.hpp"
 #include "job/seeds.hpp"
 #include "job/series.hpp"
 #include "job/settings.hpp"
@@ -260,7 +261,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 
 void refuse_unknown_sections(const Section& root) {
   root.allow_only({"name", "copies", "priority", "overcommit", "field", "time", "particles", "release",
-                   "physics", "grid", "tuning", "inputs", "unnamed_inputs"});
+                   "physics", "grid", "sample", "tuning", "inputs", "unnamed_inputs"});
 }
 
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
@@ -270,8 +271,9 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
-  particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
-                        "outside", "dropped", "packed", "columns", "units", "attributes", "offered"});
+  particles.allow_only({"count", "seed", "same_randoms", "region", "file", "release", "height", "uniform",
+                        "from", "values", "outside", "dropped", "packed", "columns", "units", "attributes",
+                        "offered"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max", "compiled"});
   tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "pool_nodes", "sum_parts"});
 
@@ -292,6 +294,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   keep_list_of_dropped(particles, folder, job);
   check_declared_units(particles, submission);
   read_grids(root, job);
+  read_samples(root, folder, job);
   job.plan = plan_in(tuning, job.field);
   job.has_unnamed_inputs = root.flag("unnamed_inputs");
   return submission;

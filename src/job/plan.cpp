@@ -120,8 +120,9 @@ std::uint64_t cells_in_a_leg_max(const Job& job) {
                                    ? 1
                                    : std::min(divide_up(leg, grid.every) + 1,
                                               divide_up(std::uint64_t{job.timeline.steps}, grid.every));
-    cells +=
-        std::min(grid.cells() * bins, job.seeding.count * leg) * (grid.air_sum == Grid::AirSum::none ? 1 : 2);
+    // Samples overlap, so one step may add to many.
+    cells += (grid.samples ? grid.cells() : std::min(grid.cells() * bins, job.seeding.count * leg)) *
+             (grid.air_sum == Grid::AirSum::none ? 1 : 2);
   }
   return cells;
 }

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "job/flux/release.hpp"
 #include "job/places.hpp"
 #include "job/release_table.hpp"
 #include "job/release_times.hpp"
+#include "job/toml_text.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -27,12 +27,6 @@ void read_place(const Section& section, const field::Description& field, Region&
     if (!covers(field, a, region[a]))
       section.refuse("place", fmt::format("{} is outside {}; move it", place[a], extent_text(field, a)));
   }
-}
-
-bool is_utf8(const std::string& text) {
-  using Handler = nlohmann::json::error_handler_t;
-  const nlohmann::json value = text;
-  return value.dump(-1, ' ', false, Handler::ignore) == value.dump(-1, ' ', false, Handler::replace);
 }
 
 // Its mass is 0 if it has none, and so is its count.

@@ -344,6 +344,9 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   check_attributes_of_keys(particles, job.field);
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
+  // Identical members then have no spread, so what is left is the wind's. It is off since the members' mean
+  // then has the noise of one. Turn it on to measure a spread. See journal/samples.md.
+  if (particles.flag("same_randoms")) seeding.same_randoms = true;
   for (const char* key : {"columns", "packed", "offered"})
     if (!particles.has("file") && particles.has(key))
       particles.refuse(key, "is only for particles.file, and there is none; remove it");

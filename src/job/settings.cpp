@@ -58,7 +58,7 @@ void overrule_entry(toml::table& job, std::string_view section, const toml::tabl
 void apply(toml::table setting, toml::table& job) {
   toml::table* physics = job.get_as<toml::table>("physics");
   if (physics && setting["physics"]["name"]) physics->erase("source");
-  for (const char* section : {"release", "grid"}) {
+  for (const char* section : {"release", "grid", "sample"}) {
     if (const toml::node* change = setting.get(section); change && is_dotted(*change)) {
       overrule_entry(job, section, *change->as_table());
       setting.erase(section);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 namespace tidewright::job {
@@ -79,6 +80,12 @@ std::string parameters_in(std::string_view text) try {
   return (std::ostringstream() << *parameters).str();
 } catch (const toml::parse_error&) {
   return "";
+}
+
+bool is_utf8(const std::string& text) {
+  using Handler = nlohmann::json::error_handler_t;
+  const nlohmann::json value = text;
+  return value.dump(-1, ' ', false, Handler::ignore) == value.dump(-1, ' ', false, Handler::replace);
 }
 
 }  // namespace tidewright::job

@@ -14,6 +14,8 @@ constexpr std::size_t text_bytes_max = 1 * MiB;
 
 Result<std::string> read_text(const std::filesystem::path& path, std::size_t bytes_max = text_bytes_max);
 
+bool is_utf8(const std::string& text);
+
 // As toml::parse(), which bounds the depth of brackets but not of dotted keys, and recurses over both. For a
 // key with too many parts, this throws toml::parse_error too.
 toml::table parse_toml(std::string_view text);

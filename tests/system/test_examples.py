@@ -28,6 +28,8 @@ def test_co2_builds_up_and_members_differ(tmp_path):
     lowest = co2.mixing_ratio_mean.isel(z=0).weighted(np.cos(np.radians(co2.y)))
     assert (lowest.mean(["x", "y"]).diff("time") > 0).all()
     assert co2.mixing_ratio_spread.max() > 0.05 * co2.mixing_ratio_mean.max() > 0.05
+    towers, satellite = (xr.open_dataset(tmp_path / f"co2.sample-{name}.nc") for name in ("towers", "satellite"))
+    assert towers.mixing_ratio_mean.max() > 2 * satellite.mixing_ratio_mean.max() > 0.2  # a column dilutes it
 
 
 def test_a_footprint_is_greatest_near_its_tower(tmp_path):

@@ -263,6 +263,7 @@ def test_bad_maps_are_refused() -> None:
         (clean.assign(co2=clean.co2.expand_dims(sector=3, axis=1)), {}, 'sum along "sector"'),
         (clean.drop_isel(lat=[10, 11]), {}, '"lat" has a gap'),
         (clean.assign_coords(lat=clean.lat.copy(data=LAT - 1.8)), {}, "corners"),
+        (clean.assign(lat_bnds=(("lat", "nv"), LAT[:, None] + [-0.9, 0.9])), {}, "leave gaps"),
         (clean.drop_vars("lon"), {}, "coordinate of longitudes"),
         (bare, {}, 'dated = "start", "middle" or "end"'),
         (bare.drop_isel(time=5), {"dated": "start"}, "no record holds"),

@@ -137,12 +137,15 @@ Result<std::vector<Cell>> whole_cells(const Variable& variable, const Array& coo
   if (const char* why = bounds ? nullptr : widen(cells, role, slack))
     return refuse(fmt::format("{}, so the cells' edges are not known; give it bounds", why));
   undo_rounding(cells, slack);
-  const auto overlap = [](const Cell& a, const Cell& b) {
-    return a.degrees[1] > b.degrees[0] + 4 * float_slack;
+  // Bounds that were thinned or averaged with the map leave gaps, which would hold a part of its mass.
+  const auto are_apart = [](const Cell& a, const Cell& b) {
+    return std::abs(a.degrees[1] - b.degrees[0]) > 4 * float_slack;
   };
-  if (std::ranges::adjacent_find(cells, overlap) != cells.end() ||
+  if (std::ranges::adjacent_find(cells, are_apart) != cells.end() ||
       cells.back().degrees[1] - cells.front().degrees[0] > 360 + 4 * float_slack)
-    return refuse("has cells that overlap; remove those that are repeated, or correct its bounds");
+    return refuse(
+        "has cells that overlap or leave gaps; remove those that are repeated, or correct or remove its "
+        "bounds");
   for (Cell& cell : cells)
     for (double& edge : cell.degrees) edge = role == y ? std::clamp(edge, -90.0, 90.0) : edge;
   return cells;

@@ -45,16 +45,16 @@ bool is_in_nans(ByteView first, ByteView second, std::size_t byte) {
   return std::isnan(a) && std::isnan(b) && (is_usual(a) || is_usual(b));
 }
 
-void begin_randoms(Bunch& bunch, field::InstructionSet set) {
+void begin_randoms(Bunch& bunch, const job::Seeding& seeding, field::InstructionSet set) {
+  const Trajectory first = seeding.same_randoms ? 0 : bunch.first_trajectory;
   if (set == field::InstructionSet::plain || bunch.size < 4) {
     for (int i = 0; i < bunch.size; ++i)
-      bunch.randoms[i] = Random(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
+      bunch.randoms[i] = Random(bunch.seed, first + bunch.id[i], bunch.step[i]);
     return;
   }
   const auto begin = set == field::InstructionSet::avx512 ? field::maths::begin_randoms_avx512
                                                           : field::maths::begin_randoms_avx2;
-  begin(bunch.seed, bunch.first_trajectory, bunch.id.data(), bunch.step.data(), bunch.size,
-        bunch.randoms.data());
+  begin(bunch.seed, first, bunch.id.data(), bunch.step.data(), bunch.size, bunch.randoms.data());
 }
 
 }  // namespace
@@ -277,7 +277,7 @@ Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick
 // A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
 std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   const double dt = job_.timeline.dt;
-  if (entry_.draws) begin_randoms(bunch, set_);
+  if (entry_.draws) begin_randoms(bunch, job_.seeding, set_);
   if (is_ahead) {
     announce(Function::step, bunch, Progress::whole_batch);
     field_.for_batch_steps(bunch);
@@ -352,7 +352,7 @@ inline bool Runner::takes_turns(const Bunch& bunch) const {
 
 // If this is false, the bunch is as it was.
 bool Runner::step_in_turns(Bunch& bunch) {
-  begin_randoms(bunch, set_);
+  begin_randoms(bunch, job_.seeding, set_);
   announce(Function::step, bunch, 0);
   if (interleaver_->step(bunch, job_.timeline.dt)) return true;
   for (int lane = 0; lane < bunch.size; ++lane) bunch.copy_outcome(before_, lane, lane);

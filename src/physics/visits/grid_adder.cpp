@@ -22,6 +22,7 @@ using AirSum = job::Grid::AirSum;
 GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(runner) {
   picks_.reserve(3 * job.grids.size());  // so that none moves
   for (const job::Grid& grid : job.grids) {
+    if (grid.samples) break;  // they come last
     grids_.push_back({grid, sums::Binner(job, grids_.size(), set_), pick_named(grid.weight),
                       pick_named(grid.vertical), pick_named(grid.class_column),
                       job::is_layered_by_z(job, grid), job::counting_edges(job, grid)});
@@ -40,6 +41,7 @@ const Lanes<double>* GridAdder::pick_named(std::string_view name) {
 void GridAdder::begin(std::uint32_t member) {
   for (Plan& plan : grids_) plan.binner.begin(member);
   sums_.clear();
+  samples_.begin(member);
 }
 
 Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left) {

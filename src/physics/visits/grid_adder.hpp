@@ -2,6 +2,7 @@
 #pragma once
 
 #include "physics/calls/runner.hpp"
+#include "physics/visits/sample_adder.hpp"
 #include "sums/binner.hpp"
 
 namespace tidewright::physics {
@@ -16,9 +17,13 @@ class GridAdder {
   // These lanes have taken a step and been settled, and their clocks have moved on. Their brick is in focus.
   // Those that have `left` are beyond an uneven wall.
   Result<> add(const Bunch& bunch, LaneMask lanes, LaneMask left = 0) {
+    TW_TRY(samples_.add(bunch, lanes));
     return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes, left & lanes);
   }
-  void take(sums::Entries& into) { sums_.take(into); }
+  void take(sums::Entries& into) {
+    sums_.take(into);
+    samples_.take(into);
+  }
 
  private:
   struct Plan {
@@ -36,6 +41,7 @@ class GridAdder {
 
   const job::Job& job_;
   Runner& runner_;
+  SampleAdder samples_{job_, runner_};
   const InstructionSet set_ = runner_.set();
   sums::Accumulator sums_{2 * job_.grids.size(), set_};
   std::vector<detail::Pick> picks_;

@@ -28,8 +28,10 @@ bool Inspection::are_sums(const Task& task, std::span<const sums::Entry> entries
     return entry.sum.is_sound() && entry.cell < cells.end() &&
            cells.sheet_of(entry.cell).member == task.member;
   };
-  return entries.size() <= 2 * job_.grids.size() * steps_max &&
-         std::ranges::all_of(entries.last(count), is_sound);
+  std::uint64_t cells_max = 0;
+  for (const job::Grid& grid : job_.grids)
+    cells_max += grid.samples ? grid.cells() * task.visits.size() : steps_max;
+  return entries.size() <= 2 * cells_max && std::ranges::all_of(entries.last(count), is_sound);
 }
 
 std::uint64_t Inspection::records_max(const Task& task) const {
