@@ -18,7 +18,8 @@ constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
 // may as well have room.
 constexpr std::uint64_t snapshots_read_in_turns = 16;
 
-constexpr double step_s = 50e-9;  // a guess, since the physics has not been timed
+constexpr double step_s = 50e-9;     // a guess, since the physics has not been timed
+constexpr double record_s = 200e-9;  // on its whole way to two disks
 // A failure repeats up to a leg of some particles, and prefixes grow by legs. Checkpoints cost traffic.
 constexpr double leg_s_min = 0.4, leg_s_max = 20;
 constexpr std::uint64_t legs_min = 2, legs_wanted = 16, leg_steps_min = 200;
@@ -66,7 +67,8 @@ std::uint64_t stored_bytes(const Job& job, std::uint64_t leg_steps) {
 Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t steps = job.timeline.steps, every = job.timeline.record_every;
   const std::uint64_t per_node = divide_up(job.trajectories_at_once(), cluster.nodes);
-  const double run_s = step_s * static_cast<double>(job.trajectories_at_once()) * steps / cluster.threads;
+  const double run_s = std::max(step_s, record_s / static_cast<double>(every)) *
+                       static_cast<double>(job.trajectories_at_once()) * steps / cluster.threads;
   const auto legs_within = [&](std::uint64_t bytes, std::uint64_t more) {
     return std::min(
         {bytes / (per_node * checkpoint_bytes(job)), legs_wanted, divide_up(steps, leg_steps_min) + more});

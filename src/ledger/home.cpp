@@ -111,19 +111,16 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
   if (leg == nullptr) return {};
   const Step leg_end = job_.leg_end(head.leg);
   switch (head.kind) {
-    case ResultKind::record: {
-      note_sign(head.step);
-      const std::optional<std::size_t> row = leg->row_of(head.step);
-      if (!row) return take_each(bundle, *leg, [](std::size_t, ByteView) { return Leg::Verdict::differs; });
-      if (const auto i = leg->take_records(*row, first_id_, bundle.items.view()))
+    case ResultKind::record: return {};  // sorting has given each its step
+    case ResultKind::odd_record: {
+      // The record of an ending takes the row of the next multiple, so the particle may seem to have got
+      // there.
+      std::vector<Step> reached;
+      if (const auto i = leg->take_records(first_id_, bundle.items.view(), reached))
         return tl::unexpected(differing_results(job_, range_.first + *i, leg_end));
+      for (const Step step : reached) note_sign(step);
       return {};
     }
-    case ResultKind::odd_record:
-      return take_each(bundle, *leg, [&](std::size_t i, ByteView rest) {
-        note_odd_sign(load<Step>(rest.data()));
-        return leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
-      });
     case ResultKind::ending:
       return take_each(bundle, *leg, [&](std::size_t i, ByteView rest) {
         return leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
@@ -164,12 +161,6 @@ void Home::note_sign(Step step) {
     if (const std::size_t place = leg - legs_.front().leg.number(); place < legs_.size())
       legs_[place].stretches[stretch_of(leg, near)].has_sign = true;
   }
-}
-
-// The record of an ending takes the row of the next multiple, so the particle may seem to have got there.
-void Home::note_odd_sign(Step step) {
-  const std::uint64_t every = job_.timeline.record_every;
-  note_sign(std::min<std::uint64_t>((step / every + 1) * every, job_.timeline.steps));
 }
 
 void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {

@@ -80,7 +80,6 @@ class Home {
   Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
   // Some particle has just told of this step, so it is there whatever the last survey found.
   void note_sign(Step step);
-  void note_odd_sign(Step step);  // between multiples of record_every
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
   Result<> take_each(const Bundle& bundle, const Leg& leg, auto&& take_one);

@@ -11,8 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A batch and its sorted copy stay in a core's cache.
-constexpr std::size_t batch_bytes = 384 * KiB;
+// A batch and its sorted copy stay in a core's cache, unless shards are so many that each would get little.
+constexpr std::size_t batch_bytes_min = 384 * KiB, batch_bytes_max = 4 * MiB, shard_bytes_wanted = 8 * KiB;
 constexpr std::size_t bundle_overhead_bytes = 160;
 // The more records a shard takes at once, the fewer cache misses each costs. But a particle that has returned
 // is not stepped while it waits.
@@ -66,21 +66,34 @@ std::unique_ptr<std::byte[]> unpack(std::span<Run> runs) {
   return room;
 }
 
-auto order_of(const Run& bundle) { return bundle.head.order(); }
+// Sorted records carry their steps, so a shard gets one bundle of them however many steps there are.
+BundleHead sorted_head(const BundleHead& head) {
+  return head.kind == ResultKind::record ? BundleHead{head.member, head.leg, 0, ResultKind::odd_record}
+                                         : head;
+}
 
-// A counting sort of bundles that have one head.
+auto order_of(const Run& bundle) { return sorted_head(bundle.head).order(); }
+
+// A counting sort of bundles that have one sorted head.
 class Splitter {
  public:
-  explicit Splitter(const job::Job& job) : job_(job), slots_(job.shards_per_member()) {}
+  explicit Splitter(const job::Job& job)
+      : job_(job), shard_size_(job.plan.shard_size), slots_(job.shards_per_member()) {}
 
   // Calls take(shard, bundle) for each shard that has items.
   void split(std::span<const Run> alike, auto&& take) {
-    const BundleHead head = alike.front().head;
+    const BundleHead head = sorted_head(alike.front().head);
     const std::size_t size = item_bytes(job_, head.kind);
+    const std::size_t record_bytes = job_.record_bytes();
     Slot* const slots = slots_.data();
-    for_each_item(alike, size, [this, slots](std::uint32_t shard, const std::byte*) {
-      if (slots[shard].items++ == 0) shards_.push_back(shard);
-    });
+    for (const Run& run : alike) {
+      if (&run != &alike.back()) prefetch_items((&run + 1)->items);
+      const std::size_t its_size = run.head.kind == ResultKind::record ? size - sizeof(Step) : size;
+      for_each_item(run.items, its_size, [this, slots](std::uint32_t shard, const std::byte* item) {
+        __builtin_prefetch(item + KiB);
+        if (slots[shard].items++ == 0) shards_.push_back(shard);
+      });
+    }
     std::vector<SharedView> parts;
     for (const std::uint32_t shard : shards_) {
       const std::size_t bytes = slots[shard].items * size;
@@ -88,13 +101,12 @@ class Splitter {
       slots[shard].next = part.get();
       parts.emplace_back(std::move(part), ByteView(slots[shard].next, bytes));
     }
-    with_item_size(size, [&](auto fixed) {
-      for_each_item(alike, fixed, [slots, fixed](std::uint32_t shard, const std::byte* item) {
-        std::byte* const place = std::exchange(slots[shard].next, slots[shard].next + fixed);
-        __builtin_prefetch(place + 2 * cache_line_bytes, 1);
-        copy_item(item, fixed, place);
-      });
-    });
+    for (const Run& run : alike) {
+      if (run.head.kind == ResultKind::record)
+        with_item_size(record_bytes, [&](auto fixed) { deal_records(run, fixed); });
+      else
+        with_item_size(size, [&](auto fixed) { deal(run, fixed); });
+    }
     for (std::size_t i = 0; i < shards_.size(); ++i) {
       slots_[shards_[i]] = {};
       take(head.member * job_.shards_per_member() + shards_[i], Bundle{head, std::move(parts[i])});
@@ -108,18 +120,38 @@ class Splitter {
     std::byte* next = nullptr;
   };
 
-  void for_each_item(std::span<const Run> bundles, auto size, auto visit) const {
+  void for_each_item(ByteView items, std::size_t size, auto visit) const {
     const std::uint64_t count = job_.seeding.count;
-    const Divisor shard_size(job_.plan.shard_size);
-    for (const Run& bundle : bundles) {
-      if (&bundle != &bundles.back()) prefetch_items((&bundle + 1)->items);
-      const std::byte* item = bundle.items.data();
-      for (std::size_t left = bundle.items.size() / size; left > 0; --left, item += size)
-        if (const auto id = load<ParticleId>(item); id < count) visit(shard_size.quotient(id), item);
-    }
+    const Divisor shard_size = shard_size_;
+    for (; items.size() >= size; items = items.subspan(size))
+      if (const auto id = load<ParticleId>(items.data()); id < count)
+        visit(shard_size.quotient(id), items.data());
+  }
+
+  [[gnu::always_inline]] static std::byte* extend(Slot& slot, std::size_t size) {
+    __builtin_prefetch(slot.next + 4 * cache_line_bytes, 1);
+    return std::exchange(slot.next, slot.next + size);
+  }
+
+  void deal(const Run& run, auto size) {
+    for_each_item(run.items, size, [slots = slots_.data(), size](std::uint32_t shard, const std::byte* item) {
+      copy_item(item, size, extend(slots[shard], size));
+    });
+  }
+
+  void deal_records(const Run& run, auto size) {
+    const Step step = run.head.step;
+    for_each_item(run.items, sizeof(ParticleId) + size,
+                  [slots = slots_.data(), size, step](std::uint32_t shard, const std::byte* item) {
+                    std::byte* const place = extend(slots[shard], sizeof(ParticleId) + sizeof step + size);
+                    std::memcpy(place, item, sizeof(ParticleId));
+                    std::memcpy(place + sizeof(ParticleId), &step, sizeof step);
+                    copy_item(item + sizeof(ParticleId), size, place + sizeof(ParticleId) + sizeof step);
+                  });
   }
 
   const job::Job& job_;
+  Divisor shard_size_;
   std::vector<Slot> slots_;            // by shard, within the member
   std::vector<std::uint32_t> shards_;  // whose slots are in use
 };
@@ -169,6 +201,8 @@ std::uint64_t Inbox::flush() {
 }
 
 std::optional<Sorting> Inbox::next_sorting(bool at_once, platform::Instant now) {
+  const std::size_t batch_bytes =
+      std::clamp(usual_shards_ * shard_bytes_wanted, batch_bytes_min, batch_bytes_max);
   if (unsorted_.bundles.empty() || !(at_once || unsorted_.bytes >= batch_bytes || unsorted_.is_overdue(now)))
     return std::nullopt;
   away_bytes_ += unsorted_.bytes;
@@ -176,6 +210,7 @@ std::optional<Sorting> Inbox::next_sorting(bool at_once, platform::Instant now) 
 }
 
 std::vector<Sorting> Inbox::take_sorted(Sorting sorting) {
+  usual_shards_ = std::max(sorting.by_shard.size(), usual_shards_ / 4 * 3);
   early_.emplace(sorting.number, std::move(sorting));
   std::vector<Sorting> in_order;
   while (auto next = early_.extract(sorted_ + 1)) {

@@ -53,6 +53,7 @@ class Inbox {
   std::map<std::uint64_t, Sorting> early_;
   std::uint64_t begun_ = 0, sorted_ = 0;
   std::size_t away_bytes_ = 0;
+  std::size_t usual_shards_ = 0;  // in a batch
 };
 
 }  // namespace tidewright::ledger

@@ -135,7 +135,8 @@ void Ledger::receive(const BundleHead& head, ByteView items) {
 }
 
 std::optional<Sorting> Ledger::next_sorting(bool is_idle) {
-  return inbox_.next_sorting(is_idle || is_swamped(), platform_.clock.now());
+  return inbox_.next_sorting(is_idle || is_swamped() || inbox_.bytes() > waiting_bytes_wanted(),
+                             platform_.clock.now());
 }
 
 void Ledger::take_sorted(Sorting sorting) {

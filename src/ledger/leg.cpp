@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/item_size.hpp"
 
 namespace tidewright::ledger {
@@ -11,15 +13,12 @@ using job::ParticleHeader;
 
 namespace {
 
-[[gnu::always_inline]] inline Leg::Verdict enter_record(std::byte* values, std::uint64_t* filled,
-                                                        std::size_t i, const std::byte* record, auto size) {
-  std::byte* const place = values + i * size;
-  const std::uint64_t bit = std::uint64_t{1} << i % 64;
-  if (filled[i / 64] & bit) [[unlikely]]
-    return std::memcmp(place, record, size) == 0 ? Leg::Verdict::repeated : Leg::Verdict::differs;
-  filled[i / 64] |= bit;
-  copy_item(record, size, place);
-  return Leg::Verdict::fresh;
+// At most, since a visit ends at a snapshot. At least 1.
+std::size_t records_in_a_visit(const job::Job& job) {
+  const std::vector<double>& times = job.field.times;
+  double steps = job.plan.leg_steps;
+  if (times.size() > 1) steps = std::min(steps, (times[1] - times[0]) / std::abs(job.timeline.dt));
+  return static_cast<std::size_t>(std::max(1.0, std::round(steps / job.timeline.record_every)));
 }
 
 }  // namespace
@@ -28,13 +27,24 @@ void Arrivals::add(std::size_t i, Step step, Ending ending, ByteView checkpoint)
   if (count_++ == 0) endings_.assign(particles_, none);
   endings_[i] = ending;
   if (ending != Ending::not_yet) {
-    steps_.resize(particles_);
+    if (!steps_) steps_ = std::make_unique_for_overwrite<Step[]>(particles_);
     steps_[i] = step;
     return;
   }
   if (alive_++ == 0)
     checkpoints_ = std::make_unique_for_overwrite<std::byte[]>(particles_ * checkpoint_bytes_);
   copy_small(checkpoint, &checkpoints_[i * checkpoint_bytes_]);
+}
+
+std::size_t Arrivals::first_from(std::size_t i) const {
+  if (count_ == 0) return particles_;
+  if (count_ == particles_) return i;
+  const auto* const bytes = reinterpret_cast<const std::byte*>(endings_.data());
+  for (; i + sizeof(std::uint64_t) <= particles_; i += sizeof(std::uint64_t))
+    if (const auto others = ~load<std::uint64_t>(bytes + i); others != 0)
+      return i + std::countr_zero(others) / 8;
+  while (i < particles_ && endings_[i] == none) ++i;
+  return i;
 }
 
 void Arrivals::write_particle(std::size_t i, Trajectory trajectory, std::byte* to) const {
@@ -55,75 +65,114 @@ Leg::Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Release
       record_bytes_(job.record_bytes()),
       begin_(job.leg_begin(key.leg)),
       end_(job.leg_end(key.leg)),
+      last_release_(key.leg + 1 == job.legs() ? end_ : end_ - 1),
       every_(job.timeline.record_every),
       first_row_(begin_ / every_),
+      by_every_(every_),
       releases_(std::move(releases)),
       released_(released),
       before_(std::move(before)),
       arrivals_(std::make_shared<Arrivals>(releases_->steps.size(), checkpoint_bytes(job), end_)),
       rows_(divide_up(end_, every_) - first_row_ + 1) {}
 
-void Leg::allocate(Row& row) const {
-  row.values = std::make_unique_for_overwrite<std::byte[]>(releases_->steps.size() * record_bytes_);
-  row.filled.resize(divide_up(releases_->steps.size(), 64));
+void Leg::allocate(std::size_t row) {
+  const std::size_t band_rows = records_in_a_visit(*job_), first = row - row % band_rows;
+  const std::size_t stride = std::min(band_rows, rows_.size() - first) * record_bytes_;
+  std::unique_ptr<std::byte[]>& band = rows_[first].band;
+  if (!band) band = std::make_unique_for_overwrite<std::byte[]>(releases_->steps.size() * stride);
+  rows_[row].values = band.get() + (row - first) * record_bytes_;
+  rows_[row].stride = stride;
+  rows_[row].filled.resize(divide_up(releases_->steps.size(), 64));
 }
 
-std::optional<std::size_t> Leg::row_of(Step step) const {
-  if (step < begin_ || step > end_ || step % every_ != 0) return std::nullopt;
-  return step / every_ - first_row_;
-}
-
-std::optional<std::size_t> Leg::take_records(std::size_t row, ParticleId first_id, ByteView items) {
-  Row& kept = rows_[row];
-  if (!kept.values) allocate(kept);
-  return with_item_size(record_bytes_, [&](auto size) {
+// Records come in no order. So the places of a few are found and prefetched before any is written.
+std::optional<std::size_t> Leg::take_records(ParticleId first_id, ByteView items,
+                                             std::vector<Step>& reached) {
+  struct Place {
+    std::byte* values;
+    std::uint64_t* word;
+    std::size_t i;
+  };
+  const std::size_t reached_before = reached.size();
+  const auto differing = with_item_size(record_bytes_, [&](auto size) -> std::optional<std::size_t> {
+    constexpr std::size_t head_bytes = sizeof(ParticleId) + sizeof(Step);
+    const std::size_t stride = head_bytes + size;
     // In locals, since a store of bytes might change anything else.
-    std::byte* const values = kept.values.get();
-    std::uint64_t* const filled = kept.filled.data();
-    const std::size_t stride = sizeof(ParticleId) + size;
-    const std::byte *const end = items.data() + items.size(), *ahead = items.data();
-    const ParticleId first = first_id;
-    const auto announce_next = [&] {
-      const std::size_t i = load<ParticleId>(std::exchange(ahead, ahead + stride)) - first;
-      __builtin_prefetch(values + i * size, 1);
-      __builtin_prefetch(filled + i / 64, 1);
-    };
-    for (std::size_t count = 0; count < prefetched_items && ahead < end; ++count) announce_next();
-    std::optional<std::size_t> differing;
-    std::size_t fresh = 0;
-    for (const std::byte* item = items.data(); item < end && !differing; item += stride) {
-      if (ahead < end) announce_next();
-      const std::size_t i = load<ParticleId>(item) - first;
-      const Verdict verdict = enter_record(values, filled, i, item + sizeof(ParticleId), size);
-      if (verdict == Verdict::fresh) ++fresh;
-      if (verdict == Verdict::differs) differing = i;
+    Row* const rows = rows_.data();
+    const Divisor by_every = by_every_;
+    const Step begin = begin_, end = end_, every = every_, first_row = first_row_;
+    const Step* const releases = releases_->steps.data();
+    const bool has_late_releases = releases_->last > begin;
+    for (ByteView rest = items; rest.size() >= stride;) {
+      std::array<Place, 2 * prefetched_items> places;
+      const std::byte* values = rest.data() + head_bytes;
+      std::size_t count = 0;
+      for (std::size_t at = 0; has_late_releases && at < std::min(rest.size(), places.size() * stride);
+           at += stride)
+        __builtin_prefetch(&releases[load<ParticleId>(&rest[at]) - first_id]);
+      for (; count < places.size() && rest.size() >= stride; ++count, rest = rest.subspan(stride)) {
+        const std::size_t i = load<ParticleId>(rest.data()) - first_id;
+        const auto step = load<Step>(&rest[sizeof(ParticleId)]);
+        __builtin_prefetch(rest.data() + KiB);
+        if (step < begin || step > end) return i;
+        const Step multiple = by_every.quotient(step);
+        Row *row = rows + (multiple - first_row), *next = row;
+        if (step != multiple * every) {
+          const bool may_be_release = step <= releases_->last;
+          if (may_be_release && step < releases[i]) return i;
+          ++next;
+          row += may_be_release && step == releases[i] ? 0 : 1;
+        }
+        if (!next->is_reached) [[unlikely]] {
+          next->is_reached = true;
+          reached.push_back(static_cast<Step>(next - rows));
+        }
+        if (!row->values) [[unlikely]]
+          allocate(row - rows);
+        places[count] = {row->values + i * row->stride, &row->filled[i / 64], i};
+        __builtin_prefetch(places[count].values, 1);
+        if (!std::has_single_bit(std::size_t{size})) __builtin_prefetch(places[count].values + size - 1, 1);
+        __builtin_prefetch(places[count].word, 1);
+      }
+      std::size_t fresh = 0;
+      for (const auto [to, word, i] : std::span(places).first(count)) {
+        const std::uint64_t bit = std::uint64_t{1} << i % 64;
+        if ((*word & bit) == 0) [[likely]] {
+          *word |= bit;
+          copy_item(values, size, to);
+          ++fresh;
+        } else if (std::memcmp(to, values, size) != 0) {
+          records_ += fresh;
+          return i;
+        }
+        values += stride;
+      }
+      records_ += fresh;
     }
-    records_ += fresh;
-    return differing;
+    return std::nullopt;
   });
+  for (Step& row_then_step : std::span(reached).subspan(reached_before)) {
+    rows_[row_then_step].is_reached = false;
+    row_then_step =
+        std::min<std::uint64_t>((std::uint64_t{first_row_} + row_then_step) * every_, job_->timeline.steps);
+  }
+  return differing;
 }
 
-Leg::Verdict Leg::take_record(std::size_t i, std::size_t row, ByteView values) {
-  Row& kept = rows_[row];
-  if (!kept.values) allocate(kept);
-  const Verdict verdict =
-      enter_record(kept.values.get(), kept.filled.data(), i, values.data(), record_bytes_);
-  if (verdict == Verdict::fresh) ++records_;
-  return verdict;
+[[gnu::always_inline]] inline std::pair<std::size_t, std::size_t> Leg::rows_due(Course course) const {
+  const auto [first, last, released_here, is_alive] = course;
+  const Step multiple = by_every_.quotient(last);
+  const bool ends_between = !is_alive && last != multiple * every_ && !(released_here && last == first);
+  return {by_every_.quotient(first) - first_row_ + (released_here ? 0 : 1),
+          std::size_t{multiple - first_row_} + (ends_between ? 2 : 1)};
 }
 
-Leg::Verdict Leg::take_odd_record(std::size_t i, Step step, ByteView values) {
-  if (step < first_step(i) || step > end_ || step % every_ == 0) return Verdict::differs;
-  return take_record(i, step / every_ - first_row_ + (step == releases_->steps[i] ? 0 : 1), values);
+[[gnu::always_inline]] inline Step Leg::step_in(std::size_t row, Course course) const {
+  return std::clamp<std::uint64_t>((first_row_ + row) * every_, course.first, course.last);
 }
 
 void Leg::for_each_record_due(Course course, auto&& visit) const {
-  const auto [first, last, released_here, is_alive] = course;
-  if (released_here) visit(first, first / every_ - first_row_);
-  for (Step multiple = first / every_ + 1; multiple <= last / every_; ++multiple)
-    visit(multiple * every_, multiple - first_row_);
-  if (!is_alive && last % every_ != 0 && !(released_here && last == first))
-    visit(last, last / every_ - first_row_ + 1);
+  for (auto [row, end] = rows_due(course); row < end; ++row) visit(step_in(row, course), row);
 }
 
 Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView checkpoint) {
@@ -139,12 +188,8 @@ Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView
       (ending == Ending::not_yet) == checkpoint.empty())
     return Verdict::differs;
   arrivals_->add(i, step, ending, checkpoint);
-  if (const Course course = course_of(i); last_course_ != course) {
-    last_course_ = course;
-    last_records_due_ = 0;
-    for_each_record_due(course, [this](Step, std::size_t) { ++last_records_due_; });
-  }
-  records_due_ += last_records_due_;
+  const auto [first_row, end_row] = rows_due(course_of(i));
+  records_due_ += end_row - first_row;
   return Verdict::fresh;
 }
 
@@ -185,62 +230,63 @@ bool Leg::has_heard_of(std::size_t i) const {
   return arrivals_->has(i);
 }
 
-bool Leg::gather(std::size_t i, std::span<const Row* const> rows, std::byte* to) const {
-  constexpr std::size_t ahead_bytes = 256;  // there are more rows than the processor follows by itself
-  return with_item_size(record_bytes_, [=](auto size) {
-    std::byte* place = to;
-    for (const Row* row : rows) {
-      if (!row->has(i)) return false;
-      const std::byte* from = &row->values[i * size];
-      __builtin_prefetch(from + ahead_bytes);
-      copy_item(from, size, std::exchange(place, place + size));
-    }
-    return true;
-  });
+[[gnu::always_inline]] inline bool Leg::gather(std::size_t i, std::span<const Row> rows, std::byte* to,
+                                               auto record_bytes) const {
+  constexpr std::size_t ahead_bytes = KiB;  // there are more rows than the processor follows by itself
+  for (const Row& row : rows) {
+    if (!row.has(i)) return false;
+    const std::byte* from = row.values + i * row.stride;
+    __builtin_prefetch(from + ahead_bytes);
+    copy_item(from, record_bytes, std::exchange(to, to + record_bytes));
+  }
+  return true;
 }
 
+// It looks only at those that have arrived, since most of a shard's particles may have no part in a leg.
 Result<SharedBytes> Leg::seal(store::Tally& tally) const {
   const Trajectory first = job_->trajectories_of(key_.shard).first;
-  const std::size_t particle_bytes = job_->particle_bytes();
-  Bytes particles(arrivals_->count() * particle_bytes);
+  const std::size_t particle_bytes = job_->particle_bytes(), count = releases_->steps.size();
+  const Arrivals& arrivals = *arrivals_;
+  Bytes particles(arrivals.count() * particle_bytes);
   std::byte* next = particles.data();
-  for (std::size_t i = 0; i < releases_->steps.size(); ++i) {
-    if (takes_part(i) != arrivals_->has(i)) return tl::unexpected(differing_results(*job_, first + i, end_));
-    if (arrivals_->has(i))
-      arrivals_->write_particle(i, first + i, std::exchange(next, next + particle_bytes));
+  for (std::size_t i = arrivals.first_from(0); i < count; i = arrivals.first_from(i + 1)) {
+    if (!takes_part(i)) return tl::unexpected(differing_results(*job_, first + i, end_));
+    arrivals.write_particle(i, first + i, std::exchange(next, next + particle_bytes));
   }
+  for (std::size_t i = 0; i < count && arrivals.count() != released_ + before_->alive(); ++i)
+    if (takes_part(i) != arrivals.has(i)) return tl::unexpected(differing_results(*job_, first + i, end_));
 
   const std::uint64_t before = store::outcome_of(key_.shard, tally);
   store::ChunkBuilder chunk(*job_, key_, particles, records_);
-  std::optional<Course> course;
-  std::vector<Step> steps;
-  std::vector<double> times;
-  std::vector<const Row*> rows;
-  Bytes values;
-  for (std::size_t i = 0; i < releases_->steps.size(); ++i) {
-    if (!arrivals_->has(i)) continue;
-    if (const Course its = course_of(i); course != its) {
-      course = its;
-      steps.clear();
-      times.clear();
-      rows.clear();
-      for_each_record_due(its, [&](Step step, std::size_t row) {
-        steps.push_back(step);
-        times.push_back(job_->timeline.time_at(step));
-        rows.push_back(&rows_[row]);
-      });
-      values.resize(rows.size() * record_bytes_);
+  std::vector<Step> steps(rows_.size());
+  std::vector<double> times(rows_.size());
+  Bytes values(rows_.size() * record_bytes_);
+  TW_TRY(with_item_size(record_bytes_, [&](auto size) -> Result<> {
+    Course course{.first = 1};  // which no particle has
+    std::span<const Row> rows;
+    for (std::size_t i = arrivals.first_from(0); i < count; i = arrivals.first_from(i + 1)) {
+      if (const Course its = course_of(i); course != its) {
+        course = its;
+        const auto [first_row, end_row] = rows_due(its);
+        rows = std::span(rows_).subspan(first_row, end_row - first_row);
+        for (std::size_t nth = 0; nth < rows.size(); ++nth) {
+          steps[nth] = step_in(first_row + nth, its);
+          times[nth] = job_->timeline.time_at(steps[nth]);
+        }
+      }
+      tally.steps += course.last - course.first;
+      if (!course.is_alive) {
+        ++tally.finished;
+        ++tally.endings.at(job::index_of(arrivals.ending(i)));
+      }
+      if (!gather(i, rows, values.data(), size))
+        return tl::unexpected(differing_results(*job_, first + i, course.last));
+      const ByteView records(values.data(), rows.size() * size);
+      chunk.add(first + i, {steps.data(), rows.size()}, records);
+      tally.digest.add(first + i, {times.data(), rows.size()}, records);
     }
-    tally.steps += course->last - course->first;
-    if (!course->is_alive) {
-      ++tally.finished;
-      ++tally.endings.at(job::index_of(arrivals_->ending(i)));
-    }
-    if (!gather(i, rows, values.data()))
-      return tl::unexpected(differing_results(*job_, first + i, course->last));
-    chunk.add(first + i, steps, values);
-    tally.digest.add(first + i, times, values);
-  }
+    return {};
+  }));
   SharedBytes sealed = std::move(chunk).seal(tally, before);
   tally.bytes += sealed->size();
   return sealed;

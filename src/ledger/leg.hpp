@@ -2,6 +2,7 @@
 // Results may come in any order and any number of times, even before those of the leg before.
 #pragma once
 
+#include "base/arithmetic.hpp"
 #include "ledger/results.hpp"
 #include "ledger/sum_message.hpp"
 #include "store/chunk.hpp"
@@ -23,16 +24,19 @@ class Arrivals {
 
   bool has(std::size_t i) const { return count_ > 0 && endings_[i] != none; }
   bool is_alive(std::size_t i) const { return count_ > 0 && endings_[i] == job::Ending::not_yet; }
+  // The first particle from `i` on that it has, or else the number of particles.
+  std::size_t first_from(std::size_t i) const;
   Step step(std::size_t i) const { return is_alive(i) ? end_ : steps_[i]; }
   job::Ending ending(std::size_t i) const { return endings_[i]; }
   ByteView checkpoint(std::size_t i) const {
     return {&checkpoints_[i * checkpoint_bytes_], checkpoint_bytes_};
   }
   [[gnu::always_inline]] void prefetch(std::size_t i) const {
-    if (!checkpoints_) return;
+    if (count_ > 0) __builtin_prefetch(&endings_[i], 1);
+    if (count_ > alive_) __builtin_prefetch(&steps_[i], 1);
+    if (!checkpoints_ || 2 * alive_ < count_) return;
     __builtin_prefetch(&checkpoints_[i * checkpoint_bytes_], 1);
     __builtin_prefetch(&checkpoints_[(i + 1) * checkpoint_bytes_ - 1], 1);
-    __builtin_prefetch(&endings_[i], 1);
   }
   // Writes the particle's travelling form over zeros. One that has ended has no position or State.
   void write_particle(std::size_t i, Trajectory trajectory, std::byte* to) const;
@@ -45,7 +49,7 @@ class Arrivals {
 
   std::size_t particles_, checkpoint_bytes_, count_ = 0, alive_ = 0;
   Step end_;
-  std::vector<Step> steps_;  // of those that have ended
+  std::unique_ptr<Step[]> steps_;  // of those that have ended
   std::vector<job::Ending> endings_;
   std::unique_ptr<std::byte[]> checkpoints_;
 };
@@ -68,20 +72,21 @@ class Leg {
 
   // The first copy of a result wins. A second one must have the same bytes.
   enum class Verdict { fresh, repeated, differs };
-  // The row of the records made at a multiple of record_every. Nothing if the leg has no such step.
-  std::optional<std::size_t> row_of(Step step) const;
-  // Takes a bundle's items, whose ids count from `first_id`. Stops at one that differs, and returns its
-  // particle.
-  std::optional<std::size_t> take_records(std::size_t row, ParticleId first_id, ByteView items);
-  Verdict take_record(std::size_t i, std::size_t row, ByteView values);
+  // Takes items that have an id, which counts from `first_id`, a step and the values. Stops at one that
+  // differs, and returns its particle. Adds the steps to `reached`, each once, rounded up to multiples of
+  // record_every.
+  std::optional<std::size_t> take_records(ParticleId first_id, ByteView items, std::vector<Step>& reached);
   // Results come in no order, so each would wait for memory unless it were announced this many earlier.
   static constexpr std::size_t prefetched_items = 24;
-  [[gnu::always_inline]] void prefetch_arrival(std::size_t i) const { arrivals_->prefetch(i); }
-  Verdict take_odd_record(std::size_t i, Step step, ByteView values);
+  [[gnu::always_inline]] void prefetch_arrival(std::size_t i) const {
+    arrivals_->prefetch(i);
+    if (releases_->last > begin_) __builtin_prefetch(&releases_->steps[i]);
+  }
   Verdict take_arrival(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
   bool is_released_here(std::size_t i) const {
-    return released_ > 0 && (releases_->last == 0 || job_->leg_of(releases_->steps[i]) == key_.leg);
+    return released_ > 0 &&
+           (releases_->last == 0 || (releases_->steps[i] >= begin_ && releases_->steps[i] <= last_release_));
   }
   // It is known to take part, and some result of it has not come.
   bool is_owed(std::size_t i) const { return owed_from(i).has_value(); }
@@ -106,9 +111,13 @@ class Leg {
  private:
   // A row holds each particle's record at one multiple of record_every. A release between multiples takes
   // the row before, and an ending the row after, which that particle has no other use for.
+  // Rows that one visit fills form a band, in which each particle's records lie together.
   struct Row {
-    std::unique_ptr<std::byte[]> values;
+    std::unique_ptr<std::byte[]> band;  // in its first row
+    std::byte* values = nullptr;        // of the first particle
+    std::size_t stride = 0;             // from one particle to the next
     std::vector<std::uint64_t> filled;  // a bit for each particle
+    bool is_reached = false;            // by the records that are being taken
 
     bool has(std::size_t i) const { return values && (filled[i / 64] >> i % 64 & 1) != 0; }
   };
@@ -121,9 +130,9 @@ class Leg {
     return row < rows_.size() && rows_[row].values ? rows_[row].filled[word] : 0;
   }
   bool is_filled(std::size_t i, std::size_t row) const { return rows_[row].has(i); }
-  void allocate(Row& row) const;
+  void allocate(std::size_t row);
   // Copies the particle's records from these rows, end to end. False if one is missing.
-  bool gather(std::size_t i, std::span<const Row* const> rows, std::byte* to) const;
+  bool gather(std::size_t i, std::span<const Row> rows, std::byte* to, auto record_bytes) const;
   // The records that the particle's arrival implies depend on these alone, and are mostly its neighbour's.
   struct Course {
     Step first = 0, last = 0;
@@ -134,21 +143,23 @@ class Leg {
   Course course_of(std::size_t i) const {
     return {first_step(i), arrivals_->step(i), is_released_here(i), arrivals_->is_alive(i)};
   }
+  // They lie in these rows, from the first to before the second.
+  std::pair<std::size_t, std::size_t> rows_due(Course course) const;
+  Step step_in(std::size_t row, Course course) const;
   // Calls visit(step, row) for each of them.
   void for_each_record_due(Course course, auto&& visit) const;
 
   const job::Job* job_;
   store::ChunkKey key_;
   std::size_t record_bytes_;
-  Step begin_, end_, every_, first_row_;
+  Step begin_, end_, last_release_, every_, first_row_;
+  Divisor by_every_;
   std::shared_ptr<const Releases> releases_;
   std::size_t released_;
   std::shared_ptr<const Arrivals> before_;
   std::shared_ptr<Arrivals> arrivals_;
   std::vector<Row> rows_;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
-  std::optional<Course> last_course_;
-  std::uint64_t last_records_due_ = 0;
 };
 
 }  // namespace tidewright::ledger

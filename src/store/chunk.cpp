@@ -13,6 +13,8 @@ namespace tidewright::store {
 namespace {
 
 constexpr std::size_t slice_bytes_wanted = 8 * KiB;
+// How well a chunk packs is foreseen from this much of it, so that it is seldom copied to grow or shrink.
+constexpr std::size_t sampled_bytes = 96 * KiB;
 constexpr std::size_t checksum_bytes = sizeof(std::uint64_t);
 constexpr std::size_t position_bytes = sizeof(field::Vec);
 
@@ -228,8 +230,8 @@ ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles
   header_.format = SliceFormat::of(job);
   header_.slices = static_cast<std::uint32_t>(slices_for(range.size(), header_.format));
 
-  chunk_.reserve(front_bytes(header_) + records_expected * job.record_bytes() + particles.size() +
-                 sizeof(Link));
+  const std::size_t unpacked_bytes = records_expected * job.record_bytes() + particles.size() + sizeof(Link);
+  chunk_.reserve(front_bytes(header_) + std::min(unpacked_bytes, sampled_bytes));
   chunk_.resize(front_bytes(header_));
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
 }
@@ -240,6 +242,7 @@ bool ChunkBuilder::takes_part(std::uint32_t row) const {
 }
 
 void ChunkBuilder::add(Trajectory trajectory, std::span<const Step> steps, ByteView values) {
+  if (steps.empty() && values.empty()) return;  // its row, if any, is added on the way to the next
   const std::uint64_t row = trajectory - header_.first;
   TW_CHECK(row < header_.trajectories && row >= rows_ &&
            values.size() == steps.size() * header_.format.record_bytes);
@@ -252,13 +255,25 @@ inline void ChunkBuilder::put(ByteView bytes) {
   copy_small(bytes, slice_.data() + std::exchange(slice_bytes_, slice_bytes_ + bytes.size()));
 }
 
+// If the next trajectory takes no part, it passes over all such that one tag can count.
 void ChunkBuilder::add_row(std::span<const Step> steps, ByteView values) {
   if (slice_bytes_ == 0) put(bytes_of(std::uint64_t{0}));  // for the checksum
   const bool has_row = takes_part(rows_);
   TW_CHECK(has_row || steps.empty());
-  const bool ends_slice =
-      ++rows_ == offsets_.size() * header_.format.trajectories || rows_ == header_.trajectories;
-  if (!has_row) ++skipped_;
+  const auto slice_end =
+      std::min<std::uint64_t>(offsets_.size() * header_.format.trajectories, header_.trajectories);
+  if (has_row) {
+    ++rows_;
+  } else {
+    const std::uint64_t next =
+        rest_.empty() ? slice_end
+                      : load<Trajectory>(&rest_[offsetof(job::ParticleHeader, trajectory)]) - header_.first;
+    const std::uint64_t run =
+        std::min({next - rows_, slice_end - rows_, std::uint64_t{skipped} - 1 - skipped_});
+    skipped_ += run;
+    rows_ += run;
+  }
+  const bool ends_slice = rows_ == slice_end;
   if (skipped_ > 0 && (has_row || ends_slice || skipped_ == skipped - 1))
     put(bytes_of(std::byte(skipped | std::exchange(skipped_, 0))));
   if (has_row) write_row(steps, values);
@@ -315,6 +330,13 @@ void ChunkBuilder::end_slice() {
   const std::uint64_t checksum =
       slice_checksum(header_.key, static_cast<std::uint32_t>(offsets_.size() - 1), slice);
   std::memcpy(slice_.data(), &checksum, sizeof checksum);
+  if (const std::size_t bytes = chunk_.size() + slice.size(); bytes > chunk_.capacity()) {
+    const std::size_t front = front_bytes(header_),
+                      particle_bytes = sizeof(job::ParticleHeader) + header_.format.state_bytes;
+    const std::size_t all = particles_.size() / particle_bytes, done = all - rest_.size() / particle_bytes;
+    const std::size_t foreseen = std::min((bytes - front) * all / std::max<std::size_t>(done, 1), 64 * bytes);
+    chunk_.reserve(std::max(front + foreseen, bytes) / 8 * 9 + all * header_.format.state_bytes + KiB);
+  }
   append(chunk_, slice);
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
   before_.reset();

@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto retry_interval = 1s;
+// Copying a small chunk costs less than an append of its own.
+constexpr std::size_t joined_chunk_bytes_max = 32 * KiB, joined_bytes_max = 256 * KiB;
 // Part of the room is left free: etcd may share the disk, and without it no job could be deleted.
 constexpr std::uint64_t reserve_share = 16;
 constexpr std::uint64_t reserve_bytes_min = 64 * KiB, reserve_bytes_max = 128 * MiB;
@@ -172,13 +174,25 @@ void Log::append_group() {
   group_ = std::exchange(waiting_, {});
   start_step([this] { finish_group(); });
   std::map<std::string, std::uint64_t> ends;
+  std::map<std::string, Bytes> joined;
+  const auto append_joined = [&](const std::string& name) {
+    if (auto some = joined.extract(name))
+      platform_.disk.append(name, SharedView(std::move(some.mapped())), part_of_step(name));
+  };
   for (Write& write : group_) {
     const std::string name = file_for(write);
     std::uint64_t& end = ends.try_emplace(name, files_.at(name).size).first->second;
     write.place = {name, end};
     end += write.chunk.size();
+    if (write.chunk.size() < joined_chunk_bytes_max) {
+      append(joined[name], write.chunk.view());
+      if (joined[name].size() >= joined_bytes_max) append_joined(name);
+      continue;
+    }
+    append_joined(name);
     platform_.disk.append(name, write.chunk, part_of_step(name));
   }
+  for (const auto& [name, end] : ends) append_joined(name);
   for (const auto& [name, end] : ends) platform_.disk.sync(name, part_of_step(name));
 }
 

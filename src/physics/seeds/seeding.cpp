@@ -85,15 +85,18 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
 
   job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
   if (!is_finite(header.position)) return tl::unexpected(runner_.blame_position(bunch, 0, Function::seed));
-  const std::optional<Step> release = job_.timeline.release_step(bunch.time[0]);
-  if (!release) {
-    return tl::unexpected(
-        runner_.blame(bunch, 0, Function::seed,
-                      fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
-                                  job_.timeline.start, job_.timeline.time_at(job_.timeline.steps))));
+  if (bunch.time[0] != last_release_.time) {
+    const std::optional<Step> release = job_.timeline.release_step(bunch.time[0]);
+    if (!release) {
+      return tl::unexpected(runner_.blame(
+          bunch, 0, Function::seed,
+          fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
+                      job_.timeline.start, job_.timeline.time_at(job_.timeline.steps))));
+    }
+    last_release_ = {bunch.time[0], *release};
   }
   edges_.wrap(header.position);
-  header.step = *release;
+  header.step = last_release_.step;
   const double z = header.position[2];
   const std::uint8_t fate = bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed
                             : was_lost || (fit == Placer::Fit::gap && z == seed.position[2])

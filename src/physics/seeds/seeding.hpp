@@ -1,6 +1,7 @@
 // A particle's first form: placed by the job, and then seeded by the physics.
 #pragma once
 
+#include <cmath>
 #include <stop_token>
 
 #include "physics/seeds/placing.hpp"
@@ -42,6 +43,10 @@ class Seeder {
   const Placer placer_{job_};
   std::optional<field::Sampler> of_sheets_;
   std::optional<Place> focus_;
+  struct {
+    double time = NAN;
+    Step step = 0;
+  } last_release_;  // most particles are released with the one before
 };
 
 }  // namespace tidewright::physics

@@ -41,8 +41,13 @@ struct PartlyHeard {
       const bool is_due = step == release || (step > first && step % every == 0) ||
                           (ends && step == last && step % every != 0);
       if (!is_due || below(4) == 0) continue;
-      step % every == 0 ? leg->take_record(i, leg->row_of(step).value(), bytes_of(1.0))
-                        : leg->take_odd_record(i, step, bytes_of(1.0));
+      Bytes item;
+      append(item, bytes_of(static_cast<ParticleId>(i)));
+      append(item, bytes_of(step));
+      append(item, bytes_of(1.0));
+      std::vector<Step> reached;
+      EXPECT_FALSE(leg->take_records(0, item, reached));
+      EXPECT_EQ(reached, std::vector{std::min<Step>(divide_up(step, every) * every, job.timeline.steps)});
     }
     if (below(2) == 0)
       leg->take_arrival(i, last, ends ? Ending::stopped : Ending::not_yet,

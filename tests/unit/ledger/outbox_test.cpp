@@ -34,9 +34,11 @@ struct Gathered : testing::Test {
     std::multiset<Item> items;
     for (const auto& [shard, mail] : sorting.by_shard)
       for (const Bundle& bundle : mail.bundles)
-        for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size))
-          items.insert(
-              {letter.home, shard, Step{bundle.head.step}, Bytes(rest.begin(), rest.begin() + size)});
+        for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size + sizeof(Step))) {
+          Bytes item(rest.begin(), rest.begin() + sizeof(ParticleId));
+          append(item, rest.subspan(sizeof(ParticleId) + sizeof(Step), size - sizeof(ParticleId)));
+          items.insert({letter.home, shard, load<Step>(&rest[sizeof(ParticleId)]), item});
+        }
     EXPECT_GE(inbox.bytes(), items.size() * size);
     return items;
   }
