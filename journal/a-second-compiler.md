@@ -46,3 +46,22 @@ With one bit for all memory, `++p.state.steps * p.position[0]` was a doubt. Numb
 
 Clang ignores `gnu::simd`, so the vector forms of our maths are named in its IR, between its front end and its back end. The same pass over the text makes every symbol private, so that the linker never mixes the two compilers' inline functions.
 One front end serves both forms. A bounds check is an exit from its loop, so `Batch` now tells the compiler that its size is at most 64.
+
+Times below are of the step's own loop alone, with the field's part left out: the least of 3,000 laps of 64 particles, in ns a step, on a Zen 5 whose other threads were busy.
+
+| AVX2, AVX-512 | `bench/fleet/co2.cpp` | `bench/kernel/droplets.cpp` |
+|---|---|---|
+| g++ | 17.4, 17.6 | 114, 114 |
+| Clang, with masked forms of the maths | 5.1, 2.5 | 39, 35 |
+| And a short arc in line | 4.3, 1.9 | 41, 32 |
+
+- **Masked forms.** `if (rain > 0) pow(rain, 0.8)` would send every idle lane down pow's slow way. A wrapper in IR gives those ones, and skips a register with none active. Its gain was not timed by itself.
+- **The arc.** `moved_x` and `moved_y` each worked out the same series, and each call spilled every register. `detail/arc.hpp` is now shared by the library and the step. The vectoriser runs after the inliner, so the back end runs twice, and a long arc becomes a cold call.
+- **The last lanes.** Batches mostly have 53 to 63 particles. Averaged over sizes from 53 to 64, a vector epilogue of four took AVX-512 from 2.06 to 1.86 ns, and the droplets from 25.7 to 21.9. Folding the tail into masks lost: 2.47, and 6.0 against 3.7 with AVX2. Interleaving by two, and tuning for Zen 3, gained nothing for `co2.cpp`.
+- **No draws.** A step that names no `tw::Random` is not given any, which saves Philox. That gain was not timed by itself.
+
+**A miss.** A one-particle step that reads the field after its RK4 stays scalar, since the read is a virtual call that may throw. `droplets_read.cpp` shows it. The next thing to try is a masked vector form of the read itself, by the same means as `exp`. It must not throw, and its fill values must be traced to their lanes.
+
+## Checks
+
+`test_two_compilers.py` has a case for most rows of the table above, and `test_compiler.py` now runs both compilers, in AVX2 and AVX-512.

@@ -101,6 +101,14 @@ CASES: dict[str, tuple[str, str, dict[str, str]]] = {
         "s.a += rate * next(s); s.b = ++s.n * p.position[0];",
         {"members": "double rate = 3;"},
     ),
+    "a draw behind an alias": (
+        "",
+        "s.a = Holder{&r}.draw();",
+        {
+            "outside": "using R = tw::Random; struct Holder { R* held; double draw() const { return held->uniform(); } };"
+        },
+    ),
+    "a generator read as bytes": ("", "__builtin_memcpy(&s.word, &r, 8); s.a = s.word >> 11;", {}),
     "signed zeros": (
         "",
         "const double z = s.b - s.b; s.a = 1 / tw::fmin(z, -z) < 0; s.cells[1] = 1 / std::fmax(float(-z), float(z)) < 0;",

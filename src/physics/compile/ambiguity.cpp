@@ -122,7 +122,7 @@ const Node& unwrapped(const Node& node) {
 // Whether it is declared in `tidewright::name`, or in a specialisation of that.
 bool is_member_of(const Node& declaration, std::string_view name) {
   const Node* outer = declaration.parent;
-  if (!outer->says_before_type(name)) return false;
+  if (!outer->parent || !outer->says_before_type(name)) return false;
   while (outer->parent->parent) outer = outer->parent;
   return outer->says_before_type("tidewright");
 }
@@ -171,6 +171,16 @@ bool is_exposed(const Node& use) {
   return !hands_on || ((user->says_after_type("lvalue") || user->kind == "MemberExpr") && is_exposed(*user));
 }
 
+// Whether this lies in the engine's code that gives a step its Random, or in code that has one only if some
+// other has named it.
+bool only_hands_over(const Node& expression) {
+  const Node* function = &expression;
+  while (function->parent->parent && function->kind != "CXXMethodDecl" &&
+         function->kind != "CXXConstructorDecl")
+    function = function->parent;
+  return is_member_of(*function, "Adapter") || is_member_of(*function, "Random") || is_in_library(*function);
+}
+
 class Review {
  public:
   explicit Review(const SyntaxTree& tree) : tree_(tree) {}
@@ -193,6 +203,8 @@ class Review {
     for (const Node* step : steps_) of_function(*step);
     if (!exposed_statics_.empty()) compare_exposures();
   }
+
+  bool names_a_random() const { return names_a_random_; }
 
  private:
   const Node& declaration_of(const Node& use) const {
@@ -304,6 +316,8 @@ class Review {
     if (++depth_ > depth_max) doubt("deep nesting");
     if (const std::string_view type = node.type(); contains(type, "_Complex") || contains(type, "_Float"))
       doubt("complex or extended numbers");
+    if (node.kind.ends_with("Expr") && node.type().ends_with("tidewright::Random"))
+      names_a_random_ |= !only_hands_over(node);
     const Effects effects = by_kind(node);
     --depth_;
     return effects;
@@ -503,19 +517,20 @@ class Review {
   std::map<const Node*, Effects> functions_;
   std::set<std::string_view> exposed_locals_;                  // by address
   std::map<Places, std::map<std::string_view, int>> numbers_;  // of members, and of private variables
-  bool has_destructors_ = false;
+  bool has_destructors_ = false, names_a_random_ = false;
   int depth_ = 0;
 };
 
 }  // namespace
 
-std::optional<std::string> ambiguity_in_step(const SyntaxTree& tree) try {
-  Review(tree).run();
-  return std::nullopt;
+StepReview review_step(const SyntaxTree& tree) try {
+  Review review(tree);
+  review.run();
+  return {.may_draw = review.names_a_random()};
 } catch (const Ambiguity& found) {
-  return found.function.empty() ? found.what : fmt::format("{}, in {}()", found.what, found.function);
+  return {found.function.empty() ? found.what : fmt::format("{}, in {}()", found.what, found.function)};
 } catch (const std::out_of_range&) {
-  return "a syntax tree that is not understood";
+  return {"a syntax tree that is not understood"};
 }
 
 }  // namespace tidewright::physics

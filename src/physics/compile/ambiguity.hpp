@@ -9,8 +9,13 @@
 
 namespace tidewright::physics {
 
-// The first thing that the step does, or may do, which the two might take differently. Whatever this does not
-// understand is such a thing.
-std::optional<std::string> ambiguity_in_step(const SyntaxTree& tree);
+struct StepReview {
+  // The first thing that the step does, or may do, which the two might take differently. Whatever is not
+  // understood is such a thing.
+  std::optional<std::string> ambiguity;
+  bool may_draw = true;  // false only if nothing that it can call names a tw::Random
+};
+
+StepReview review_step(const SyntaxTree& tree);
 
 }  // namespace tidewright::physics

@@ -64,14 +64,17 @@ constexpr std::pair<std::string_view, std::string_view> respellings[] = {
 // Should the two compilers see the types differently, the step stays g++'s.
 constexpr std::string_view entry = R"(
 #undef tidewright_physics
+extern "C" const bool tidewright_step_may_draw;
 extern "C" const ::tidewright::detail::Entry* tidewright_physics();
 extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics_with_clang() {
   static ::tidewright::detail::Entry entry;
   entry = *tidewright_physics();
   const ::tidewright::detail::Entry& own = *tidewright_physics_by_clang();
   if (own.size == entry.size && own.state_size == entry.state_size && own.has_arrays == entry.has_arrays &&
-      own.takes_batches == entry.takes_batches)
+      own.takes_batches == entry.takes_batches) {
     entry.step = own.step, entry.step_ahead = own.step_ahead, entry.is_wide = own.is_wide;
+    entry.draws = tidewright_step_may_draw;
+  }
   return &entry;
 }
 )";
@@ -231,11 +234,13 @@ std::vector<std::string> back_end_options() {
       "-mllvm -inline-threshold=2000 "
       // A test that is the same for all lanes, such as whether the grid is flat, moves out of their loop.
       "-mllvm -enable-nontrivial-unswitch "
+      // Few batches are full, and four of the lanes that are left over can still share a register.
+      "-mllvm -epilogue-vectorization-minimum-VF=8 "
       // Clang's own assembler would not see the macros of unequal_instructions().
       "-fno-integrated-as");
 }
 
-std::string ir_for(const Form& form, std::string_view ir) {
+std::string ir_for(const Form& form, std::string_view ir, bool may_draw) {
   static const std::regex maths(R"re(^declare [^@]*@"?(?:\\01)?(tidewright_vector_\w+)"?\((.*)\).* #\d+$)re");
   static const std::regex features(R"( "target-features"="[^"]*")");
   std::string result;
@@ -244,7 +249,9 @@ std::string ir_for(const Form& form, std::string_view ir) {
     std::string line(view);
     std::smatch found;
     if (line.starts_with('$')) return;  // a group, for the linker to merge
-    if (line.starts_with("attributes ")) {
+    if (line.starts_with("@tidewright_step_may_draw ")) {
+      line = fmt::format("@tidewright_step_may_draw = internal constant i8 {:d}", may_draw);
+    } else if (line.starts_with("attributes ")) {
       line = std::regex_replace(line, features, "");  // the form's options then hold
     } else if ((line.starts_with("define ") || line.starts_with('@')) &&
                !boost::contains(line, fmt::format("@{}(", entry_name))) {

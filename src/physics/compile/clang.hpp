@@ -28,6 +28,6 @@ std::vector<std::string> back_end_options();
 
 // Takes the front end's unoptimised IR. Makes all but the entry private to it, and names the maths' vector
 // forms.
-std::string ir_for(const Form& form, std::string_view ir);
+std::string ir_for(const Form& form, std::string_view ir, bool may_draw);
 
 }  // namespace tidewright::physics::clang

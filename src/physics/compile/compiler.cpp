@@ -376,12 +376,13 @@ struct Run {
                 "clang-log")}))
       return fmt::format("{} cannot read it:{}", clang.string(),
                          summary_of(read_file(folder / "clang-log"), folder));
-    if (const auto found = ambiguity_in_step(SyntaxTree(read_file(folder / "tree"))))
-      return "it has " + *found;
+    const StepReview review = review_step(SyntaxTree(read_file(folder / "tree")));
+    if (review.ambiguity) return "it has " + *review.ambiguity;
     const std::string ir = read_file(folder / "steps.ll");
     bool is_sound = true;
     for (std::size_t form = 1; form < forms.size(); ++form)
-      is_sound &= write_file(folder / named("steps.ll", form), clang::ir_for(forms[form], ir));
+      is_sound &=
+          write_file(folder / named("steps.ll", form), clang::ir_for(forms[form], ir, review.may_draw));
     const auto run_back_end = [&](const char* from, const char* to, const char* options) {
       std::vector<std::optional<pid_t>> started;
       for (std::size_t form = 1; form < forms.size(); ++form) {
