@@ -8,6 +8,7 @@
 #include "field/vectors/places.hpp"
 #include "field/vectors/quads.hpp"
 
+template <bool are_steady>
 class HeightsInVectors final : public KeptHeights {
  public:
   explicit HeightsInVectors(const Focus& focus)
@@ -73,7 +74,8 @@ class HeightsInVectors final : public KeptHeights {
     const std::optional<std::uint32_t> terrain = heights_.terrain;
     const KeptQuads::Source ground = source_of(terrain.value_or(0));
     each_of(wall_keys_.renew(count, live, [&](auto i) { return read<Ints>(&columns_[i]); }), [&](int lane) {
-      for (int n = 0; n < terms_; ++n) ends_[n].load(lane, sources_[n], columns_[lane], last_ * dz_);
+      for (int n = 0; n < terms_; ++n)
+        ends_[n].template load<1, are_steady>(lane, sources_[n], columns_[lane], last_ * dz_);
       if (terrain) terrain_.load(lane, ground, columns_[lane], focus_->slots[*terrain].on_surface ? 0 : dz_);
     });
     for (std::ptrdiff_t i = 0; i < count; i += floats) {
@@ -88,8 +90,8 @@ class HeightsInVectors final : public KeptHeights {
       for (std::ptrdiff_t h = 0; h < 2; ++h) {
         const Doubles low = ends.lower[h], high = ends.upper[h];
         put(lows, i + h * doubles,
-            if_in(live, i + h * doubles,
-                  (low < high) & (magnitude(high - low) < __builtin_inf()) ? low : all_of(NAN), all_of(NAN)));
+            if_in(live, i + h * doubles, (Longs(low < high) & is_finite(high - low)) ? low : all_of(NAN),
+                  all_of(NAN)));
         put(tops, i + h * doubles, high);
       }
     }
@@ -132,7 +134,8 @@ class HeightsInVectors final : public KeptHeights {
   Levels2 heights_of(const OfTerms& kept, std::ptrdiff_t i) const {
     Levels2 sums{};
     for (int n = 0; n < terms_; ++n) {
-      const auto [lower, upper] = kept[n].at(i, part_of(0, i), part_of(1, i), read<Floats>(&later_[i]));
+      const auto [lower, upper] =
+          kept[n].template at<are_steady>(i, part_of(0, i), part_of(1, i), read<Floats>(&later_[i]));
 #pragma GCC unroll 2
       for (int h = 0; h < 2; ++h)
         sums.lower[h] += factors_[n] * half_of(lower, h), sums.upper[h] += factors_[n] * half_of(upper, h);
@@ -157,11 +160,12 @@ class HeightsInVectors final : public KeptHeights {
       };
       const Floats later = narrowed(weight(i), weight(i + doubles));
       const auto local = [&](int a) {
-        Ints cell = read<Ints>(&places_[a].cells[i]) - focus.first[a];
-        if (const std::int32_t period = focus.rulers[a].cells; focus.rulers[a].periodic)
-          cell = cell < 0 ? cell + period : cell >= focus.cells[a] ? cell - period : cell;
+        const auto period = static_cast<std::uint32_t>(focus.rulers[a].cells);
+        Words cell = read<Words>(&places_[a].cells[i]) - static_cast<std::uint32_t>(focus.first[a]);
+        if (focus.rulers[a].periodic)
+          cell = Ints(cell) < 0 ? cell + period : Ints(cell) >= focus.cells[a] ? cell - period : cell;
         put(locals_[a], i, cell);
-        return Words(cell);
+        return cell;
       };
       const Words x = local(0), y = local(1);
       put(later_, i, later), put(columns_, i, x + y * static_cast<std::uint32_t>(dy_));
@@ -181,6 +185,7 @@ class HeightsInVectors final : public KeptHeights {
     const float rise_min = 1e-5f * size_max * static_cast<float>(terms_);
     Ints doubts{};
     for (const auto snapshot : {&KeptQuads::Source::earlier, &KeptQuads::Source::later}) {
+      if (are_steady && snapshot == &KeptQuads::Source::later) break;
       Floats below = NAN - Floats{};
       for (std::ptrdiff_t k = 0; k <= last_; ++k) {
         Floats height{};
@@ -221,8 +226,9 @@ class HeightsInVectors final : public KeptHeights {
     const std::ptrdiff_t below = std::max<std::ptrdiff_t>(cell - 1, 0), above = std::min(cell + 2, last_);
     for (int n = 0; n < terms_; ++n) {
       const KeptQuads::Source source = sources_[n];
-      layer_[n].load(lane, source, column + cell * dz_, dz_);
-      if (heights_.are_of_faces) beyond_[n].load(lane, source, column + below * dz_, (above - below) * dz_);
+      layer_[n].template load<1, are_steady>(lane, source, column + cell * dz_, dz_);
+      if (heights_.are_of_faces)
+        beyond_[n].template load<1, are_steady>(lane, source, column + below * dz_, (above - below) * dz_);
     }
   }
 
@@ -339,7 +345,8 @@ class HeightsInVectors final : public KeptHeights {
       each_of(moved, [&](int lane) {
         const std::ptrdiff_t offset = kept.keys.keys[lane];
 #pragma GCC unroll 3
-        for (int n = 0; n < parts; ++n) kept.quads[n].load<dx>(lane, asked.source, offset + n * apart, dz);
+        for (int n = 0; n < parts; ++n)
+          kept.quads[n].template load<dx>(lane, asked.source, offset + n * apart, dz);
       });
     };
     is_mean                 ? load(2, dz)
@@ -399,5 +406,9 @@ class HeightsInVectors final : public KeptHeights {
 };
 
 inline std::shared_ptr<KeptHeights> make_kept_heights(const Focus& focus) {
-  return std::make_shared<HeightsInVectors>(focus);
+  const Description& field = *focus.field;
+  if (std::ranges::all_of(field.vertical.heights->terms,
+                          [&](std::uint32_t term) { return field.variables[term].steady; }))
+    return std::make_shared<HeightsInVectors<true>>(focus);
+  return std::make_shared<HeightsInVectors<false>>(focus);
 }

@@ -20,8 +20,8 @@ inline Doubles part_in_layer(const MeshCells& cells, std::ptrdiff_t i, Doubles z
 // NaN if the time is not the window's.
 inline Doubles later_weight_at(const Focus& focus, Doubles time) {
   const Doubles weight = widened(narrowed((time - focus.earlier_time) * focus.per_duration));
-  return (weight >= double{-time_weight_slack}) & (weight <= double{1 + time_weight_slack}) ? weight
-                                                                                            : all_of(NAN);
+  return ((weight >= double{-time_weight_slack}) & (weight <= double{1 + time_weight_slack})) ? weight
+                                                                                              : all_of(NAN);
 }
 
 inline void find_later_weights(const Focus& focus, int count, const Lanes<double>& times,

@@ -28,7 +28,8 @@ class alignas(64) KeptQuads {
   };
 
   // From the corners that begin at `offset`, and those `dz` further on. Neighbours along x are `dx` apart.
-  template <int dx = 1>
+  // Of a steady variable, only the earlier snapshot is kept.
+  template <int dx = 1, bool is_steady = false>
   void load(int lane, Source from, std::ptrdiff_t offset, std::ptrdiff_t dz) {
     const auto quad = [&](const float* corner) {
       if constexpr (dx == 1)
@@ -42,14 +43,15 @@ class alignas(64) KeptQuads {
     for (std::ptrdiff_t y = 0; y < 2; ++y) {
       const __m128 before = quad(from.earlier + offset + y * from.dy);
       write(to + 2 * y * floats, before);
-      write(to + (2 * y + 1) * floats, quad(from.later + offset + y * from.dy) - before);
+      if (!is_steady) write(to + (2 * y + 1) * floats, quad(from.later + offset + y * from.dy) - before);
     }
   }
 
   // For `floats` lanes: linear in time, y and then x, without fused products.
+  template <bool is_steady = false>
   Values at(std::ptrdiff_t lane, Floats x, Floats y, Floats later) const {
-    const Floats a = line<0>(lane, y, later), b = line<1>(lane, y, later), c = line<2>(lane, y, later),
-                 d = line<3>(lane, y, later);
+    const Floats a = line<0, is_steady>(lane, y, later), b = line<1, is_steady>(lane, y, later),
+                 c = line<2, is_steady>(lane, y, later), d = line<3, is_steady>(lane, y, later);
     const auto along_x = [&](Floats front, Floats back) {
       return between(picked<0, 2>(front, back), picked<1, 3>(front, back), x);
     };
@@ -57,12 +59,13 @@ class alignas(64) KeptQuads {
   }
 
  private:
-  template <int j>
+  template <int j, bool is_steady>
   Floats line(std::ptrdiff_t lane, Floats y, Floats later) const {
     const float* const from = &quads_[(4 * lane + std::ptrdiff_t{j} * floats) * 4];
     const auto now = [&](std::ptrdiff_t row) {
-      return read<Floats>(from + 2 * row * floats) +
-             picked<j, j>(later, later) * read<Floats>(from + (2 * row + 1) * floats);
+      const auto earlier = read<Floats>(from + 2 * row * floats);
+      return is_steady ? earlier
+                       : earlier + picked<j, j>(later, later) * read<Floats>(from + (2 * row + 1) * floats);
     };
     return between(now(0), now(1), picked<j, j>(y, y));
   }

@@ -19,7 +19,7 @@ inline LaneMask weigh_air(AirSum kind, const std::vector<double>& edges, const L
     const Doubles weight = weights ? get(*weights, i) : all_of(1);
     const Doubles anywhere =
         kind == AirSum::times_density ? weight * get(densities, i) : weight / get(densities, i);
-    const Doubles term = (get(z, i) < low) | (get(z, i) >= high) ? Doubles{} : anywhere;
+    const Doubles term = ((get(z, i) < low) | (get(z, i) >= high)) ? Doubles{} : anywhere;
     put(terms, i, term);
     return magnitude(term) <= 1e10 * sums::term_max;
   });

@@ -87,6 +87,16 @@ TEST(Bits, OnHeightsThatAreASumAndOfAScalarThere) {
   expect_same_bits_beside_gaps(test);
 }
 
+TEST(Bits, OnSteadyHeights) {
+  Case test = globe(
+      3, {.terms = {3}, .are_of_faces = true}, [](const Vec& p, double) { return 0.5 * std::sin(p[0] / 9); },
+      [](const Vec& p, double) { return height(p, 12'000); });
+  test.job().field.variables[2].on_faces_across = 2;
+  test.job().field.variables[3].steady = true;
+  mix(test);
+  expect_same_bits_beside_gaps(test);
+}
+
 TEST(Bits, OnHeightsThatCrossTheGround) {
   const auto level = [](const Vec& p, double t) {
     return p[2] < terrain(p) - 300 ? NAN : p[2] + 0 * height(p, t) + t / 400 + p[1];
