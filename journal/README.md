@@ -168,6 +168,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Units are compared by their declarations](units-by-declaration.md)
 - [What a C++ State may hold](what-a-state-may-hold.md)
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
+- [Mixing, grids, heights and meshes in explicit vectors](air-and-meshes-in-vectors.md)
 - [Clang compiles the step, where it must give g++'s bits](a-second-compiler.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
 - [A back-up and its cluster are independent](independent-back-ups.md)

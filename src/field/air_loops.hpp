@@ -80,13 +80,11 @@ class AirInVectors final : public AirLanes {
     locate(lanes, at, times);
     alignas(64) Lanes<double> zs;
     fill(count_, zs, [&](auto i) { return positive(get(at[2], i)); });
-    if (vertical_.temperature) {
+    if (vertical_.temperature)
       find_altitudes(at_z_, zs, values);
-      fill(count_, values, [&](auto i) { return get(values, i) - get(last_.altitudes, i); });
-    } else {
-      fill(count_, values,
-           [&](auto i) { return standard::height(get(zs, i) * pascals_, get(grounds_, i) * pascals_); });
-    }
+    else
+      find_standard_altitudes(zs, values);
+    fill(count_, values, [&](auto i) { return get(values, i) - get(last_.altitudes, i); });
     forget_undone(values);
   }
 
@@ -101,16 +99,14 @@ class AirInVectors final : public AirLanes {
     locate(lanes, at, times);
     live_ &=
         lanes_where(count_, [&](auto i) { return Longs(get(heights, i) != 0) & is_finite(get(heights, i)); });
-    if (vertical_.temperature) {
-      alignas(64) Lanes<double> altitudes;
-      fill(count_, altitudes, [&](auto i) { return get(last_.altitudes, i) + get(heights, i); });
-      live_ &= lanes_where(count_, [&](auto i) { return is_finite(get(altitudes, i)); });
+    alignas(64) Lanes<double> altitudes;
+    fill(count_, altitudes, [&](auto i) { return get(last_.altitudes, i) + get(heights, i); });
+    live_ &= lanes_where(count_, [&](auto i) { return is_finite(get(altitudes, i)); });
+    if (vertical_.temperature)
       find_zs(altitudes, heights, values);
-    } else {
-      fill(count_, values, [&](auto i) {
-        return standard::pressure_at(if_live(i, get(heights, i)), get(grounds_, i) * pascals_) / pascals_;
-      });
-    }
+    else
+      fill(count_, values,
+           [&](auto i) { return standard::pressure(if_live(i, get(altitudes, i))) / pascals_; });
     forget_undone(values);
   }
 
@@ -193,7 +189,7 @@ class AirInVectors final : public AirLanes {
     live_ = lanes_where(count_, [&](auto i) { return is_finite(get(last_.grounds, i)); });
     const double usual = Vertical::standard_surface_pressure / pascals_;
     fill(count_, grounds_, [&](auto i) { return get(last_.grounds, i) > 0 ? get(last_.grounds, i) : usual; });
-    if (!vertical_.temperature) return;
+    if (!vertical_.temperature) return find_standard_altitudes(grounds_, last_.altitudes);
 
     const Focus& focus = sampler_.focus();
     const Levels& levels = sampler_.levels();
@@ -285,6 +281,10 @@ class AirInVectors final : public AirLanes {
     for (Lanes<double>& ascents : layers.ascents)
       fill(count_, ascents, [&](auto i) { return detail::log(get(ascents, i)); });
     return false;
+  }
+
+  void find_standard_altitudes(const Lanes<double>& zs, Lanes<double>& altitudes) const {
+    fill(count_, altitudes, [&](auto i) { return standard::altitude(get(zs, i) * pascals_); });
   }
 
   void find_altitudes(Layers& layers, const Lanes<double>& zs, Lanes<double>& altitudes) {
