@@ -321,11 +321,14 @@ class AirInVectors final : public AirLanes {
                 load(layers, lane, *column, layers.numbers[lane]);
             });
     blend(layers);
-    const LaneMask kept = lanes_where(count_, [&](auto i) {
+    LaneMask kept = 0;
+    each_with(live_, [&](auto i) {
       const Layer layer = layers.at(i);
-      put(zs, i, -layer.ascent_at(get(altitudes, i)));
-      return (layer.low < get(altitudes, i)) & (get(altitudes, i) <= layer.high) &
-             (get(layers.ap[1], i) < far);
+      const Doubles altitude = get(altitudes, i);
+      put(zs, i, -layer.ascent_at(altitude));
+      kept |= LaneMask{lanes_of(
+                  Longs((layer.low < altitude) & (altitude <= layer.high) & (get(layers.ap[1], i) < far)))}
+              << i;
     });
     each_of(live_ & ~kept, [&](int lane) {
       const std::optional<AirColumn> column = column_of(lane);
@@ -335,7 +338,7 @@ class AirInVectors final : public AirLanes {
       zs[lane] = -found.layer.ascent_at(altitudes[lane]);
       load(layers, lane, *column, found.number);
     });
-    fill(count_, zs, [&](auto i) { return get(lowest_, i) * detail::exp(if_live(i, get(zs, i))); });
+    each_with(live_, [&](auto i) { put(zs, i, get(lowest_, i) * detail::exp(if_live(i, get(zs, i)))); });
   }
 
   const Vertical& vertical_;

@@ -41,6 +41,15 @@ template <class Test>
     lanes |= LaneMask{lanes_of(Longs(holds(lane)))} << lane;
   return lanes;
 }
+// For each register that has some of these lanes.
+template <class Work>
+[[gnu::always_inline]] inline void each_with(LaneMask lanes, Work work) {
+  while (lanes != 0) {
+    const std::ptrdiff_t lane = __builtin_ctzll(lanes) & -doubles;
+    lanes &= ~(((LaneMask{1} << doubles) - 1) << lane);
+    work(lane);
+  }
+}
 // One lane at a time.
 template <class Work>
 [[gnu::always_inline]] inline void each_of(LaneMask lanes, Work work) {

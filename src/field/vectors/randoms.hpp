@@ -14,16 +14,25 @@ struct Randoms {
     std::memcpy(static_cast<void*>(to), &both[0], sizeof first);
     std::memcpy(static_cast<void*>(to + doubles / 2), &both[1], sizeof first);
   }
-  // As Random::bits(). Only these lanes move on.
-  LongWords bits(LaneMask lanes, std::ptrdiff_t i) {
+  // As Random::bits().
+  LongWords bits() {
     const auto turned = [&](LongWords word, int by) { return word << by | word >> (64 - by); };
-    const auto moved = [&](LongWords to, LongWords from) {
-      return LongWords(if_in(lanes, i, Doubles(to), Doubles(from)));
-    };
     const LongWords both = first ^ second, word = turned(first + second, 17) + first;
-    first = moved(turned(first, 49) ^ both ^ both << 21, first);
-    second = moved(turned(both, 28), second);
+    first = turned(first, 49) ^ both ^ both << 21;
+    second = turned(both, 28);
     return word;
+  }
+  // Only these lanes move on.
+  LongWords bits(LaneMask lanes, std::ptrdiff_t i) {
+    const Randoms before = *this;
+    const LongWords word = bits();
+    first = LongWords(if_in(lanes, i, Doubles(first), Doubles(before.first)));
+    second = LongWords(if_in(lanes, i, Doubles(second), Doubles(before.second)));
+    return word;
+  }
+  // For make_normals(). The other lanes get one that is quick.
+  Doubles word(LaneMask lanes, std::ptrdiff_t i) {
+    return if_in(lanes, i, Doubles(bits(lanes, i)), Doubles{});
   }
   // As Random::uniform().
   Doubles uniform(LaneMask lanes, std::ptrdiff_t i) {
@@ -33,18 +42,22 @@ struct Randoms {
   }
 };
 
-// `count` is whole eights.
-inline void draw_normals(LaneMask lanes, int count, Random* randoms, Lanes<double>& numbers) {
-  alignas(64) Lanes<double> words;
-  fill(count, words, [&](auto i) {
-    Randoms these(randoms + i);
-    const LongWords word = these.bits(lanes, i);
-    these.store(randoms + i);
-    return if_in(lanes, i, Doubles(word), Doubles{});
-  });
+// For this and the next, `count` is whole eights.
+inline void make_normals(const Lanes<double>& words, int count, Lanes<double>& numbers) {
   if constexpr (doubles == 2)
     for (int i = 0; i < count; ++i) numbers[i] = detail::normal_of(words[i]);
   else
     (doubles == 8 ? field::maths::make_normals_avx512 : field::maths::make_normals_avx2)(words.data(), count,
                                                                                          numbers.data());
+}
+
+inline void draw_normals(LaneMask lanes, int count, Random* randoms, Lanes<double>& numbers) {
+  alignas(64) Lanes<double> words;
+  fill(count, words, [&](auto i) {
+    Randoms these(randoms + i);
+    const Doubles word = these.word(lanes, i);
+    these.store(randoms + i);
+    return word;
+  });
+  make_normals(words, count, numbers);
 }

@@ -39,22 +39,31 @@
   alignas(64) Vecs to;
   alignas(64) Lanes<double> east, north, up, lows, highs;
   alignas(64) Lanes<Random> drawn;
-  for (int a = 0; a < 3; ++a) fill(field::lanes_max, to[a], [&](auto i) { return get(positions[a], i); });
-  each(count, [&](auto i) { std::memcpy(&drawn[i], randoms + i, 2 * sizeof(Doubles)); });
+  alignas(64) Vecs words;
+  each(count, [&](auto i) {
+    Randoms these(randoms + i);
+    if ((jumping & rising) == all)  // then no draw needs a mask
+      put(words, i, {Doubles(these.bits()), Doubles(these.bits()), Doubles(these.bits())});
+    else
+      put(words, i, {these.word(jumping, i), these.word(jumping, i), these.word(rising, i)});
+    these.store(&drawn[i]);
+  });
+  for (std::ptrdiff_t i = jumping != 0 ? count : 0; i < field::lanes_max; i += doubles)
+    put(to, i, get(positions, i));
   if (jumping != 0) {
-    draw_normals(jumping, count, drawn.data(), east);
-    draw_normals(jumping, count, drawn.data(), north);
+    make_normals(words[0], count, east), make_normals(words[1], count, north);
     each(count, [&](auto i) {
       const Doubles length = metres(jumping, horizontal, i);
       put(east, i, length * get(east, i)), put(north, i, length * get(north, i));
     });
-    each(count, [&](auto i) {  // as Field::moved()
-      const Doubles x = get(to[0], i), y = get(to[1], i), z = get(to[2], i),
-                    rate = all_of(medium.degrees_per_metre);
-      put(to[0], i, if_in(jumping, i, detail::moved_x(x, y, get(east, i), get(north, i), rate), x));
-      put(to[1], i, if_in(jumping, i, detail::moved_y(y, get(east, i), get(north, i), rate), y));
-      put(to[2], i, if_in(jumping, i, z + 0, z));
+    const Doubles rate = all_of(medium.degrees_per_metre);  // what follows is Field::moved()
+    fill(count, to[0], [&](auto i) {
+      return detail::moved_x(get(positions[0], i), get(positions[1], i), get(east, i), get(north, i), rate);
     });
+    fill(count, to[1],
+         [&](auto i) { return detail::moved_y(get(positions[1], i), get(east, i), get(north, i), rate); });
+    fill(count, to[2], [&](auto i) { return get(positions[2], i) + 0; });
+    each_of(all & ~jumping, [&](int i) { set_lane(to, i, lane_of(positions, i)); });
   }
 
   if (has_walls && medium.vertical.has_uneven_walls()) {
@@ -71,7 +80,7 @@
   if (has_walls) done &= between_walls(to[2]);
 
   if (rising != 0) {
-    draw_normals(rising, count, drawn.data(), up);
+    make_normals(words[2], count, up);
     if (pascals == 0) {
       fill(count, up, [&](auto i) { return get(to[2], i) + metres(rising, vertical, i) * get(up, i); });
     } else {
@@ -105,10 +114,13 @@
     fill(count, to[2], [&](auto i) { return if_in(rising, i, get(up, i), get(to[2], i)); });
   }
 
-  each_of(lanes & ~done, [&](int i) { drawn[i] = randoms[i]; });
+  each_of(all & ~done, [&](int i) { drawn[i] = randoms[i], set_lane(to, i, lane_of(positions, i)); });
   each(count, [&](auto i) {
-    for (int a = 0; a < 3; ++a) put(positions[a], i, if_in(done, i, get(to[a], i), get(positions[a], i)));
-    std::memcpy(randoms + i, &drawn[i], 2 * sizeof(Doubles));
+    put(positions, i, get(to, i));
+    for (const std::ptrdiff_t half : {i, i + doubles / 2}) {
+      const auto states = read<LongWords>(&drawn[half]);
+      std::memcpy(static_cast<void*>(randoms + half), &states, sizeof states);
+    }
   });
   return lanes & ~done;
 }
