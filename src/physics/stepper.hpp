@@ -42,6 +42,8 @@ struct Visit {
   // Until its window ends, a particle stays for as long as the halo should serve its next step. One that
   // wanders along a face then does not hop to and fro, with the whole window waiting for it.
   bool may_linger = false;
+  // Particles depart at this step, if their window has not ended by then. All of them are before it.
+  Step until = ~Step{0};
 };
 
 // Visits of one member. A worker is given them all at once, so a millisecond's worth hides the hand-over.

@@ -80,7 +80,8 @@ class BatchVisitor final : public Visitor {
                outcomes.first,
                outcomes.particles + outcomes.first * particle_bytes_ == visit.particles.data()};
     window_begin_ = stage_.windows.begin(visit.window);
-    window_end_ = stage_.windows.end(visit.window);
+    window_end_ = std::min(stage_.windows.end(visit.window), visit.until);
+    window_after_ = visit.window + (window_end_ == stage_.windows.end(visit.window) ? 1 : 0);
     grids_.begin(task.member);
     boarding_ = Stint(task.visit_time_max);
     start_.step = never;
@@ -336,7 +337,7 @@ class BatchVisitor final : public Visitor {
             tickets_[lane].next_record = next_record, until_[lane] = until;
           continue;
         }
-        to = {visit_.window + (step < window_end_ ? 0 : 1), visit_.brick};
+        to = {step < window_end_ ? visit_.window : window_after_, visit_.brick};
         turnover.going_on |= alike;
       }
       turnover.left |= alike;
@@ -463,7 +464,8 @@ class BatchVisitor final : public Visitor {
   Stint boarding_{
       std::chrono::nanoseconds::max()};  // particles that end at release take no step, but a record
   Places places_{};
-  Step window_begin_ = 0, window_end_ = 0;
+  Step window_begin_ = 0, window_end_ = 0;  // or the visit's `until`, if that comes first
+  std::uint32_t window_after_ = 0;          // which contains that end
   std::uint64_t left_ = 0, left_early_ = 0;  // of the last few thousand
   Start start_{};                            // most particles of a visit board at the same step
 };

@@ -22,6 +22,7 @@ class PlainVisitor final : public Visitor {
     bricks_ = &bricks;
     records_ = &outcomes.records;
     window_ = visit.window;
+    until_ = visit.until;
     focus_.reset();
     grids_.begin(task.member);
     Visited visited;
@@ -53,7 +54,7 @@ class PlainVisitor final : public Visitor {
   Result<Destination> trace(ParticleHeader& particle) {
     const job::Timeline& timeline = job_.timeline;
     const Step leg_end = job_.leg_end(job_.leg_of(particle.step));
-    while (stage_.windows.containing(particle.step) == window_) {
+    while (stage_.windows.containing(particle.step) == window_ && particle.step < until_) {
       if (particle.flags & ParticleHeader::unrecorded) {
         TW_TRY(record(particle));
         particle.ending = particle.ending_at_release();
@@ -129,6 +130,7 @@ class PlainVisitor final : public Visitor {
   field::BrickProvider* bricks_ = nullptr;
   Records* records_ = nullptr;
   std::uint32_t window_ = 0, number_ = 0;
+  Step until_ = 0;
   std::optional<field::BrickIndex> focus_;
 };
 

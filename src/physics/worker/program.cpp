@@ -169,7 +169,7 @@ class WorkerStepper final : public Stepper {
     Advance advance{task.member, time_max.count(), {}, precautions};
     for (const Visit& visit : task.visits) {
       const auto count = static_cast<std::uint32_t>(visit.particles.size() / particle_bytes_);
-      advance.visits.push_back({visit.window, visit.brick, count, visit.may_linger});
+      advance.visits.push_back({visit.window, visit.brick, count, visit.may_linger, visit.until});
       for (int s = 0; s < 2; ++s) {
         const Served<Location> location =
             worker.lend(bricks, {task.member, stage_.windows.snapshots(visit.window)[s], visit.brick});

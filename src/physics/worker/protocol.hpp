@@ -61,8 +61,9 @@ struct Advance {
     field::BrickIndex brick = 0;
     std::uint32_t particles = 0;  // on the desk, after those of the visits before
     bool may_linger = false;
+    Step until = ~Step{0};
     std::array<Location, 2> bricks;  // as Windows::snapshots()
-    void serialize(auto& archive) { archive(window, brick, particles, may_linger, bricks); }
+    void serialize(auto& archive) { archive(window, brick, particles, may_linger, until, bricks); }
   };
   std::uint32_t member = 0;
   std::int64_t visit_ns_max = 0;
