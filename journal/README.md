@@ -22,6 +22,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)
 - [Sums that no order can change](sums-in-any-order.md)
 - [Each step is in a grid once, by marks that cancel](each-step-once.md)
+- [A loss is found by one roll call, and spoils only the sums that were lost](a-loss-in-one-wave.md)
 - [Tiles, crowds and the roll call: three contracts for the next data path](tiles-crowds-and-the-roll-call.md)
 - [The target job takes about 21 minutes, which is the time to read its files](the-target.md), and [its figures](the-target-as-simulated.md)
 

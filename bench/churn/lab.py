@@ -84,7 +84,7 @@ def get(port: int, path: str) -> bytes:
         return connection.getresponse().read()
 
 
-class Store(contextlib.AbstractContextManager):
+class Store(contextlib.AbstractContextManager["Store"]):
     """The archive of ../member behind its store, or without limits the bare archive."""
 
     def __init__(self, limits: list[str]) -> None:
@@ -100,7 +100,7 @@ class Store(contextlib.AbstractContextManager):
 
     def bytes_served(self) -> int:
         if self.is_limited:
-            return json.loads(get(STORE_PORT, "counts"))["bytes"]
+            return int(json.loads(get(STORE_PORT, "counts"))["bytes"])
         return int(get(STORE_PORT, "served"))
 
     def __exit__(self, *_: object) -> None:
@@ -126,7 +126,7 @@ class Job:
         if not file.exists():
             with Store([]):
                 file.write_text(json.dumps(self.reference()))
-        self.answers = json.loads(file.read_text())
+        self.answers: list[str] = json.loads(file.read_text())
 
     def reference(self) -> list[str]:
         """The digest of all trajectories from `reference --fast`, two of them from the plain one, and the map."""
@@ -154,7 +154,7 @@ class Job:
 Fault = Callable[["Cluster", threading.Event], None]
 
 
-class Cluster(contextlib.AbstractContextManager):
+class Cluster(contextlib.AbstractContextManager["Cluster"]):
     """Each node has one thread and an address, and so a host, of its own. The first three run etcd."""
 
     def __init__(self, place: Place, nodes: int, logs: Path | None) -> None:
@@ -185,9 +185,11 @@ class Cluster(contextlib.AbstractContextManager):
     def add(self, count: int) -> None:
         sizes = ["--threads=1", "--field-memory=256MiB", "--particle-memory=256MiB", f"--nodes-here={self.size}"]
         for node in range(self.started, self.started + count):
-            command = [self.place.program, "node", "--data", self.folder / f"data{node}", *sizes]
+            command = [str(self.place.program), "node", f"--data={self.folder}/data{node}", *sizes]
             with open(self.folder / f"log{node}", "a") as log:
-                self.running[node] = subprocess.Popen([*command, "--listen", self.address(node)], stdout=log, stderr=log)
+                self.running[node] = subprocess.Popen(
+                    [*command, "--listen", self.address(node)], stdout=log, stderr=log
+                )
         self.started += count
 
     def pids(self, nodes: list[int]) -> list[int]:

@@ -194,7 +194,10 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bo
   if (lead.address == self_.address && has_our_disk && led_at_ == 0s && has_checked_disk_ &&
       comebacks_ <= comebacks_max)
     return "it was an earlier process at this address";
-  if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
+  // A write that is only late must not hand the lead to a weaker side, which would escape the turns below.
+  const bool is_weaker = vigil.is_minority() && led_at_ != 0s && reached_ < vigil.reached;
+  if (now - vigil_since_ > stale_after(vigil) + (is_weaker ? 3s : 0s))
+    return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   if (!vigil.is_minority() || now <= term_ends_at(vigil)) return nullptr;
   if (would_disturb(vigil)) ++tries_;

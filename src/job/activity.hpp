@@ -9,6 +9,7 @@
 #include "base/result.hpp"
 #include "job/cut.hpp"
 #include "job/occupancy.hpp"
+#include "job/roll.hpp"
 #include "job/summing.hpp"
 
 namespace tidewright::job {
@@ -91,10 +92,13 @@ struct Activity {
   std::optional<Error> trouble;
   std::optional<Unfitness> unfit;
   std::string printed;  // by the physics, all told; empty unless that has just changed
+  RollReport roll;
+  // By member: the serial of a recount that it refused, since to count the leg afresh is cheaper.
+  std::map<std::uint32_t, std::uint32_t> refused_recounts;
 
   void serialize(auto& archive) {
     archive(job, counts, workload, occupancy, leg_limits, waits_for_homes, shards, sums, sum_limits,
-            lacks_room, has_rows_enough, is_stepping, trouble, unfit, printed);
+            lacks_room, has_rows_enough, is_stepping, trouble, unfit, printed, roll, refused_recounts);
   }
 };
 
@@ -106,8 +110,9 @@ struct Pulse {
   std::map<std::uint32_t, Summing> summing;  // by member
   // For this long no node has stepped, loaded or stored anything of the job, though it was not paused.
   std::uint32_t still_s = 0;
+  Roll roll;
 
-  void serialize(auto& archive) { archive(pools, occupancy, leg_limits, summing, still_s); }
+  void serialize(auto& archive) { archive(pools, occupancy, leg_limits, summing, still_s, roll); }
 };
 
 }  // namespace tidewright::job

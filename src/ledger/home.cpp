@@ -13,6 +13,7 @@ using platform::Instant;
 
 // A leg that was lost this often is stepped at home, where no link can lose it.
 constexpr std::uint32_t attempts_before_staying = 3;
+constexpr std::uint8_t copies_before_staying = 3;  // likewise for one particle, however its losses were found
 // Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
 constexpr std::uint32_t deserted_surveys_min = 2;
 // A leg's account is looked through whenever one of its stretches is deserted.
@@ -78,7 +79,7 @@ std::size_t Home::held_bytes() const {
   const std::size_t before =
       !legs_.empty() && legs_.front().leg.before().alive() > 0 ? checkpoint_bytes(job_) : 0;
   const auto used = std::ranges::count_if(legs_, [](const OpenLeg& open) { return open.leg.has_results(); });
-  return seeds_.size() + range_.size() * (sizeof(Step) + before + used * leg_bytes_);
+  return seeds_.size() + range_.size() * ((presence_ ? 3 : 1) * sizeof(Step) + before + used * leg_bytes_);
 }
 
 Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
@@ -107,6 +108,10 @@ Result<> Home::take_each(const Bundle& bundle, const Leg& leg, auto&& take_one) 
 
 Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) {
   const BundleHead head = bundle.head;
+  if (head.kind == ResultKind::present || head.kind == ResultKind::copy_present) {
+    take_answers(bundle);
+    return {};
+  }
   Leg* const leg = open(head.leg, ahead_max, now);
   if (leg == nullptr) return {};
   const Step leg_end = job_.leg_end(head.leg);
@@ -134,10 +139,19 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
           note_returned(head.leg, i, now);
         return verdict;
       });
-    case ResultKind::sums:
-    case ResultKind::several: break;
+    default: return {};
   }
-  return {};
+}
+
+void Home::take_answers(const Bundle& bundle) {
+  if (!presence_ || called_until_ || bundle.head.step != roll_) return;
+  const std::size_t size = item_bytes(job_, bundle.head.kind);
+  for (ByteView rest = bundle.items.view(); !rest.empty(); rest = rest.subspan(size)) {
+    const auto step = load<Step>(&rest[sizeof(ParticleId)]);
+    if (job_.leg_of(step) <= next_.leg || bundle.head.kind == ResultKind::present)
+      presence_->note(load<ParticleId>(rest.data()) - first_id_, step,
+                      bundle.head.kind == ResultKind::copy_present);
+  }
 }
 
 // The end of a leg counts as its last stretch.
@@ -168,20 +182,21 @@ void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {
   const std::size_t at = released_.size();
   released_.resize(at + job_.particle_bytes());
   leg.before().write_particle(i, range_.first + i, &released_[at]);
-  mark_released(flags);
+  mark_released(i, flags);
 }
 
 void Home::release_seed(std::size_t i, std::uint8_t flags) {
   append(released_, ByteView(seeds_).subspan(i * job_.particle_bytes(), job_.particle_bytes()));
-  mark_released(flags);
+  mark_released(i, flags);
 }
 
-void Home::mark_released(std::uint8_t flags) {
+void Home::mark_released(std::size_t i, std::uint8_t flags) {
   // A home that only fills a hole must stop its particles at the end of it.
   if (fills_a_hole()) flags |= ParticleHeader::returns;
   std::byte* sent = &released_[released_.size() - job_.particle_bytes()];
   std::memcpy(sent + offsetof(ParticleHeader, home), &self_, sizeof self_);
   sent[offsetof(ParticleHeader, flags)] |= std::byte{flags};
+  if (presence_) presence_->note(i, job::ParticleView(sent).step(), (flags & ParticleHeader::returns) != 0);
 }
 
 void Home::note_returned(std::uint32_t leg, std::size_t i, Instant now) {
@@ -189,9 +204,14 @@ void Home::note_returned(std::uint32_t leg, std::size_t i, Instant now) {
   const std::size_t place = leg - legs_.front().leg.number();
   if (place + 1 == legs_.size()) open_next(legs_.back().leg.arrivals(), now);
   OpenLeg& next = legs_[place + 1];
-  if (next.leg.has_heard_of(i)) return;
-  next.last_news = now;
-  release(next.leg, i, 0);
+  const bool another_goes_on = called_until_ && presence_->goes_on(i) && !all_return_after(leg);
+  if (!another_goes_on && !next.leg.has_heard_of(i)) {
+    next.last_news = now;
+    release(next.leg, i, 0);
+  } else if (called_until_ && release_if_missed(next, i)) {
+    // Its checkpoint was lost, so the roll call could not tell that this leg is owed something too.
+    await_copies(next, now);
+  }
 }
 
 Leg Home::close(Instant now) {
@@ -201,6 +221,10 @@ Leg Home::close(Instant now) {
   legs_.pop_front();
   released_in_.erase(closed.number());
   if (released_in_.empty()) seeds_ = Bytes();
+  if (called_until_ && closed.number() >= *called_until_) {
+    presence_.reset();
+    called_until_.reset();
+  }
   last_closed_ = now;
   return closed;
 }
@@ -256,7 +280,7 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
     // The audit's copy runs ahead, and its results say nothing of where the particle itself is.
     if (!reached || (i == 0 && audited_ && !all && occupancy.overlaps(member, {0, *reached}))) continue;
     // A copy may be anywhere on its way to that step.
-    const bool copied = !open.copied.empty() && open.copied[i];
+    const bool copied = !open.copied.empty() && open.copied[i] > 0;
     const auto there = std::span(open.stretches).first(stretch_of(open.leg.number(), *reached) + 1);
     if (!all && !(copied ? std::ranges::all_of(there, &Absence::is_sure, &Stretch::of_all)
                          : there.back().of_originals.is_sure))
@@ -268,14 +292,59 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
 
   if (lost_again || open.attempts == 0) ++open.attempts;
   keeps_losing_ |= open.attempts > attempts_before_staying;
-  open.last_news = now;
-  std::ranges::fill(open.stretches, Stretch{.last_sign = now, .has_sign = false});
-  open.copied.resize(range_.size());
+  await_copies(open, now);
   for (const std::size_t i : lost) {
-    open.copied[i] = true;
-    release(open.leg, i, ParticleHeader::returns | (keeps_losing_ ? ParticleHeader::stays_home : 0));
+    if (presence_) presence_->forget(i);
+    release_copy(open, i);
   }
   return lost.size();
+}
+
+void Home::await_copies(OpenLeg& open, Instant now) {
+  open.last_news = now;
+  std::ranges::fill(open.stretches, Stretch{.last_sign = now, .has_sign = false});
+}
+
+void Home::release_copy(OpenLeg& open, std::size_t i) {
+  open.copied.resize(range_.size());
+  const bool stays = keeps_losing_ || open.copied[i] >= copies_before_staying;
+  if (!stays || open.copied[i] == 0) ++open.copied[i];
+  release(open.leg, i, ParticleHeader::returns | (stays ? ParticleHeader::stays_home : 0));
+}
+
+// A particle may be lost before any result has opened its leg.
+void Home::open_after_checkpoints(Instant now) {
+  if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
+    open_next(legs_.back().leg.arrivals(), now);
+}
+
+void Home::begin_roll(std::uint32_t number) {
+  if (std::exchange(roll_, number) == number) return;
+  presence_.emplace(job_, range_.size());
+  called_until_.reset();
+}
+
+bool Home::release_if_missed(OpenLeg& open, std::size_t i) {
+  const std::uint32_t leg = open.leg.number();
+  if (presence_->will_pass(i, leg, job_.leg_begin(leg) + 1)) return false;
+  const std::optional<Step> before = open.leg.owed_before(i);
+  if (!before || presence_->will_pass(i, leg, *before)) return false;
+  release_copy(open, i);
+  return true;
+}
+
+std::size_t Home::close_roll(Instant now) {
+  if (!presence_ || called_until_) return 0;
+  open_after_checkpoints(now);
+  called_until_ = next_.leg;
+  std::size_t count = 0;
+  for (OpenLeg& open : legs_) {
+    if (!open.leg.is_owed_anything() && open.leg.arrivals()->count() == range_.size()) continue;
+    const std::size_t before = count;
+    for (std::size_t i = 0; i < range_.size(); ++i) count += release_if_missed(open, i) ? 1 : 0;
+    if (count > before) await_copies(open, now);
+  }
+  return count;
 }
 
 // A queued particle looks just like a lost one. What tells them apart is that no node has work left at the
@@ -284,9 +353,7 @@ std::size_t Home::chase(const Survey& survey, Instant now) {
   const auto limit = survey.limits.find(job_.member_of_shard(next_.shard));
   const bool is_held = limit == survey.limits.end() || oldest_leg() >= limit->second;
   const Duration still = is_held ? Duration() : survey.still;
-  // A particle may be lost before any result has opened its leg.
-  if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
-    open_next(legs_.back().leg.arrivals(), now);
+  open_after_checkpoints(now);
   last_sign_.reset();
   std::size_t count = 0;
   for (OpenLeg& open : legs_) {

@@ -1,9 +1,10 @@
 // The home of one shard. It releases its particles once, takes in their results as they carry on from leg to
 // leg, and closes each leg that is complete.
 //
-// There is one way to redo lost work. A particle's records tell which stretch of a leg it has reached. If no
-// node has a particle in that stretch, the home releases it again, from its last checkpoint. Such a copy
-// returns after that leg, and goes on only if the first has not been heard of.
+// Lost work is redone by releasing a particle again, from its last checkpoint. Such a copy returns after that
+// leg, and goes on only if no other does. After a fault, a roll call tells the home which are lost. Behind
+// that stands a slower rule that needs no news of the fault: a particle's records tell which stretch of a leg
+// it has reached, and it is lost if no node has a particle in that stretch.
 //
 // Whatever costs time for each particle is done by a task, which has the home to itself meanwhile.
 #pragma once
@@ -13,6 +14,7 @@
 #include "job/activity.hpp"
 #include "job/occupancy.hpp"
 #include "ledger/leg.hpp"
+#include "ledger/presence.hpp"
 #include "platform/clock.hpp"
 
 namespace tidewright::ledger {
@@ -50,6 +52,12 @@ class Home {
   // Returns the number of particles released again.
   std::size_t chase(const Survey& survey, platform::Instant now);
 
+  // From now on it takes that roll call's answers, and counts those that it releases as present.
+  void begin_roll(std::uint32_t number);
+  // Call it once it has taken all the answers, and the results that were made before them. Returns as
+  // `chase`.
+  std::size_t close_roll(platform::Instant now);
+
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
   void audit();
@@ -72,7 +80,7 @@ class Home {
     Leg leg;
     platform::Instant last_news;
     std::vector<Stretch> stretches;
-    std::vector<bool> copied;  // by particle; empty until one is released again
+    std::vector<std::uint8_t> copied;  // how often, by particle; empty until one is released again
     std::uint32_t attempts = 0, silences = 0;
   };
 
@@ -82,6 +90,7 @@ class Home {
   void note_sign(Step step);
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
+  void take_answers(const Bundle& bundle);
   Result<> take_each(const Bundle& bundle, const Leg& leg, auto&& take_one);
 
   std::size_t stretch_of(std::uint32_t leg, Step step) const;
@@ -91,10 +100,15 @@ class Home {
   std::vector<std::size_t> suspects_in(const OpenLeg& open, bool all) const;
   std::size_t release_lost(OpenLeg& open, const job::Occupancy& occupancy, bool all, platform::Instant now);
 
+  bool release_if_missed(OpenLeg& open, std::size_t i);
+  void release_copy(OpenLeg& open, std::size_t i);
+  static void await_copies(OpenLeg& open, platform::Instant now);
+
+  void open_after_checkpoints(platform::Instant now);
   void open_next(std::shared_ptr<const Arrivals> before, platform::Instant now);
   void release(const Leg& leg, std::size_t i, std::uint8_t flags);
   void release_seed(std::size_t i, std::uint8_t flags);
-  void mark_released(std::uint8_t flags);
+  void mark_released(std::size_t i, std::uint8_t flags);
 
   const job::Job& job_;
   store::ChunkKey next_;  // the first leg that is not yet open
@@ -111,6 +125,11 @@ class Home {
   std::deque<OpenLeg> legs_;
   std::optional<Step> last_sign_;  // since the last survey; most repeat it
   platform::Instant last_closed_;
+  std::uint32_t roll_ = 0;
+  std::optional<Presence> presence_;  // by that roll call
+  // Once it is closed: the first leg that was not open then. The presence is kept until copies have got
+  // there.
+  std::optional<std::uint32_t> called_until_;
   bool audited_ = false;
   bool keeps_losing_ = false;  // so particles are stepped here, until a leg needs no second try
 };

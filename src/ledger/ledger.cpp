@@ -151,13 +151,15 @@ void Ledger::take_sorted(Sorting sorting) {
   }
 }
 
-Posting::Part Ledger::lend(Shard& shard, bool with_survey) {
+Posting::Part Ledger::lend(Shard& shard, bool with_survey, bool closes_roll) {
   const TraceOrder& order = shard.order;
   Posting::Part part{.shard = order.shard,
                      .admitted = shard.admitted,
                      .home = std::move(shard.home),
                      .mail = std::exchange(shard.mail, {}),
-                     .survey = with_survey ? std::move(shard.survey) : nullptr};
+                     .survey = with_survey ? std::move(shard.survey) : nullptr,
+                     .roll = shard.roll,
+                     .closes_roll = closes_roll};
   shard.is_away = true;
   if (shard.has_begun) return part;
   part.make_home = [&job = job_, first = store::ChunkKey{id_, order.shard, order.first_leg},
@@ -181,12 +183,14 @@ std::optional<Posting> Ledger::next_posting(bool is_idle) {
     const auto here = next++;
     Shard& shard = shards_.at(*here);
     const bool chases = shard.survey && inbox_.batches_sorted() >= shard.survey_batch;
+    const bool closes = shard.roll_batch && inbox_.batches_sorted() >= *shard.roll_batch;
     const bool has_mail_due =
         shard.mail.bytes >= (at_once ? 1 : posting_bytes) || shard.mail.is_overdue(posting.now);
-    if (shard.is_away || (shard.has_begun && !chases && !has_mail_due)) continue;
-    bytes += shard.mail.bytes + shard.seeded.size() + (chases ? job_.trajectories_of(*here).size() : 0);
-    posting.parts.push_back(lend(shard, chases));
-    if (!shard.survey) postable_.erase(here);
+    if (shard.is_away || (shard.has_begun && !chases && !closes && !has_mail_due)) continue;
+    bytes +=
+        shard.mail.bytes + shard.seeded.size() + (chases || closes ? job_.trajectories_of(*here).size() : 0);
+    posting.parts.push_back(lend(shard, chases, closes));
+    if (!shard.survey && (closes || !shard.roll_batch)) postable_.erase(here);
   }
   return posting.parts.empty() ? std::nullopt : std::optional(std::move(posting));
 }
@@ -203,9 +207,12 @@ void Ledger::note_closable(const Shard& shard) {
 
 void Ledger::take_posted(Posting& posting) {
   if (!posting.outcome && !failure_) failure_ = posting.outcome.error();
-  if (posting.lost > 0)
+  if (posting.missed > 0)
+    platform_.log.info("job {:016x}: {} particles did not answer the roll call, so they start again", id_,
+                       posting.missed);
+  if (posting.late > 0)
     platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
-                       posting.lost);
+                       posting.late);
   for (Posting::Part& part : posting.parts) {
     mail_bytes_ -= part.mail.bytes;
     if (part.admitted.expired()) continue;
@@ -213,6 +220,7 @@ void Ledger::take_posted(Posting& posting) {
     shard.home = std::move(part.home);
     shard.is_away = false;
     shard.has_begun = true;
+    if (part.closes_roll && part.roll == shard.roll) shard.roll_batch.reset();
     // A survey that came meanwhile could not find those particles.
     if (part.has_released) shard.survey.reset();
     look_at_home(shard);
@@ -275,6 +283,32 @@ void Ledger::chase(Survey survey, bool holds_released) {
     shard.survey_batch = batch;
     postable_.insert(number);
   }
+}
+
+void Ledger::begin_roll(std::uint32_t number) {
+  for (auto& [index, shard] : shards_) {
+    shard.roll = shard.has_begun || shard.is_away ? number : 0;
+    shard.roll_batch.reset();
+  }
+}
+
+void Ledger::close_roll() {
+  const std::uint64_t batch = inbox_.flush();
+  for (auto& [number, shard] : shards_) {
+    if (shard.roll == 0 || failure_) continue;
+    shard.roll_batch = batch;
+    postable_.insert(number);
+  }
+}
+
+bool Ledger::is_closing_roll() const {
+  return std::ranges::any_of(shards_, [](const auto& entry) { return entry.second.roll_batch.has_value(); });
+}
+
+bool Ledger::has_particles_out(std::uint32_t shard) const {
+  const auto found = shards_.find(shard);
+  return found != shards_.end() && (found->second.has_begun || found->second.is_away) &&
+         found->second.oldest_leg;
 }
 
 std::vector<std::uint32_t> Ledger::shards() const {

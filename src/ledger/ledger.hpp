@@ -76,7 +76,14 @@ class Ledger {
   // Nothing is done while the caller `holds_released` particles from before, and that bounds those.
   void chase(Survey survey, bool holds_released);
 
+  // The homes that have begun take part in this roll call. Those that begin later release all that they need.
+  void begin_roll(std::uint32_t number);
+  // They will release what it has not found, once they have all the results that have come so far.
+  void close_roll();
+  bool is_closing_roll() const;
+
   std::vector<std::uint32_t> shards() const;
+  bool has_particles_out(std::uint32_t shard) const;
   bool has_shards() const { return !shards_.empty(); }
   job::LegLimits leg_limits() const;
   bool lacks_room() const { return !waiting_.empty(); }
@@ -102,6 +109,8 @@ class Ledger {
     Mail mail;
     std::shared_ptr<const Survey> survey;  // that it has yet to act on,
     std::uint64_t survey_batch = 0;        // once this batch is sorted
+    std::uint32_t roll = 0;
+    std::optional<std::uint64_t> roll_batch;  // after which it is to close that roll call
 
     std::optional<store::Tally> tally;  // away with a leg that is being sealed
     std::set<std::uint32_t> stored_legs;
@@ -112,7 +121,7 @@ class Ledger {
 
   std::size_t waiting_bytes() const { return inbox_.bytes() + mail_bytes_; }
   std::size_t waiting_bytes_wanted() const;
-  Posting::Part lend(Shard& shard, bool with_survey);
+  Posting::Part lend(Shard& shard, bool with_survey, bool closes_roll);
   void look_at_home(Shard& shard);
   void note_closable(const Shard& shard);
 

@@ -210,6 +210,15 @@ std::optional<Step> Leg::owed_from(std::size_t i) const {
   return reached;
 }
 
+std::optional<Step> Leg::owed_before(std::size_t i) const {
+  const std::optional<Step> reached = owed_from(i);
+  if (!reached) return std::nullopt;
+  const bool lacks_first =
+      *reached == first_step(i) && is_released_here(i) && !is_filled(i, *reached / every_ - first_row_);
+  if (lacks_first) return *reached + 1;
+  return static_cast<Step>(std::min<std::uint64_t>((*reached / every_ + 1ULL) * every_, end_));
+}
+
 // A particle is owed from where it begins, or from the last record before one that is missing.
 std::uint64_t Leg::may_be_owed_from(std::size_t word, Step first, Step last) const {
   if (released_ > 0 && releases_->last > begin_) return ~std::uint64_t{0};

@@ -92,6 +92,8 @@ class Leg {
   bool is_owed(std::size_t i) const { return owed_from(i).has_value(); }
   // If so: the step from which the first of those results is reached.
   std::optional<Step> owed_from(std::size_t i) const;
+  // And the first step at which it is too late: a particle that is there has made that result already.
+  std::optional<Step> owed_before(std::size_t i) const;
   // Of particles 64 * word and on, a bit for each that might be owed from a step in [first, last].
   std::uint64_t may_be_owed_from(std::size_t word, Step first, Step last) const;
   bool has_heard_of(std::size_t i) const;

@@ -93,7 +93,10 @@ void Gathering::run() {
 }
 
 void Outbox::add(Bytes addressed, platform::Instant now) {
-  if (next_.addressed.empty()) due_ = now + patience;
+  if (next_.addressed.empty()) {
+    due_ = now + patience;
+    unsent_.insert(next_.number = ++begun_);
+  }
   bytes_ += addressed.capacity();
   next_.addressed.push_back(std::move(addressed));
 }
@@ -108,7 +111,13 @@ std::optional<Gathering> Outbox::next_gathering(bool at_once, platform::Instant 
   return std::exchange(next_, {});
 }
 
+void Outbox::hurry() {
+  hurried_ = begun_;
+  due_ = platform::Instant::min();
+}
+
 void Outbox::note_sent(const Gathering& gathering) {
+  unsent_.erase(gathering.number);
   for (const Gathering::Source& source : gathering.sources) sources_.extract(source);
 }
 

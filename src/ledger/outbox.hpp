@@ -35,6 +35,7 @@ struct Gathering {
 
   std::vector<Bytes> addressed;
   std::set<Source> sources;
+  std::uint64_t number = 0;
   std::vector<Letter> letters;  // the answer
 };
 
@@ -45,6 +46,11 @@ class Outbox {
   // Bundles wait for company, unless `at_once`.
   std::optional<Gathering> next_gathering(bool at_once, platform::Instant now);
   void note_sent(const Gathering& gathering);
+  // What has been added so far waits no longer.
+  void hurry();
+  bool has_hurried() const {
+    return !unsent_.empty() && *unsent_.begin() <= hurried_;
+  }  // that is not yet sent
   // Of all that is not yet sent. Surveys must find it, or its homes would take it for lost.
   const std::multiset<Gathering::Source>& sources() const { return sources_; }
 
@@ -53,6 +59,8 @@ class Outbox {
   std::size_t bytes_ = 0;
   platform::Instant due_{};
   std::multiset<Gathering::Source> sources_;
+  std::uint64_t begun_ = 0, hurried_ = 0;  // gatherings are numbered
+  std::set<std::uint64_t> unsent_;
 };
 
 }  // namespace tidewright::ledger

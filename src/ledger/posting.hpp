@@ -15,6 +15,8 @@ struct Posting {
     std::function<std::unique_ptr<Home>(platform::Instant)> make_home;  // if there is none yet
     Mail mail;
     std::shared_ptr<const Survey> survey;  // or null
+    std::uint32_t roll = 0;                // the roll call in which the home takes part, if any
+    bool closes_roll = false;
     bool has_released = false;
   };
 
@@ -25,8 +27,8 @@ struct Posting {
   platform::Instant now{};
 
   // What came of it.
-  Bytes released;        // particles that are to be stepped
-  std::size_t lost = 0;  // of those
+  Bytes released;                    // particles that are to be stepped
+  std::size_t late = 0, missed = 0;  // of those: by surveys, and by a roll call
   Result<> outcome;
 };
 

@@ -10,13 +10,16 @@ namespace tidewright::ledger {
 using ParticleId = std::uint32_t;
 
 enum class ResultKind : std::uint8_t {
-  record,      // its values, made at the bundle's step, which is a multiple of record_every
-  odd_record,  // a Step and the values: a release or an ending between multiples
-  ending,      // a Step and an Ending
-  checkpoint,  // the position and the State at the end of the leg, from where the particle carries on
-  returned,    // the same, but it goes no further unless its home releases it again
-  sums,        // no items, but one SumMessage
-  several,     // no items, but bundles, each after its Enclosure. Of its head only `unpacked_bytes` counts
+  record,        // its values, made at the bundle's step, which is a multiple of record_every
+  odd_record,    // a Step and the values: a release or an ending between multiples
+  ending,        // a Step and an Ending
+  checkpoint,    // the position and the State at the end of the leg, from where the particle carries on
+  returned,      // the same, but it goes no further unless its home releases it again
+  present,       // a Step at which the roll call whose number is the bundle's step found it
+  copy_present,  // the same, but it goes no further than the end of that leg
+  ends,          // no items, but Ends of sums, for the recount whose serial is the bundle's step
+  sums,          // no items, but one SumMessage
+  several,       // no items, but bundles, each after its Enclosure. Of its head only `unpacked_bytes` counts
 };
 
 struct [[gnu::packed]] BundleHead {
@@ -62,6 +65,9 @@ inline std::size_t item_bytes(const job::Job& job, ResultKind kind) {
     case ResultKind::record: return sizeof(ParticleId) + job.record_bytes();
     case ResultKind::odd_record: return sizeof(ParticleId) + sizeof(Step) + job.record_bytes();
     case ResultKind::ending: return sizeof(ParticleId) + sizeof(Step) + sizeof(job::Ending);
+    case ResultKind::present:
+    case ResultKind::copy_present: return sizeof(ParticleId) + sizeof(Step);
+    case ResultKind::ends:
     case ResultKind::sums:
     case ResultKind::several: return 0;
     case ResultKind::checkpoint:

@@ -75,7 +75,8 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message, std::size_t
     ++account->openings;
     account->opening_marks += marks;
   }
-  if (message.tag != account->tag || !has_room_for(leg)) return {};
+  renew(*account, message.serial);
+  if (message.serial != account->serial || !has_room_for(leg)) return {};
   const std::optional<sums::Entries> entries =
       message.entries.empty() ? sums::Entries() : sums::decode(message.entries);
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
@@ -104,15 +105,19 @@ void SumHome::keep_within_memory(std::size_t homes) {
     std::ranges::max_element(legs_, {}, loose_cells)->second.table.pack();
 }
 
+// A node may hear of a recount before the home does.
+void SumHome::renew(Account& account, std::uint32_t serial) {
+  serial_ = std::max(serial_, serial);
+  if (serial <= account.serial) return;
+  account.serial = serial;
+  account.table = {};
+  account.marks = 0;
+}
+
 void SumHome::hear(job::Recount recount) {
-  if (recount.serial == 0 || std::exchange(recount_, recount) == recount) return;
-  for (std::uint32_t nth = 0; nth < std::min(recount.legs, job::Recount::legs_max); ++nth) {
-    Account* account = open(recount.leg + nth);
-    if (!account) continue;
-    account->tag = recount.tag();
-    account->table = {};
-    account->marks = 0;
-  }
+  serial_ = std::max(serial_, recount.serial);
+  for (std::uint32_t nth = 0; nth < std::min(recount.legs, job::Recount::legs_max); ++nth)
+    if (Account* account = open(recount.leg + nth)) renew(*account, recount.serial);
 }
 
 SumHome::Closed SumHome::close() {
@@ -127,7 +132,7 @@ job::SumProgress SumHome::progress() const {
   std::uint32_t legs = 0;
   while (legs < job::Recount::legs_max && leg + legs < end_leg_ && !is_balanced(leg + legs)) ++legs;
   return {next_.shard, leg < end_leg_ ? leg : job_.legs(), legs, legs_.contains(leg) ? legs_.at(leg).news : 0,
-          recount_};
+          serial_};
 }
 
 std::uint32_t SumHome::legs_with_room() const {

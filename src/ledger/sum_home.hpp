@@ -42,7 +42,7 @@ class SumHome {
 
  private:
   struct Account {
-    std::uint8_t tag = 0;
+    std::uint32_t serial = 0;
     sums::PackedTable table;
     Marks marks = 0;
     std::vector<bool> opened;  // by the member's shard
@@ -51,6 +51,7 @@ class SumHome {
   };
 
   Account* open(std::uint32_t leg);
+  void renew(Account& account, std::uint32_t serial);
   bool has_room_for(std::uint32_t leg) const;
   void keep_within_memory(std::size_t homes);
   bool is_balanced(std::uint32_t leg) const;
@@ -60,7 +61,7 @@ class SumHome {
   store::ChunkKey next_;  // the first leg that is not closed
   const std::uint32_t end_leg_;
   std::map<std::uint32_t, Account> legs_;
-  job::Recount recount_;
+  std::uint32_t serial_ = 0;
   std::size_t cells_most_ = 0;  // in any leg so far
 };
 

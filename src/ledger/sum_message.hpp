@@ -29,11 +29,11 @@ struct Opening {
 struct SumMessage {
   std::uint32_t part = 0;
   std::vector<Opening> openings;  // the same in every attempt, so they may be repeated
-  std::uint8_t tag = 0;           // the attempt of the rest, as in job::Recount
+  std::uint32_t serial = 0;       // of the leg's last job::Recount, as far as the sender knows
   Marks marks = 0;
   Bytes entries;  // by sums::encode(), or empty
 
-  void serialize(auto& archive) { archive(part, openings, tag, marks, entries); }
+  void serialize(auto& archive) { archive(part, openings, serial, marks, entries); }
 };
 
 }  // namespace tidewright::ledger

@@ -167,7 +167,7 @@ void Tracing::take(exchange::Topic topic, NodeId from, ByteView letter) {
     job->take_results(letter);
   } else if (topic == exchange::Topic::stealing) {
     job->take_steal(from, letter);
-  } else {
+  } else if (view_->alive(from)) {  // a node that wakes from a pause sends particles that have been replaced
     job->take_particles(letter);
     shed();
   }
@@ -248,6 +248,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_
   for (Run* run : order) {
     const AtWork at_work(run->id);
     run->traversal->prepare(memory_for(*run));
+    if (run->traversal->advance_roll()) tell_();
     holding_back |= run->traversal->is_holding_back();
     if (!(work = run->traversal->next_work())) continue;
     // A job that had nothing to do earns no right to keep the others waiting later.

@@ -124,6 +124,7 @@ placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) c
 }
 
 void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
+  on_send(particles);
   const Costs::Cost cost = costs_.measured(key.member, key.brick);
   ParticlesHead head{kit_.id,       key.window,   key.member, key.brick, router_.cut_version(key.member),
                      cost.visit_ns, cost.step_ns, key.is_copy};

@@ -40,6 +40,11 @@ class Dispatcher {
   // Forgets at least this many bytes of the particles that have run furthest ahead, if it has them.
   void shed(std::size_t bytes);
 
+  std::function<void(ByteView particles)> on_send = [](ByteView) {};
+  // Wherever particles wait on this node.
+  std::array<Queues*, 5> all_queues() {
+    return {&unborn_, &released_, &displaced_, &early_, &scheduler_.queues()};
+  }
   placement::Router& router() { return router_; }
   const placement::Pools& pools() const { return router_.pools(); }
   const placement::Pool& own_pool() const { return pools()[router_.own_pool()]; }

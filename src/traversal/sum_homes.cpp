@@ -41,6 +41,7 @@ void SumHomes::take(std::uint32_t member, std::uint32_t leg, const ledger::SumMe
   if (found == shards_.end()) return;
   Shard& shard = *found->second;
   shard.mail.emplace_back(Letter{leg, message});
+  if (leg >= shard.progress.leg) shard.oldest_unread = std::min(shard.oldest_unread, leg);
   shard.mail_bytes +=
       sizeof(Letter) + message.entries.size() + message.openings.size() * sizeof(ledger::Opening);
   if (shard.mail_bytes <= mail_bytes_max / shards_.size()) return;
@@ -49,6 +50,7 @@ void SumHomes::take(std::uint32_t member, std::uint32_t leg, const ledger::SumMe
   std::ranges::move(shard.mail, std::back_inserter(shard.desk->mail));
   shard.mail.clear();
   shard.mail_bytes = 0;
+  shard.oldest_unread = no_leg;
   shard.desk->read(shards_.size());
   review(shard);
 }
@@ -79,6 +81,7 @@ std::optional<Errand> SumHomes::next_errand() {
 Errand SumHomes::reading(const std::shared_ptr<Shard>& shard) {
   shard->is_reading = true;
   shard->mail_bytes = 0;
+  shard->oldest_in_hand = std::exchange(shard->oldest_unread, no_leg);
   shard->desk->mail = std::exchange(shard->mail, {});
   const auto run = [job = job_, desk = shard->desk, homes = shards_.size()](physics::Stepper&,
                                                                             field::BrickProvider&) {
@@ -90,6 +93,7 @@ Errand SumHomes::reading(const std::shared_ptr<Shard>& shard) {
     const std::shared_ptr<Shard> back = weak.lock();
     if (!back) return;
     back->is_reading = false;
+    back->oldest_in_hand = no_leg;
     review(*back);
   };
   return {run, finish};
@@ -137,7 +141,7 @@ void SumHomes::report(job::Activity& activity) const {
     activity.sums.push_back(shard->progress);
     // What has not been read may balance the leg, so that is no time for a recount.
     if (const std::uint32_t leg = shard->progress.leg;
-        leg < job_->legs() && (shard->is_reading || !shard->mail.empty()))
+        leg >= std::min(shard->oldest_unread, shard->oldest_in_hand) && leg < job_->legs())
       activity.occupancy.add(job_->member_of_shard(number), {job_->leg_begin(leg), job_->leg_begin(leg)});
   }
   activity.sum_limits = leg_limits();

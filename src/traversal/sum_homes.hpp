@@ -30,6 +30,8 @@ class SumHomes {
   void report(job::Activity& activity) const;
 
  private:
+  static constexpr std::uint32_t no_leg = ~std::uint32_t{0};
+
   struct Letter {
     std::uint32_t leg;
     ledger::SumMessage message;
@@ -52,7 +54,8 @@ class SumHomes {
     bool is_reading = false;            // an errand has the desk
     Mail mail;
     std::size_t mail_bytes = 0;
-    job::Recount recount;  // the last that was put in the mail
+    std::uint32_t oldest_unread = no_leg, oldest_in_hand = no_leg;  // legs: of that mail, and of the errand's
+    job::Recount recount;                                           // the last that was put in the mail
     // Of the home, when it was last at hand.
     job::SumProgress progress = desk->home.progress();
     std::uint32_t leg_limit = desk->home.leg_limit();

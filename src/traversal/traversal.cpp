@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t surveys_homeless_max = 4;
+// For what is kept so that a recount takes only the steps that were lost.
+constexpr std::size_t recount_bytes_min = 4 * MiB, recount_bytes_max = 256 * MiB;
 // A task that could not be done for now is not tried again sooner than this.
 constexpr platform::Duration rest = 50ms;
 
@@ -21,24 +23,36 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       supply_(around.supply.open(kit_->id, kit_->job)),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
       scheduler_(*kit_, *supply_, around.exchange, costs_, around.shares_core, around.threads),
-      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {}
+      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {
+  dispatcher_.on_send = std::bind_front(&Answerer::note_sent, &answerer_);
+}
 
 Traversal::~Traversal() { kit_->program->interrupt(); }
 
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   // While this node was taken for lost, its particles were released again.
-  if (view_ && view->members[self_].absences > view_->members[self_].absences)
+  if (view_ && view->members[self_].absences > view_->members[self_].absences) {
     dispatcher_.drop([](std::uint32_t) { return true; }, "it was taken for lost");
+    sum_outbox_.forget_steps();
+  }
   view_ = view;
+  answerer_.set_view(view);
   dispatcher_.set_view(std::move(view), self_);
 }
 
 void Traversal::trace(ledger::TraceOrder order) {
-  if (order.recount != 0) return recounter_.take(std::move(order));
+  if (order.recount != 0) {
+    // The ends have reached their next stop, which may be a gateway.
+    if (around_.exchange.routes().uses_gateways())
+      recounting_from_ = around_.platform.clock.now() + around_.exchange.relay_time();
+    return recounter_.take(std::move(order));
+  }
+  answerer_.note_home_to(order.shard);
   order.shard < kit_->job->particle_shards() ? ledger_.trace(std::move(order)) : sum_homes_.trace(order);
 }
 
 void Traversal::abandon(std::uint32_t shard) {
+  if (ledger_.has_particles_out(shard)) answerer_.note_given_up(shard);
   ledger_.abandon(shard);
   sum_homes_.abandon(shard);
 }
@@ -56,6 +70,13 @@ void Traversal::send_sums(NodeId home, std::uint32_t member, std::uint32_t leg,
   if (home >= view_->members.size()) return;
   dispatcher_.send_results(home, {member, leg, 0, ledger::ResultKind::sums}, wire::encode(message));
   dispatcher_.note_sent({member, kit_->windows.containing(kit_->job->leg_begin(leg))});
+}
+
+void Traversal::send_ends(NodeId counter, const ledger::BundleHead& head, std::span<const ledger::End> ends) {
+  if (counter == self_) return recounter_.take_ends(head, std::as_bytes(ends));
+  if (counter >= view_->members.size()) return;
+  dispatcher_.send_results(counter, head, std::as_bytes(ends));
+  dispatcher_.note_sent({head.member, kit_->windows.containing(kit_->job->leg_begin(head.leg))});
 }
 
 // Spare copies can outlive their member's last home.
@@ -78,6 +99,9 @@ void Traversal::hear(const job::Pulse& pulse) {
   dispatcher_.hear(pulse);
   sum_homes_.hear(pulse);
   sum_outbox_.hear(pulse);
+  recounter_.hear(pulse);
+  answerer_.hear(pulse.roll);
+  answerer_.advance();
   if (std::exchange(survey_, dispatcher_.survey()) == dispatcher_.survey()) return;
   costs_.age();
   drop_orphans(pulse.leg_limits);
@@ -91,6 +115,7 @@ void Traversal::take_results(ByteView message) {
   if (message.size() < sizeof(ResultsHead)) return;
   const ledger::BundleHead head = load<ResultsHead>(message.data()).bundle;
   const ByteView body = message.subspan(sizeof(ResultsHead));
+  if (head.kind == ledger::ResultKind::ends) return recounter_.take_ends(head, body);
   if (head.kind != ledger::ResultKind::sums) {
     ledger_.receive(head, body);
     return relieve_ledger();
@@ -156,9 +181,13 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (supply_->trouble()) dispatcher_.pass_on(ledger_.has_shards());
   if (!supply_->has_grid()) return dispatcher_.place();
   ledger_.admit(particle_memory_bytes);
+  const std::size_t for_recounts =
+      std::clamp(particle_memory_bytes / 8, recount_bytes_min, recount_bytes_max);
+  sum_outbox_.set_room(for_recounts);
+  recounter_.set_room(for_recounts);
   if (!released_.empty() && may_release()) dispatcher_.take_released(std::exchange(released_, {}));
-  if (Bytes& copies = recounter_.released(); !copies.empty())
-    dispatcher_.take_released(sort_released(*kit_, std::exchange(copies, {})));
+  if (const Bytes copies = recounter_.take_released(); !copies.empty())
+    dispatcher_.take_released(sort_released(*kit_, copies));
   dispatcher_.place();
   scheduler_.survey(around_.platform.clock.now());
   if (!scheduler_.sweeps() && !supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now()))
@@ -173,6 +202,12 @@ bool Traversal::has_news() {
 }
 
 std::unique_ptr<Work> Traversal::next_work() {
+  std::unique_ptr<Work> work = choose_work();
+  if (work) answerer_.note_begun(*work);
+  return work;
+}
+
+std::unique_ptr<Work> Traversal::choose_work() {
   if (failure_ || ledger_.failure() || !supply_->has_grid()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
   const double turn_ns = 500e3 * std::min<int>(around_.threads, 4);
@@ -185,7 +220,7 @@ std::unique_ptr<Work> Traversal::next_work() {
     errand = sum_outbox_.next_errand(oldest_legs());
   const bool may_step = !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
-  const bool seeds_recount = may_step && !seeding;
+  const bool seeds_recount = may_step && !seeding && around_.platform.clock.now() >= recounting_from_;
   if (seeds_recount) seeding = recounter_.next_seeding();
   auto visits = may_step && !seeding && !around_.exchange.crowded() && !ledger_.is_swamped()
                     ? scheduler_.take_visits(std::max(turn_ns, visit_ns_max * 0.5 - 1e6), visit_ns_max)
@@ -247,6 +282,7 @@ void Traversal::put_seeding_back(Work& work) {
 }
 
 void Traversal::finish(Work& work, platform::Duration took) {
+  answerer_.note_finished(work);
   if (work.handles_results()) return finish_ledger_work(work);
   scheduler_.finish(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
@@ -275,8 +311,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   }
   // The coordinator takes a count that falls for a node's restart.
   steps_ += steps - std::min(steps, work.audit_steps);
-  for (Counted& counted : work.counted)
-    sum_outbox_.add(from.member, kit_->leg_of_window(from.window), std::move(counted));
+  if (work.counting) sum_outbox_.add(from.member, leg, work.counting->take());
   dispatcher_.take_departures(bench.departures, from, work.cut);
   for (Bins::Bin& bin : bench.results) {
     if (bin.used == 0) continue;
@@ -316,6 +351,8 @@ job::Activity Traversal::activity() const {
                          .lacks_room = ledger_.lacks_room(),
                          .has_rows_enough = ledger_.has_rows_enough(),
                          .is_stepping = is_stepping()};
+  activity.roll = answerer_.report();
+  activity.refused_recounts = recounter_.refused();
   activity.counts.steps = steps_;
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;

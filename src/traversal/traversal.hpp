@@ -2,6 +2,7 @@
 // and go on to wherever placement says; their results go home. All of it is soft state.
 #pragma once
 
+#include "traversal/answerer.hpp"
 #include "traversal/dispatcher.hpp"
 #include "traversal/fitness.hpp"
 #include "traversal/recounter.hpp"
@@ -48,11 +49,14 @@ class Traversal {
 
   // Sends out what has no node yet, and finds what can be stepped. Then ask for the work.
   void prepare(std::size_t particle_memory_bytes);
+  bool advance_roll() { return answerer_.advance(); }  // returns whether the coordinator should hear at once
   std::unique_ptr<Work> next_work();
   // There may be something to do in a moment, even if nothing happens.
   // Stepping will soon stand still until results have reached their homes.
   bool awaits_results() const { return is_homeward_ || scheduler_.waits_for_homes(); }
-  bool is_holding_back() const { return scheduler_.is_holding_back() || !dispatcher_.is_empty(); }
+  bool is_holding_back() const {
+    return scheduler_.is_holding_back() || !dispatcher_.is_empty() || answerer_.is_busy();
+  }
   bool owns(const Work& work) const { return work.kit == kit_; }
   void finish(Work& work, platform::Duration took);
 
@@ -62,6 +66,7 @@ class Traversal {
   bool has_news();
 
  private:
+  std::unique_ptr<Work> choose_work();
   void relieve_ledger();
   std::unique_ptr<Work> next_ledger_work(bool is_idle);
   void finish_ledger_work(Work& work);
@@ -72,6 +77,7 @@ class Traversal {
   void note_fitness(const std::optional<Error>& error);
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
   void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);
+  void send_ends(NodeId counter, const ledger::BundleHead& head, std::span<const ledger::End> ends);
   void drop_orphans(const job::LegLimits& limits);
 
   Surroundings around_;
@@ -85,9 +91,12 @@ class Traversal {
   Costs costs_;
   Scheduler scheduler_;
   Dispatcher dispatcher_;
+  Answerer answerer_{{*kit_, around_.platform, around_.exchange, dispatcher_, ledger_, outbox_, released_},
+                     self_};
   SumHomes sum_homes_{around_.keeper, kit_->id, kit_->job};
-  SumOutbox sum_outbox_{kit_->job->plan.sum_parts, std::bind_front(&Traversal::send_sums, this)};
-  Recounter recounter_{around_.keeper, sum_outbox_, kit_->job, self_};
+  SumOutbox sum_outbox_{kit_->job, std::bind_front(&Traversal::send_sums, this),
+                        std::bind_front(&Traversal::send_ends, this)};
+  Recounter recounter_{around_.keeper, sum_outbox_, kit_->job};
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::uint64_t steps_ = 0;
   std::uint64_t seeds_at_once_ = 16;  // of a user's physics
@@ -96,7 +105,7 @@ class Traversal {
   bool is_homeward_ = false;  // the last visit was in a stage after which all particles return
   bool homes_changed_ = false;
   std::tuple<bool, job::LegLimits, job::LegLimits> news_;
-  platform::Instant resting_until_{}, visits_began_at_{};
+  platform::Instant resting_until_{}, recounting_from_{}, visits_began_at_{};
   Fitness fitness_;
   std::optional<Error> failure_;
 };

@@ -39,7 +39,10 @@ Task::Effort Work::run() {
     audit_steps -= steps_of_audits(planned.back().particles);
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
-  const Result<> advanced = kit->job->grids.empty() ? advance(planned) : advance_and_count(planned);
+  if (!kit->job->grids.empty())
+    counting.emplace(*kit, member, kit->leg_of_window(visits.front().queue.window));
+  const Result<> advanced =
+      counting ? counting->run(planned, std::bind_front(&Work::advance, this)) : advance(planned);
   if (!advanced) error = advanced.error();
   address_results();
   pack_results();
@@ -121,43 +124,6 @@ Result<> Work::advance(std::span<const physics::Visit> planned) {
   return {};
 }
 
-// Sums do not say whose they are, so particles of different attempts are stepped apart. That is rare.
-Result<> Work::advance_and_count(std::span<const physics::Visit> planned) {
-  const std::size_t size = kit->particle_bytes;
-  const auto kind_of = [](ByteView particle) {
-    return std::to_integer<unsigned>(particle[offsetof(ParticleHeader, flags)]) &
-           (ParticleHeader::recount | ParticleHeader::audit);
-  };
-  std::vector<unsigned> kinds;
-  for (const physics::Visit& visit : planned) {
-    for (ByteView rest = visit.particles; !rest.empty(); rest = rest.subspan(size))
-      if (std::ranges::count(kinds, kind_of(rest)) == 0) kinds.push_back(kind_of(rest));
-  }
-  for (const unsigned kind : kinds) {
-    std::vector some(planned.begin(), planned.end());
-    std::vector<Bytes> chosen(some.size());
-    counted.push_back({static_cast<std::uint8_t>(kind / ParticleHeader::recount_unit)});
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      for (ByteView rest = some[i].particles; kinds.size() > 1 && !rest.empty(); rest = rest.subspan(size))
-        if (kind_of(rest) == kind) append(chosen[i], rest.first(size));
-      if (kinds.size() > 1) some[i].particles = chosen[i];
-      counted.back().marks -= marks_of(some[i].particles);
-    }
-    TW_TRY(advance(some));
-    if (kind & ParticleHeader::audit) counted.pop_back();
-  }
-  return {};
-}
-
-ledger::Marks Work::marks_of(ByteView particles) const {
-  ledger::Marks marks = 0;
-  for (; !particles.empty(); particles = particles.subspan(kit->particle_bytes)) {
-    const auto header = load<ParticleHeader>(particles.data());
-    marks += ledger::mark_of(header.trajectory, header.step);
-  }
-  return marks;
-}
-
 // The sum of their clocks. What a task adds to it is what they took.
 std::uint64_t Work::steps_of_audits(ByteView particles) const {
   if (!visits.front().queue.stays_home) return 0;
@@ -169,9 +135,7 @@ std::uint64_t Work::steps_of_audits(ByteView particles) const {
   return steps;
 }
 
-void Work::add(std::span<const sums::Entry> entries) {
-  counted.back().entries.insert(counted.back().entries.end(), entries.begin(), entries.end());
-}
+void Work::add(std::span<const sums::Entry> entries) { counting.value().add(entries); }
 
 [[gnu::always_inline]] inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory,
                                                           std::size_t rest_bytes) {
@@ -202,7 +166,7 @@ void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {
-  if (!counted.empty()) counted.back().marks += marks_of(particles);
+  if (counting) particles = counting->depart(particles);
   audit_steps += steps_of_audits(particles);
   bench->departures.add_all(Departure{window, brick}.key(), particles, kit->particle_bytes);
 }

@@ -5,11 +5,11 @@
 #include "ledger/outbox.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
+#include "traversal/counting.hpp"
 #include "traversal/errand.hpp"
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
 #include "traversal/released.hpp"
-#include "traversal/sum_outbox.hpp"
 #include "traversal/task.hpp"
 
 namespace tidewright::traversal {
@@ -86,20 +86,18 @@ class Work final : public Task, private physics::Outlet {
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   std::optional<Error> error;
   std::uint64_t seeds_left = 0;
-  std::vector<Released> released;  // by the posting
-  std::uint64_t audit_steps = 0;   // among those of the visits
-  Bytes addressed;                 // for the outbox; their bins are left empty
-  std::vector<Counted> counted;    // if the job has grids
+  std::vector<Released> released;    // by the posting
+  std::uint64_t audit_steps = 0;     // among those of the visits
+  Bytes addressed;                   // for the outbox; their bins are left empty
+  std::optional<Counting> counting;  // if the job has grids
 
  private:
   std::uint64_t seed();
   void pack_results();
   void address_results();
   Result<> advance(std::span<const physics::Visit> planned);
-  Result<> advance_and_count(std::span<const physics::Visit> planned);
-  ledger::Marks marks_of(ByteView particles) const;
   std::uint64_t steps_of_audits(ByteView particles) const;
-  bool is_recounting() const { return !counted.empty() && counted.back().tag != 0; }
+  bool is_recounting() const { return counting && counting->is_correcting(); }
   void add(std::span<const sums::Entry> entries) override;
   void record(std::span<const physics::RecordKey> keys, ByteView values) override;
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override;

@@ -27,6 +27,7 @@ constexpr std::array rare_events = {
     "a client saw a job paused",
     "a client saw a job repairing",
     "a copy was destroyed in a race with done",
+    "a fault struck during a roll call",
     "a fault was never undone",
     "a job failed for its physics",
     "a job was cancelled",

@@ -21,6 +21,19 @@ std::size_t turn_since(Duration first_ordered_at, const Census& census) {
   return static_cast<std::size_t>((census.now - first_ordered_at) / (other_target_after + census.pace.slack));
 }
 
+// Then the other holder of a chunk may well be the next. Nodes that fall silent together may only be cut off.
+bool are_nodes_lost_in_turn(const Census& census) {
+  constexpr Duration lately = 10s, apart = 1s;
+  Duration first = Duration::max(), last{};
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const Duration lost_at = census.nodes[node].steadiness.lost_at();
+    if (census.view.alive(node) || census.now - lost_at > lately) continue;
+    first = std::min(first, lost_at);
+    last = std::max(last, lost_at);
+  }
+  return last > first && last - first >= apart;
+}
+
 // Whether it will have so many copies once its holders have checked their disks, which may take hours. A node
 // that keeps starting anew is not waited for.
 bool awaits_check(const Catalog::Stretch& stretch, const Census& census, std::uint32_t copies) {
@@ -66,6 +79,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
                   OrdersByNode& orders) {
   const Duration lag = census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
   const Duration untended_grace = hurry ? census.pace.patience() : census.grace() + lag;
+  const bool is_urgent = !catalog.is_done() && catalog.has_single_copies() && are_nodes_lost_in_turn(census);
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_single;
     if (leg == legs_ && shards_[index].leg == legs_) continue;
@@ -75,8 +89,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       moved_at_ = census.now;
     }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
-    if (census.now - shard.since < (homes.is_tended(index, census) ? repair_grace + lag : untended_grace))
-      continue;
+    const Duration grace = homes.is_tended(index, census) ? repair_grace + lag : untended_grace;
+    if (census.now - shard.since < (is_urgent ? std::min(grace, 3 * census.pace.beat()) : grace)) continue;
 
     shard.ordered_at = census.now;
     const Duration first_ordered_at =

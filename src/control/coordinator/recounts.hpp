@@ -18,6 +18,7 @@ class Recounts {
   Recounts(JobId id, const job::Job& outline, spdlog::logger& log) : id_(id), outline_(outline), log_(log) {}
 
   void report(NodeId node, const std::vector<job::SumProgress>& homes);
+  void note_refused(const std::map<std::uint32_t, std::uint32_t>& serials);  // by member
   // The orders must leave in the next pulse.
   void reconcile(const Catalog& catalog, const Census& census, const Survey& survey, const SeedSource& seeds,
                  OrdersByNode& orders);
@@ -34,11 +35,15 @@ class Recounts {
   using HomesByPart = std::map<std::uint32_t, Home>;
   struct Member {
     job::Recount recount;
+    std::vector<NodeId> counters;
+    std::vector<NodeId> alive;                 // when the last attempt began, until one of those is lost
     std::uint32_t attempts = 0, silences = 0;  // at that leg
     std::uint32_t orders_left = 0;             // there is one for each leg and shard
     // Orders leave in waves that fit the nodes' memory. What is left of one, and when it last was seen.
     std::uint32_t wave_left = 0, wave_survey = 0;
     Duration wave_at{};
+    bool is_refused = false;
+    bool awaits_ends = false;  // the first wave follows the nodes' sending, as if that were one
     // The oldest leg that does not balance, and since when nothing has come for it, or no node has had it.
     std::uint32_t leg = 0, news = 0, deserted_from_survey = 0;
     std::uint32_t deserted_until = 0;  // the particles had left every leg before this, at the last recount
@@ -49,7 +54,9 @@ class Recounts {
   bool is_finished(std::uint32_t member, std::uint32_t part, const Catalog& catalog) const;
   bool is_due(std::uint32_t member, const HomesByPart& homes, const Catalog& catalog, const Census& census,
               const Survey& survey);
-  std::vector<NodeId> counters(const Census& census) const;
+  std::vector<NodeId> able_to_count(const Census& census) const;
+  void begin(std::uint32_t member, const HomesByPart& homes, std::size_t members, const Census& census,
+             const Survey& survey);
   std::uint32_t wave_size(const Census& census, std::size_t members) const;
   bool has_wave_passed(std::uint32_t member, const Census& census, const Survey& survey) const;
   void order(std::uint32_t member, const Catalog& catalog, const Census& census, const SeedSource& seeds,

@@ -20,6 +20,7 @@ class Steadiness {
   // It was absent under the last coordinator already.
   void inherit_absence(Duration now) { inherited_at_ = now; }
   bool was_absent_before(Duration now) const { return now - inherited_at_ < 15s; }
+  Duration lost_at() const { return lost_at_; }
 
   // Its return is no news, and its silence no mere pause: it is not waited for.
   bool is_restless(Duration now) const { return losses_in_a_row_ >= 3 && now - stirred_at_ < calm_after; }

@@ -110,6 +110,8 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   homes_.report(node, activity->shards, census);
   homes_.set_stocked(node, activity->has_rows_enough);
   recounts_.report(node, activity->sums);
+  recounts_.note_refused(activity->refused_recounts);
+  rolls_.report(node, activity->roll);
 }
 
 void Supervisor::retire(NodeId node) {
@@ -118,6 +120,7 @@ void Supervisor::retire(NodeId node) {
   division_.forget(node);
   homes_.set_stocked(node, false);
   recounts_.report(node, {});
+  rolls_.forget(node);
   const auto gone = nodes_.extract(node);
   if (!gone) return;
   retired_ += gone.mapped().counts;
@@ -143,7 +146,7 @@ bool Supervisor::owes_pulse(const Census& census) {
   if (3 * gap > census.pace.beat() && census.now - walked_at_ < gap / 4) return false;
   walked_at_ = census.now;
   return division_.owes_first_cut(census.view) || owes_limits(census.view) ||
-         (recounts_.awaits_short_wave(census) && is_surveyed(census));
+         (recounts_.awaits_short_wave(census) && is_surveyed(census)) || rolls_.is_due(census);
 }
 
 bool Supervisor::take_stock(const Census& census) {
@@ -282,6 +285,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
+  rolls_.note_homes_placed(census.view);
   if (outline_.plan.sum_parts > 0 && unfit_.blocker(census.view).kind != Blocker::Kind::job)
     recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier(), headway_.still_for()},
                         seeds, orders);
@@ -535,6 +539,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
   pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);
+  pulse.roll = rolls_.for_pulse(census);
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);
   return pulse;
 }

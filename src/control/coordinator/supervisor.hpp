@@ -10,6 +10,7 @@
 #include "control/coordinator/headway.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/recounts.hpp"
+#include "control/coordinator/rolls.hpp"
 #include "control/coordinator/unfit.hpp"
 
 namespace tidewright::control {
@@ -158,6 +159,7 @@ class Supervisor {
   Catalog catalog_;
   Homes homes_;
   Recounts recounts_{recorded_.id, outline_, log_};
+  Rolls rolls_;
   Copies copies_;
   Crashes crashes_;
   Unfit unfit_;

@@ -464,8 +464,8 @@ class BatchVisitor final : public Visitor {
   Stint boarding_{
       std::chrono::nanoseconds::max()};  // particles that end at release take no step, but a record
   Places places_{};
-  Step window_begin_ = 0, window_end_ = 0;  // or the visit's `until`, if that comes first
-  std::uint32_t window_after_ = 0;          // which contains that end
+  Step window_begin_ = 0, window_end_ = 0;   // or the visit's `until`, if that comes first
+  std::uint32_t window_after_ = 0;           // which contains that end
   std::uint64_t left_ = 0, left_early_ = 0;  // of the last few thousand
   Start start_{};                            // most particles of a visit board at the same step
 };

@@ -206,8 +206,8 @@ class Server {
     for (const Advance::Visit& visit : advance.visits) {
       const ByteView particles(&desk_.particles[outcomes.first * job_.particle_bytes()],
                                visit.particles * job_.particle_bytes());
-      const Result<Visited> visited =
-          visitor_->visit(task, {visit.window, visit.brick, particles, visit.may_linger, visit.until}, loans, outcomes);
+      const Result<Visited> visited = visitor_->visit(
+          task, {visit.window, visit.brick, particles, visit.may_linger, visit.until}, loans, outcomes);
       TW_TRY(visited);
       done.visited.push_back(*visited);
       outcomes.first += visit.particles;

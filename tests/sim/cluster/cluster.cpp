@@ -29,6 +29,7 @@ class Cluster::Shell {
       auto& work = dynamic_cast<traversal::Work&>(*next);
       cluster_.on_work(work);
       const Duration cost = charge(next->run(), dearness_of(work));
+      cluster_.on_worked(work);
       // Seeding would look at the real clock if it knew its processor time.
       const bool is_timed = costs.tells_processor_time && !work.seeding;
       const double efficiency = is_timed ? loop_.cores().efficiency(cluster_.world_.now()) : 0;

@@ -50,6 +50,7 @@ class Cluster {
   bool restarts_on_lapse = false;  // as the real shell does, if the registry is new or has gone back
   std::set<std::size_t> idlers;    // nodes that serve messages, but whose threads take no task
   std::function<void(const traversal::Work&)> on_work = [](const auto&) {};  // before it runs
+  std::function<void(const traversal::Work&)> on_worked = [](const auto&) {};
 
  private:
   class Shell;

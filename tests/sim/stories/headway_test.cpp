@@ -1,7 +1,7 @@
 // Long legs, long pauses, many shards and little memory: what the seeds' jobs are too short or small to meet.
 #include "control/messages.hpp"
 #include "sim/cluster/user.hpp"
-#include "sim/stories/story.hpp"
+#include "sim/stories/pulses.hpp"
 #include "store/messages.hpp"
 #include "traversal/work.hpp"
 
@@ -36,16 +36,6 @@ Scenario slow_scenario(const std::vector<std::string>& hosts, SampleJob job, Dur
   scenario.costs.task_max = 500ms;
   scenario.costs.rest = 100ms;
   return scenario;
-}
-
-void watch_pulses(const Stage& stage, std::function<void(const control::Pulse&)> see) {
-  drop_frames(
-      stage, [see = std::move(see)](std::size_t, std::size_t, platform::Channel channel, ByteView frame) {
-        const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
-        const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
-        if (pulse != nullptr && !pulse->relayed) see(*pulse);
-        return false;
-      });
 }
 
 TEST(Headway, ALegOfOverAnHourIsSteppedOnce) {
@@ -268,6 +258,9 @@ TEST(Headway, WavesOfRecountsOutliveTheirCoordinatorWhateverTheMembers) {
       int waves = 0;
       const Findings findings = tell(scenario, [&](const Stage& stage) {
         stage.world.after(1500ms, [stage] { stage.cluster.machine(3).kill(); });
+        // That alone may leave every step counted once, and so need no recount.
+        stage.world.after(2500ms, [stage] { stage.cluster.machine(2).kill(); });
+        stage.world.after(2600ms, [stage] { stage.cluster.start(2); });
         watch_pulses(stage, [&, stage](const control::Pulse& pulse) {
           for (const control::Directive& directive : pulse.directives) {
             if (directive.orders.trace.empty() || directive.orders.trace.back().recount == 0) continue;

@@ -7,6 +7,7 @@
 #include "sim/cluster/begun.hpp"
 #include "sim/trial/cut_watcher.hpp"
 #include "sim/trial/drainer.hpp"
+#include "sim/trial/loss_watcher.hpp"
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
 #include "sim/trial/warden.hpp"
@@ -50,7 +51,9 @@ class Trial {
       world_.after(scenario_.nodes[node].starts_at, [this, node] { saboteur_.start(node); });
     }
     cluster_.on_work = [this](const traversal::Work& work) { cuts_.on_work(work); };
+    cluster_.on_worked = [this](const traversal::Work& work) { losses_.on_worked(work); };
     saboteur_.on_strike = [this] {
+      if (onlooker_.any_job_open()) losses_.on_strike();
       if (cuts_.is_moving() && onlooker_.any_job_open()) findings_.mark("a fault struck during a cut");
     };
     if (stormy_) saboteur_.plan_storm(scenario_);
@@ -141,6 +144,7 @@ class Trial {
       saboteur_.cue(Cue::new_view);
     };
     onlooker_.on_pulse = [this](JobId id, const job::Pulse& pulse) {
+      losses_.on_pulse(pulse);
       if (cuts_.on_pulse(id, pulse)) saboteur_.cue(Cue::new_cut);
     };
     onlooker_.on_progress = [this](const control::JobStatus& status) {
@@ -294,6 +298,7 @@ class Trial {
   Dice dice_;
   Findings findings_;
   CutWatcher cuts_{findings_};
+  LossWatcher losses_{findings_};
   const Scenario scenario_;
   World world_;
   Cluster cluster_;

@@ -27,7 +27,7 @@ TEST(SumHome, RecountsSeveralLegsAtOnceAndKeepsThoseThatBalance) {
   ASSERT_TRUE(home.take(0, {.marks = -opening}));
   EXPECT_FALSE(home.can_close()) << "that was of the first attempt";
   for (const std::uint32_t leg : {3, 1, 0})
-    ASSERT_TRUE(home.take(leg, {.tag = recount.tag(), .marks = -opening}));
+    ASSERT_TRUE(home.take(leg, {.serial = recount.serial, .marks = -opening}));
   EXPECT_EQ(home.progress().leg, 4U);
 
   EXPECT_EQ(home.leg_limit(), 4U);
