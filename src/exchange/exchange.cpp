@@ -178,6 +178,16 @@ void Exchange::hurry(bool results_too) {
   }
 }
 
+void Exchange::press() {
+  now_ = platform_.clock.now();
+  for (const NodeId node : linked_) {
+    Link& link = *links_[node];
+    if (!view_->alive(node) || link.oldest_undelivered() == Instant::max()) continue;
+    if (link.waiting_bytes() > 0) flush(link);
+    flush(link, true);
+  }
+}
+
 void Exchange::on_frame(platform::Peer from, ByteView frame) {
   if (!view_ || frame.size() < sizeof(FrameHeader)) return;
   const auto header = load<FrameHeader>(frame.data());

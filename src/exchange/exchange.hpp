@@ -52,6 +52,12 @@ class Exchange final : private platform::Network::Receiver {
 
   // Every letter that was sent before this has reached its next stop, or is lost.
   platform::Instant delivered_until() const;
+  // The same for one link, but what is lost does not count. Instant::max() if it owes nothing.
+  platform::Instant delivered_until(NodeId next) const {
+    return links_[next] ? links_[next]->oldest_undelivered() : platform::Instant::max();
+  }
+  // Sends all that waits, and asks for prompt echoes, since somebody waits for it to be delivered.
+  void press();
   // How long a letter may take from there.
   platform::Duration relay_time() const;
 

@@ -81,7 +81,7 @@ void Answerer::wait_for(Wait wait) {
   wait_ = wait;
   waits_since_ = node_.platform.clock.now();
   if (wait == Wait::outbox) node_.outbox.hurry();
-  if (wait == Wait::links) node_.exchange.hurry(true);
+  if (wait == Wait::links) node_.exchange.press();
 }
 
 bool Answerer::is_over(Wait wait) {

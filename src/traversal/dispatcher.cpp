@@ -51,10 +51,12 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
   self_ = self;
   nodes_ = view->members.size();
   scheduler_.set_nodes(nodes_);
+  unconfirmed_.set_view(view, self, displaced_);
   router_.set_view(std::move(view), self);
 }
 
 void Dispatcher::hear(const job::Pulse& pulse) {
+  unconfirmed_.forget_confirmed();
   cluster_frontier_ = pulse.occupancy.frontier();
   const job::PoolNews& news = pulse.pools;
   router_.set_joined(news.joined);
@@ -136,6 +138,7 @@ void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
     exchange_.send(to, exchange::Topic::particles, bytes_of(head), packed.value_or(piece));
   });
   note_sent({key.member, key.window, key.is_copy});
+  unconfirmed_.add(to, key, particles, clock_.now());
 }
 
 void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, ByteView items) {

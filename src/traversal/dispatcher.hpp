@@ -5,6 +5,7 @@
 #include "ledger/outbox.hpp"
 #include "placement/router.hpp"
 #include "traversal/scheduler.hpp"
+#include "traversal/unconfirmed.hpp"
 
 namespace tidewright::traversal {
 
@@ -86,6 +87,7 @@ class Dispatcher {
   Queues released_;   // by their homes
   Queues displaced_;  // by a new cut
   Queues early_;      // sent here under a cut that this node has yet to hear of
+  Unconfirmed unconfirmed_{exchange_, kit_.particle_bytes};
   Bytes packing_room_;
   job::Frontier cluster_frontier_;
   std::map<Source, platform::Instant> sent_;
