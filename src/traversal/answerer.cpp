@@ -25,7 +25,6 @@ void Answerer::set_view(std::shared_ptr<const membership::View> view) {
     if (node != self_ && is.incarnation != was.incarnation) restarted.push_back(node);
   }
   if (view_->members[self_].absences > before->members[self_].absences) {
-    wants_another_ = true;
     has_attended_ = false;
     answers_.clear();
   }

@@ -28,7 +28,14 @@ class Answerer {
   Answerer(Parts parts, NodeId self) : node_(parts), self_(self) {}
 
   void set_view(std::shared_ptr<const membership::View> view);
+  // Before `hear`: whether that call was closed without this node, whose particles have then been replaced.
+  // A new coordinator counts no absence against a node that it has never heard, so the view may not tell.
+  bool has_missed(const job::Roll& roll) const {
+    return roll.number != 0 && roll.number != roll_.number &&
+           (roll.stage == Stage::close || roll.stage == Stage::none);
+  }
   void hear(const job::Roll& roll);
+  void ask_for_another() { wants_another_ = true; }
   // Call it often. It returns whether a stage has just been finished.
   bool advance();
 

@@ -29,12 +29,15 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
 
 Traversal::~Traversal() { kit_->program->interrupt(); }
 
+// While this node was taken for lost, its particles were released again.
+void Traversal::give_up_work() {
+  dispatcher_.drop([](std::uint32_t) { return true; }, "it was taken for lost");
+  sum_outbox_.forget_steps();
+  answerer_.ask_for_another();
+}
+
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
-  // While this node was taken for lost, its particles were released again.
-  if (view_ && view->members[self_].absences > view_->members[self_].absences) {
-    dispatcher_.drop([](std::uint32_t) { return true; }, "it was taken for lost");
-    sum_outbox_.forget_steps();
-  }
+  if (view_ && view->members[self_].absences > view_->members[self_].absences) give_up_work();
   view_ = view;
   answerer_.set_view(view);
   dispatcher_.set_view(std::move(view), self_);
@@ -95,6 +98,7 @@ void Traversal::drop_orphans(const job::LegLimits& limits) {
 }
 
 void Traversal::hear(const job::Pulse& pulse) {
+  if (steps_ > 0 && answerer_.has_missed(pulse.roll)) give_up_work();
   scheduler_.set_leg_limits(pulse.leg_limits);
   dispatcher_.hear(pulse);
   sum_homes_.hear(pulse);

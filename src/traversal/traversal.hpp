@@ -67,6 +67,7 @@ class Traversal {
 
  private:
   std::unique_ptr<Work> choose_work();
+  void give_up_work();
   void relieve_ledger();
   std::unique_ptr<Work> next_ledger_work(bool is_idle);
   void finish_ledger_work(Work& work);
