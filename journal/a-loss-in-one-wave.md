@@ -47,7 +47,7 @@ The price is that a hole in the middle of a leg costs two copies from the leg's 
 
 ## Figures
 
-FIGURES
+In `tests/sim/stories/losses_test.cpp`, one of 12 nodes is killed. The roll call closes 0.1 s after the node is called absent, and the old rule finds nothing. With a grid, 0.05 to 0.3 of a leg was repeated, where each open leg was before.
 
 ## What failed, and wrong guesses
 
@@ -58,8 +58,11 @@ FIGURES
 - **"Stored" by the catalog alone.** Seed 1000000500002 never ended. A home of sums had begun while the holders of later legs were away, and nodes took its recounts for stale.
 - **Backing off after an attempt that a loss had spoilt.** The waits of 0.6, 1.2 and 2.4 s put each attempt just before the next loss, five times running. Such an attempt no longer counts.
 - **Any unread mail of a home of sums held up its recount,** though the mail was for later legs.
+- **A paused coordinator never learnt that it had been given up.** Its successor counts no absence against a node that it has never heard, so the woken node kept its stale particles. The review had guessed at the symptom; a story showed the cause. A node that has missed a whole roll call now drops its work.
 - A story with two deaf nodes of four stopped ending. A deaf node deposed the working coordinator whenever one write of that was late, and so escaped the growing turns of the election. It had passed by the luck of its phase. A side that is known to be weaker now waits 3 s longer.
 
 ## Left
 
-LEFT
+- **A lost home still loses its open legs.** Nodes would have to keep the results that they have sent.
+- A call is for the whole job, and waits for its slowest node. It could be one pool's.
+- Letters that a broken link loses, with no node lost, start no call.
