@@ -58,6 +58,7 @@ Times below are of the step's own loop alone, with the field's part left out: th
 - **Masked forms.** `if (rain > 0) pow(rain, 0.8)` would send every idle lane down pow's slow way. A wrapper in IR gives those ones, and skips a register with none active. Its gain was not timed by itself.
 - **The arc.** `moved_x` and `moved_y` each worked out the same series, and each call spilled every register. `detail/arc.hpp` is now shared by the library and the step. The vectoriser runs after the inliner, so the back end runs twice, and a long arc becomes a cold call.
 - **The last lanes.** Batches mostly have 53 to 63 particles. Averaged over sizes from 53 to 64, a vector epilogue of four took AVX-512 from 2.06 to 1.86 ns, and the droplets from 25.7 to 21.9. Folding the tail into masks lost: 2.47, and 6.0 against 3.7 with AVX2. Interleaving by two, and tuning for Zen 3, gained nothing for `co2.cpp`.
+- **Scatters.** With AVX-512, clang made `argo.cpp`'s loop of branches twice as slow as g++'s scalar one: 7.6 ns against 3.8. `-mno-scatter` gives 4.1, and takes the droplets from 30 to 26. Forbidding gathers too changed nothing.
 - **No draws.** A step that names no `tw::Random` is not given any, which saves Philox. That gain was not timed by itself.
 
 **A miss.** A one-particle step that reads the field after its RK4 stays scalar, since the read is a virtual call that may throw. `droplets_read.cpp` shows it. The next thing to try is a masked vector form of the read itself, by the same means as `exp`. It must not throw, and its fill values must be traced to their lanes.

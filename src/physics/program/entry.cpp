@@ -24,11 +24,12 @@ bool samples_in(const Program& program, Routine routine) {
   });
 }
 
-// Whatever draws changes the particle's Random, and so is barred from record().
+// Whatever draws changes the particle's Random, and so is barred from record(). Only `stop` is barred otherwise.
 bool may_draw(const Program& program) {
   return std::ranges::any_of(program.code(Routine::step), [&](const Instruction& each) {
-    return each.operation == Operation::call &&
-           program.calls[each.literal].function->shape.routines == for_changing;
+    const Function* function =
+        each.operation == Operation::call ? program.calls[each.literal].function : nullptr;
+    return function && function->shape.routines == for_changing && function->name != "stop";
   });
 }
 
