@@ -38,6 +38,9 @@ The machine had three times as many busy threads as cores, so whole runs of one 
 | A list for each box, a window's bits side by side, a short polynomial, and one map for both sums | 6% | 8% | 20% |
 | Heights first, if 8 lanes are near a station | 5% | 6% | 12% |
 
+On three nodes, with 150,000 particles in each member, the nodes' processor seconds in three turns were 31, 25 and 29 without samples; 33, 26 and 24 with the satellite; 26, 25 and 29 with even towers;
+and 33, 37 and 32 with the crowded ones. So only the last shows, and it takes the whole fifth that was allowed. The satellite's table adds 1.2 s to `submit`, and an export takes 0.2 to 0.6 s.
+
 We had guessed that the air's heights would cost most. It was walking the lists. Most particles near a tower are far above it, and a batch's heights are cheaper than its circles.
 Overlap is the user's to choose: where each particle is in ten columns at once, it pays for ten.
 
@@ -48,5 +51,5 @@ It is not the default. It would change every ensemble's bits, and the members' m
 
 ## Faults
 
-The example ran five times on four nodes, with legs of 24 steps. In each, three faults were drawn: a node killed, a node paused for 4 s, or all killed.
-The digests of the trajectories, the map and both samples were those of `reference` each time.
+The example ran on four nodes, with legs of 24 steps: five times before the last change above, and five after it, with wider towers. In each, two or three faults were drawn: a node killed, a node paused for 4 s, or all killed.
+Half of them came when 99% was stepped. No test in the suite has samples under faults yet. The digests of the trajectories, the map and both samples were those of `reference` each time.

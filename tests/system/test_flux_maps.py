@@ -176,7 +176,7 @@ MONTHS = 2 / 29 + 1 / 31  # that the run lasts
         ("gC/m2/d", {"molar_mass": 44.01}, {}, GLOBE * 3e-3 * 44.01 / 12.011),
         ("g C m-2 month-1", {"molar_mass": 12.011}, {}, GLOBE * 1e-3 * MONTHS),
         ("tonne carbon/cell", {"molar_mass": 12.011}, {}, CELLS * 1e3 * MONTHS),
-        ("Tg", {}, {}, CELLS * 1e9 * MONTHS),
+        ("Tg", {}, {"standard_name": "emission_expressed_as_carbon_dioxide"}, CELLS * 1e9 * MONTHS),
         ("Tonnes", {"units": "t/yr"}, {}, CELLS * 1e3 * 3 / 366),
         ("kg s-1", {"positive": "down"}, {}, -CELLS * 3 * DAY),
         (
@@ -271,6 +271,7 @@ def test_bad_maps_are_refused() -> None:
         (even("Tonnes").isel(time=0, drop=True), {}, "has an amount"),
         (even(""), {}, "has no units"),
         (even("W m-2"), {}, "no known flux"),
+        (even("mt CO2/yr"), {}, "no known flux"),
         (even("ton/yr"), {}, "no known flux"),
         (even("kg N m-2 s-1"), {}, "no known flux"),
         (even("mol m-2 s-1"), {}, "molar_mass = 44.01"),

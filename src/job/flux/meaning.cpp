@@ -30,6 +30,7 @@ Units plain_units(const std::string& given) {
       {regex(R"( *(/|\bper) *(grid[ _-]?)?(cell|box|pixel)\b| (grid[ _-]?)?(cell|box|pixel)(\^|\*\*)?-1)",
              regex::icase),
        ""},
+      {regex(R"(\bmt\b)"), "?"},  // a metric ton or a megatonne, but no millitonne
       {regex(R"(\bmolec(ules?)?\b\.?)", regex::icase), "(1.66053906717e-24 mol)"}};
   Units units{given.substr(0, letters_max + 1)};
   if (std::smatch found; std::regex_search(units.text, found, substance)) {
@@ -105,8 +106,8 @@ Meaning meaning_of(const Variable& variable, const Section& keys) {
                                          : fmt::format(R"(is in "{:.200}", which is no known flux)", given)));
   }
   auto [meaning, in_moles] = *reading;
-  units.are_of_carbon |= !keys.has("units") && has_any_of(array.text("standard_name") + " ",
-                                                          {"expressed_as_carbon_", "expressed_as_carbon "});
+  static const std::regex as_carbon("expressed_as_carbon(?!_(di|mon)oxide)");
+  units.are_of_carbon |= !keys.has("units") && std::regex_search(array.text("standard_name"), as_carbon);
   if (in_moles || units.are_of_carbon) {
     if (!keys.has("molar_mass"))
       keys.refuse(
