@@ -236,7 +236,8 @@ std::vector<std::string> back_end_options() {
       "-mllvm -enable-nontrivial-unswitch "
       // Few batches are full, and four of the lanes that are left over can still share a register.
       "-mllvm -epilogue-vectorization-minimum-VF=8 "
-      // Clang underrates what a scatter to States costs, and would make some loops slower than they are scalar.
+      // Clang underrates what a scatter to States costs, and would make some loops slower than they are
+      // scalar.
       "-mno-scatter "
       // Clang's own assembler would not see the macros of unequal_instructions().
       "-fno-integrated-as");

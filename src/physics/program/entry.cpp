@@ -24,7 +24,8 @@ bool samples_in(const Program& program, Routine routine) {
   });
 }
 
-// Whatever draws changes the particle's Random, and so is barred from record(). Only `stop` is barred otherwise.
+// Whatever draws changes the particle's Random, and so is barred from record(). Only `stop` is barred
+// otherwise.
 bool may_draw(const Program& program) {
   return std::ranges::any_of(program.code(Routine::step), [&](const Instruction& each) {
     const Function* function =
