@@ -57,6 +57,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [Results are sorted by tasks, which borrow their homes](results-off-the-loop.md)
+- [Short lives and frequent records are bound by cold memory](short-lives-and-many-records.md)
 - [Results travel packed and gathered, and pass the page cache by](fewer-bytes-and-letters.md)
 - [Results and hops are packed by the bit, and second copies avoid a slow partner](packing-by-the-bit.md)
 - [Slices are stored packed](packed-slices.md)
