@@ -11,7 +11,7 @@ using ParticleId = std::uint32_t;
 
 enum class ResultKind : std::uint8_t {
   record,        // its values, made at the bundle's step, which is a multiple of record_every
-  odd_record,    // a Step and the values: a release or an ending between multiples
+  odd_record,    // a Step and the values: a release or an ending between multiples; any, once sorted
   ending,        // a Step and an Ending
   checkpoint,    // the position and the State at the end of the leg, from where the particle carries on
   returned,      // the same, but it goes no further unless its home releases it again
