@@ -52,7 +52,10 @@ Layer Layer::at(const Ruler& levels, double z) {
   const std::int32_t column = locator->wrapped(i);
   if (!locator->is_plain(column, j)) return false;
   if (!(entered >> lane & 1 && z >= low[lane] && z < high[lane])) {
-    const Layer found = Layer::at(focus.rulers[2], z);
+    // Unless a lane keeps a layer's values, its layer only says which brick it is in.
+    const bool has_one_layer =
+        load == nullptr && focus.own_first[2] == 0 && focus.own_end[2] >= focus.rulers[2].cells;
+    const Layer found = has_one_layer ? Layer{0, -far, far, 0, 0} : Layer::at(focus.rulers[2], z);
     cell[2] = found.cell;
     low[lane] = found.low;
     high[lane] = found.high;
