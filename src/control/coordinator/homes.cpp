@@ -47,23 +47,35 @@ std::set<NodeId> unheard_since_a_loss(const Census& census) {
 // Deals shards to the least loaded nodes of a pool.
 class Homes::Chooser {
  public:
+  // By NodeId: all its shards, and the sum shards among them.
+  struct Counts {
+    std::vector<std::uint32_t> shards, sums;
+  };
+  static Counts count(const Homes& homes, std::size_t nodes) {
+    Counts counts{std::vector(nodes, 0U), std::vector(nodes, 0U)};
+    for (std::uint32_t index = 0; index < homes.shards_.size(); ++index) {
+      const auto add = [&](NodeId node) {
+        ++counts.shards[node];
+        counts.sums[node] += index >= homes.outline_.particle_shards() ? 1 : 0;
+      };
+      if (homes.shards_[index].ordered) add(homes.shards_[index].chosen);
+      std::ranges::for_each(homes.shards_[index].homes, add);
+    }
+    return counts;
+  }
+
   Chooser(const Homes& homes, const membership::View& view, placement::Pool pool,
-          std::span<const double> weights)
+          std::span<const double> weights, const Counts& counts)
       : homes_(homes),
         view_(view),
         pool_(std::move(pool)),
         weights_(weights),
-        shards_(view.members.size()),
-        sums_(shards_.size()),
+        shards_(counts.shards),
+        sums_(counts.sums),
         turns_(shards_.size()) {
     const std::vector<NodeId>& seated = pool_.seats.holders;
     for (std::size_t seat = 0; seat < seated.size(); ++seat)
       turns_[seated[seat]] = (seat + homes.id_ % seated.size()) % seated.size();
-    for (std::uint32_t index = 0; index < homes.shards_.size(); ++index) {
-      const Shard& shard = homes.shards_[index];
-      if (shard.ordered) add(shard.chosen, index, 1);
-      for (const NodeId home : shard.homes) add(home, index, 1);
-    }
     for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
       if (!queue_.empty()) break;
       for (const NodeId node : pool_.nodes)
@@ -162,7 +174,7 @@ class Homes::Chooser {
   const membership::View& view_;
   const placement::Pool pool_;
   std::span<const double> weights_;
-  std::vector<std::uint32_t> shards_, sums_;  // by NodeId: all its shards, and the sum shards among them
+  std::vector<std::uint32_t> shards_, sums_;  // as in Counts
   // By NodeId. Ties go round from a seat that depends on the job, so that small jobs do not all share one
   // home.
   std::vector<std::uint32_t> turns_;
@@ -411,6 +423,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const std::vector<std::uint32_t> round_ends = ends_of_rounds(catalog);
   // By pool, and last for all the nodes, which serve the pools that have lost too many.
   std::vector<std::optional<Chooser>> choosers(pools.count() + 1);
+  std::optional<Chooser::Counts> counts;
   std::vector<std::uint32_t> chooser_of(pools.count());
   for (std::uint32_t pool = 0; pool < pools.count(); ++pool)
     chooser_of[pool] = can_be_home_to_itself(pools[pool], census.view) ? pool : pools.count();
@@ -452,11 +465,12 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (!homeless && !(spread && may_move) && !lags) continue;
     const std::uint32_t pool = chooser_of[pools.of_member(outline_.member_of_shard(index))];
     std::optional<Chooser>& chooser = choosers[pool];
+    if (!counts) counts = Chooser::count(*this, census.nodes.size());
     if (!chooser)
       chooser.emplace(
           *this, census.view,
           pool < pools.count() ? pools[pool] : placement::Pool::of_all(outline_.teams(), census.view),
-          weights);
+          weights, *counts);
     // An order that was lost must not take the room that is needed to give it again.
     if (homeless && seen.ordered) {
       chooser->withdraw(seen.chosen, index);
