@@ -113,8 +113,9 @@ const char* Detector::reason_for_absence(NodeId id, NodeId self, const Climate& 
     return "it refuses connections";
 
   // A node that is merely late answers those who work with it, so their word makes the allowances needless.
-  Duration limit = enough(node.unreached) ? climate.witnessed_silence
-                                          : climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
+  const bool is_witnessed = enough(node.unreached);
+  Duration limit = is_witnessed ? climate.witnessed_silence
+                                : climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
   // But one that has lately been kept from its processors may answer nobody for a while, and is seldom lost.
   if (node.late_at > 0s && node.heard_at - node.late_at < late_lately) limit += climate.silence * 2;
   if (node.relay != id && node.relay < nodes_.size()) {
@@ -123,7 +124,9 @@ const char* Detector::reason_for_absence(NodeId id, NodeId self, const Climate& 
         relay.standing == Standing::absent || now - relay.heard_at > climate.silence / 2;
     // It needs time to find another route, but not much more than the others needed.
     const bool had_time = relay.bypassed_at && now - *relay.bypassed_at > climate.silence / 2;
-    if (relay_failed && !had_time) limit += climate.silence;
+    // One that answers nobody either has gone with its relay, as a rack does.
+    const bool went_with_it = is_witnessed && relay.standing == Standing::absent;
+    if (relay_failed && !had_time && !went_with_it) limit += climate.silence;
   }
   return now - node.heard_at > limit ? "it is silent" : nullptr;
 }

@@ -67,6 +67,23 @@ TEST(Pools, AMemberWhosePoolIsLostWholeIsTracedByAnother) {
   }));
 }
 
+TEST(Pools, NoShardGoesToTheRestOfAZoneThatIsBeingFoundAbsent) {
+  Scenario scenario = three_pools();
+  scenario.errands[0].job.submission.job.plan.pool_nodes = 0;
+  for (std::size_t node = 0; node < 12; ++node) scenario.nodes[node].settings.zone = std::to_string(node / 4);
+  Record record;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    record.watch(stage);
+    // The first refuses connections, and so is found absent at once. The others are only silent.
+    stage.world.after(3s, [stage] {
+      stage.cluster.machine(11).kill();
+      for (const std::size_t node : {8, 9, 10}) stage.cluster.machine(node).lose_power();
+    });
+  }));
+  EXPECT_GE(record.new_homes.size(), 12);
+  for (const NodeId node : record.new_homes) EXPECT_LT(node, 8);
+}
+
 TEST(Pools, AHomeMovesOnlyForSlownessThatLasts) {
   for (const Duration length : {2s, 60s}) {
     Record record;

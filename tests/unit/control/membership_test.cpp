@@ -216,6 +216,18 @@ TEST(Membership, AThrottledNodeIsSlowUntilItHasBeenPunctualForAWhile) {
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 3s));
 }
 
+TEST(Membership, ANodeThatWasLatelySlowMayBeSilentForLongerButNotForGood) {
+  Cluster cluster(16);
+  cluster.submit(1, 16, 200);
+  cluster.world.run_for(1s);
+  const NodeId node = cluster.other(5);
+  throttle(cluster, node, 800ms);
+  ASSERT_EQ(cluster.view().members[node].standing, Standing::slow);
+  cluster.nodes[node].process().loop.pause();
+  EXPECT_FALSE(cluster.await([&] { return !cluster.view().alive(node); }, 2s));
+  EXPECT_TRUE(cluster.await([&] { return !cluster.view().alive(node); }, 3s));
+}
+
 TEST(Membership, SlownessThatWandersIsFoundAtOnceAndKeepsFewNodesOut) {
   Cluster cluster(9);
   cluster.submit(1, 18, 2000);
