@@ -13,6 +13,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Who holds the others back?](who-holds-the-others-back.md)
 - [Costly physics is put down to its bricks, and not to their nodes](costly-zones.md)
 - [Members share pools of nodes](members-share-pools.md)
+- [A machine's trouble stays in its pool, and seats are permanent](closed-pools.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
 - [What a byte of wind costs, and slabs that follow the bricks](a-byte-of-wind.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)
