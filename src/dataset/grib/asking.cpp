@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "dataset/container.hpp"
-#include "dataset/grib/unpack.hpp"
 #include "dataset/helper.hpp"
 #include "dataset/recent.hpp"
 
@@ -113,8 +112,7 @@ Result<Grid> grid_of(const Field& field, const std::string& path) {
   return ask_once<read_grid, Grid>(wire::encode(field.header), path);
 }
 
-Result<Bytes> values_of(ByteView message, std::size_t points, const std::string& path) {
-  if (std::optional<Bytes> floats = unpack_usual(message, points)) return std::move(*floats);
+Result<Bytes> values_by_eccodes(ByteView message, const std::string& path) {
   return run_in_turn(decode_field, message, path);
 }
 

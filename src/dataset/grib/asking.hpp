@@ -14,6 +14,6 @@ Result<Grid> grid_of(const Field& field, const std::string& path);
 // From the north, of a grid with `half` of them in each hemisphere.
 Result<std::vector<double>> gaussian_latitudes(std::uint64_t half, const std::string& path);
 // As decode_field() gives them.
-Result<Bytes> values_of(ByteView message, std::size_t points, const std::string& path);
+Result<Bytes> values_by_eccodes(ByteView message, const std::string& path);
 
 }  // namespace tidewright::dataset::grib

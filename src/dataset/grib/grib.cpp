@@ -228,7 +228,7 @@ class Messages final : public Container {
                      TW_TRY(message);
                      const std::span values(reinterpret_cast<float*>(to.data()), to.size() / sizeof(float));
                      if (unpack_usual(*message, values)) return {};
-                     return copy_decoded(values_of(*message, values.size(), file.path), to, file.path);
+                     return copy_decoded(values_by_eccodes(*message, file.path), to, file.path);
                    }};
     };
     return read_pieces(means, array, std::endian::native, locate, selections,

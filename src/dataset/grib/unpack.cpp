@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "base/arithmetic.hpp"
@@ -193,12 +194,6 @@ bool unpack_usual(ByteView message, std::span<float> to) {
   if (message.size() < 20) return false;
   message = message.first(message.size() - 4);  // the end mark
   return (message[7] == std::byte{1} ? unpack_edition_1 : unpack_edition_2)(message, to);
-}
-
-std::optional<Bytes> unpack_usual(ByteView message, std::size_t points) {
-  Bytes floats(points * sizeof(float));
-  if (!unpack_usual(message, {reinterpret_cast<float*>(floats.data()), points})) return std::nullopt;
-  return floats;
 }
 
 }  // namespace tidewright::dataset::grib

@@ -172,6 +172,12 @@ struct GribUnpack : testing::Test {
   std::mt19937_64 random{1};
 };
 
+std::optional<Bytes> unpack_usual(ByteView message, std::size_t count) {
+  Bytes floats(count * sizeof(float));
+  if (!grib::unpack_usual(message, {reinterpret_cast<float*>(floats.data()), count})) return std::nullopt;
+  return floats;
+}
+
 testing::AssertionResult is_as_eccodes_has_it(ByteView message, const Bytes& ours) {
   const Result<Bytes> theirs = helper::run(decode_field, message, "a.grib");
   if (!theirs) return testing::AssertionFailure() << theirs.error().message;
