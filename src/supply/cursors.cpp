@@ -79,7 +79,7 @@ double Cursors::distance(Moment moment) const {
 
 std::pair<double, double> Cursors::times_needed(std::uint64_t member) const {
   double earliest = never, latest = -never;
-  const platform::Instant since = clock_.now() - cursor_lifetime;
+  const platform::Instant since = clock_.now() - 2 * active_for;
   if (const auto cursors = members_.find(member); cursors != members_.end())
     for (const auto& [name, cursor] : cursors->second) {
       if (cursor.heard_at <= since) continue;

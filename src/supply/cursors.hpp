@@ -55,7 +55,7 @@ class Cursors {
   // How far it is, in the field's time, beyond what the nearest asker that will come to it has asked for.
   // Or `never`.
   double distance(Moment moment) const;
-  // No asker will come to a time outside these, unless it goes back. With no askers, all times lie within.
+  // No recent asker will come to a time outside these, unless it goes back. With none, all times lie within.
   std::pair<double, double> times_needed(std::uint64_t member) const;
   // Whether anybody has asked for that member just now.
   bool is_active(std::uint64_t member) const;

@@ -70,11 +70,12 @@ bool SlabCache::make_room(std::size_t bytes, double distance) {
     if (!ranked && (!may_go || evicted_since_ranked_ > bytes_max_ / 16)) {
       rank_victims();
       ranked = true;
-      continue;
+    } else if (!may_go) {
+      return false;
+    } else if (!evict_from(victims_.back().moment)) {
+      if (snapshots_.contains(victims_.back().moment)) on_shortage_();
+      victims_.pop_back();
     }
-    if (!may_go || victims_.back().distance != Cursors::never) on_shortage_();
-    if (!may_go) return false;
-    if (!evict_from(victims_.back().moment)) victims_.pop_back();
   }
   return true;
 }

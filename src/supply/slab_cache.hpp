@@ -27,7 +27,7 @@ struct SlabIdHash {
 
 class SlabCache {
  public:
-  // `on_shortage` hears when it is not enough to evict what nobody will come to.
+  // `on_shortage` hears when slabs that should make way are in use.
   SlabCache(const Cursors& cursors, std::function<void()> on_shortage)
       : cursors_(cursors), on_shortage_(std::move(on_shortage)) {}
 

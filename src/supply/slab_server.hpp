@@ -21,7 +21,7 @@ class SlabServer {
     virtual ~Asker() = default;
     virtual void on_slab(Ticket ticket, field::SharedSlab slab) = 0;
     virtual void on_refusal(const Refusal& refusal) = 0;
-    // Slabs that will be wanted again must make way. This may come from inside any call.
+    // Slabs that should make way are in use. This may come from inside any call.
     virtual void on_short_of_room() = 0;
   };
 
