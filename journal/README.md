@@ -174,6 +174,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 - [Mixing, grids, heights and meshes in explicit vectors](air-and-meshes-in-vectors.md)
 - [Clang compiles the step, where it must give g++'s bits](a-second-compiler.md)
+- [The interpreter is written in vectors, and records by the batch](the-interpreter-in-vectors.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
 - [A back-up and its cluster are independent](independent-back-ups.md)
 - [The disk list](the-disk-list.md)

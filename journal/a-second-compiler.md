@@ -66,3 +66,20 @@ Times below are of the step's own loop alone, with the field's part left out: th
 ## Checks
 
 `test_two_compilers.py` has a case for most rows of the table above, and `test_compiler.py` now runs both compilers, in AVX2 and AVX-512.
+It was also run on 2,600 other kernels, 100 to a file, with g++ 12.2 and clang 19.1. None differed. The first 2,000 were compiled before the vector epilogue and `-mno-scatter` were added.
+**The aim was 10,000, which a busy machine did not reach.** `TIDEWRIGHT_KERNELS=0:500 pytest tests/differential/test_compiler.py` does that many.
+
+## Whole steps
+
+These are cases of `bench/kernel/steps`, in processor ns a step, with 0.13.0 in turn, on one core of a machine with a load of about 100 on 32 cores. They include the other changes since 0.13.0.
+
+| AVX-512, unless said | 0.13.0 | Now | Ratio of medians |
+|---|---|---|---|
+| `co2-dense` | 53, 56, 48 | 28, 27, 25 | 2.0 |
+| `one-particle` | 51, 67, 58 | 28, 27, 21 | 2.1 |
+| `droplets` | 168, 157, 172 | 62, 63, 62 | 2.7 |
+| With AVX2 | 169, 157, 152 | 76, 81, 79 | 2.0 |
+| `droplets-read` | 268, 220, 255 | 211, 207, 227 | **1.2** |
+
+**The cost.** The first compilation of `co2.cpp` took 3.2 to 4.1 s there, against 2.3 to 2.6, and 4.2 s of processor time against 3.4. Later ones come from the cache.
+The longest path is the dump, its reading, and two runs of the back end. A third of a second went on reading the dump, half of it on indexing declarations, of which most are now left out.

@@ -30,6 +30,15 @@ std::string_view quoted(std::string_view text) {
   return text.substr(0, end);
 }
 
+// By an expression. Most declarations are of types, or of parameters that nothing uses.
+bool may_be_named(const SyntaxNode& node) {
+  if (node.kind == "ParmVarDecl") return node.says_before_type("used") || node.says_before_type("referenced");
+  const auto is_of = [&](std::string_view first) { return node.kind.starts_with(first); };
+  constexpr std::string_view others[] = {"Type",      "Template", "ClassTemplate", "FunctionTemplate",
+                                         "CXXRecord", "Using",    "AccessSpec"};
+  return node.kind.ends_with("Decl") && std::ranges::none_of(others, is_of);
+}
+
 }  // namespace
 
 std::string_view SyntaxNode::address() const { return first_word(after(line, " 0x")); }
@@ -87,7 +96,7 @@ void SyntaxTree::index_declarations() {
   std::vector<const SyntaxNode*> all;
   for (const SyntaxNode& node : nodes_) {
     const std::string_view addresses = node.line.substr(0, node.line.find('<'));
-    if (node.kind.ends_with("Decl") &&
+    if (may_be_named(node) &&
         previous.emplace(node.address(), first_word(after(addresses, " prev 0x"))).second)
       all.push_back(&node);
   }

@@ -29,7 +29,8 @@ class SyntaxTree {
   explicit SyntaxTree(std::string_view text);
 
   const std::deque<SyntaxNode>& nodes() const { return nodes_; }  // none, if the text is no such tree
-  // Every declaration of the thing that was declared at this address, from the earliest. Perhaps none.
+  // Every declaration of the value or function that was declared at this address, from the earliest. Perhaps
+  // none.
   const std::vector<const SyntaxNode*>& declarations(std::string_view address) const;
 
  private:
