@@ -3,7 +3,7 @@
 **The problem.** On 240 rented machines of 2 cores, 40 members of 0.13.0 took 1.2 to 1.8 times as long as 4 members on 24, not counting `submit`. The healthy cluster was cut once a second, and each cut moved two fifths of all particles.
 One paused machine lost particles in seven pools of eight. A rack of 24 held most of one pool, and cost 18 s. A review also found that a lost machine shifted every later seat, which gave a third of all tiles to nodes that had not cached them.
 
-Nothing below was run on real machines, or with the roll call. The machine that ran the rig had a load of 50 to 130 on 32 cores, and each simulated figure is one seed.
+Nothing below was run on real machines, and only one row has the roll call. The machine that ran the rig had a load of 50 to 130 on 32 cores, and each simulated figure is one seed.
 
 ## Seeing it without machines
 
@@ -39,7 +39,7 @@ Cuts have one rising version for the job, and a particle carries that of its mem
 
 **Closed for good would lose unequal ensembles.** So a pool that needs half as long again as the mean, and 1.6 s more, for six surveys, takes in the lightest until it is within a fifth. So does one with no node left.
 Pools are never split again, unless the coordinator changes. We rejected opening all pools at once, since near the end of any long job some pool is that far behind.
-These thresholds are reasoned, and not tuned: no job at scale in the table below was long enough to join any. Unit tests, a fault test and 280 of 7,700 fresh seeds do. No seed failed.
+These thresholds are reasoned, and not tuned: no job at scale in the table below was long enough to join any. Unit tests, a fault test and 280 of 7,700 fresh seeds do. None failed, nor did 1,400 more with the roll call.
 
 | Simulated: 20 members on 120 nodes, 48 hours | Before | After |
 |---|---|---|
@@ -68,9 +68,11 @@ The rig then still lost its weakest node three times for silence, each time soon
 | 0.14.0 | 59, 37, 47 | 20, 6.4, 3.7% | 6, 3, 3 |
 | With the first rule, and nobody passed over | 39 | 3.1% | 3 |
 | With both | 27, 32, 35 | 0, 3.0, 2.6% | 0, 1, 0 |
+| And the roll call | 37, 31, 30 | 1.9, 5.6, 0.8% | 1, 2, 0 |
 
-The last row also has other work on the step and on wind, so its seconds are not this change's alone. **The aim of 0.5% is missed in two runs of three.** In one the weakest node was silent for over a second as the job began, before any spell.
-In the other it was late for 13 s, and two of its shards moved. Their old particles then ran on beside the new ones.
+The last two rows also have other work on the step and on wind, so their seconds are not this change's alone. **The aim of 0.5% is missed in five runs of six,** for two causes.
+All four absences came in the job's first 3.2 s, to nodes that had not yet been slow. Our guess is a first task that holds a node's only thread, which we did not check. And in three runs shards left a living node, probably the weakest, which was late for 5 to 14 s at a time.
+A slow home that keeps up with the others need not move at all, but a test demands that a throttled node lose its shards. That is the next thing to try.
 
 **A rack** was found absent in two batches, and homes were dealt to its second half in between. A beat's wait would not have helped, since the batches were over a second apart. So no shard goes to a node that has not been heard since one of its zone fell silent.
 The second batch was the nodes whose relay had gone with them, and which were given time to find another. That time is no longer given if their peers cannot reach them either. The simulated rack is then found within 0.2 s, for 1.1, and the job took 16.3 s, for 16.6.
