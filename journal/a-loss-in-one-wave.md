@@ -49,6 +49,22 @@ The price is that a hole in the middle of a leg costs two copies from the leg's 
 
 In `tests/sim/stories/losses_test.cpp`, one of 12 nodes is killed. The roll call closes 0.1 s after the node is called absent, and the old rule finds nothing. With a grid, 0.05 to 0.3 of a leg was repeated, where each open leg was before.
 
+These are single runs of `bench/churn/run`, with 200,000 parcels, on five cores of a machine whose load was 60 to 120 on 32. The nodes got 3 to 4 cores, and some were called slow or absent with no fault.
+So they are worse than a quiet machine would give, and 0.13.0's, from the review, are not side by side. Every answer was right.
+
+| | No fault, s | With it, s | Ratio | Aim | 0.13.0 |
+|---|---|---|---|---|---|
+| A map, a loss every 10 s | 23.6 | 38.0 | 1.6 | 1.4 | 2.9 |
+| A map, every 5 s, in four builds | 24 to 28 | Just over 47 once; unfinished at 70 or 80 in the other three | 2 to over 3 | 2 | Over 4 |
+| No map, every 3 s | 27 in one run | Unfinished at 70; 50 | Over 2.6 | | 1.8 |
+| No map, every 1.5 s | 15; 27 | Unfinished at 90; 70 | Over 6; over 2.6 | 4 | Over 8 |
+| 50,000 parcels on a slow store; the coordinator pauses for 30 s | 47.4 | 48.5 | 1.02 | 1.1 | 1.4 |
+
+Straight after the run of 50 s, 0.14.0 had stored 43% of the same job at 60 s, and read 16 GB for our 7. **So the cliff has moved, but it is still there.**
+The old rule found under 2% of the lost particles in these runs, but for 2.2% after the pause. In the simulator's storms it finds a fifth to a half. We suppose that those are frames lost with no node lost, and did not check.
+Keeping the ends takes 1.7% of the processor time of the job with a map, and saves working out marks in each visit.
+We did not measure the unconfirmed particles, the prompt echoes or the earlier repairs by themselves.
+
 ## What failed, and wrong guesses
 
 - **Dropping an absent home's particles at once.** A new coordinator takes a living node for absent for 70 ms, and leaves it its shards. A story that forbids repeated steps caught it. They are now dropped only once homes have been placed under that view.
@@ -63,6 +79,10 @@ In `tests/sim/stories/losses_test.cpp`, one of 12 nodes is killed. The roll call
 
 ## Left
 
-- **A lost home still loses its open legs.** Nodes would have to keep the results that they have sent.
+- **A lost home still loses its open legs, and that is the cliff.** At one loss in 1.5 s, each took about a tenth of all particles back to the start of their leg. A shard of 2,500 then needs some four rounds of 4 s to close a leg, by arithmetic, and its home lives for 25 s.
+  Nodes would have to keep the results that they have sent until the chunk is stored. Rows that go home once for a leg make that cheap.
+- **Every loss takes a home of sums with it,** since each node has one. That part needs the lost node's sums of every unsealed leg, which may be six. Fewer parts, or a second copy of what is kept, would spare the legs that had been sent. We tried neither.
+- A recount's copies need old wind again, and took 2 to 3 s for one leg. Wind should be kept until a leg's sums are stored.
+- At one loss in 3 s both copies of a chunk were still sometimes lost.
 - A call is for the whole job, and waits for its slowest node. It could be one pool's.
 - Letters that a broken link loses, with no node lost, start no call.

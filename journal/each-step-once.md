@@ -35,6 +35,8 @@ A new home of sums must recount even empty legs. Grids have no prefixes.
 
 ## The protocol
 
+This is its first form. A recount now [takes only the steps that were lost](a-loss-in-one-wave.md#sums), by the third option above.
+
 - Each member's cells are divided among a few *sum shards*, which are stored, repaired and verified like any shard.
 - Sums are added up, encoded and decoded on the stepping threads. The event loop only hands them on, unless a home has 16 MiB unread.
 - A particle has a *mark* at each step: a hash of the two numbers. A leg opens with its particles' marks. Each visit subtracts the marks that came and adds those that left, and sends them with its sums.

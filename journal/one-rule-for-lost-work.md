@@ -65,7 +65,7 @@ We also blamed the rule for losses that were real: on one set of machines, singl
 
 ## Left
 
-**The rule is still late** when nodes are many windows apart, since some node is then in every stretch. A roll call after a loss would end that.
+**The rule is still late** when nodes are many windows apart, since some node is then in every stretch. [A roll call](a-loss-in-one-wave.md) now comes first when a node is lost.
 After a cut by a new coordinator, a small test job released 1% of its particles again with no fault. We have not found why.
 
 A lost home takes its open legs with it, and the particles of its shards are then stepped again from the last stored leg.

@@ -55,6 +55,8 @@ The node copies a crowd out of the worker's memory before it inspects it, as it 
 
 ## 3. What a home knows, and the roll call
 
+[What was built](a-loss-in-one-wave.md) has no markers, keeps no rows, and repairs sums after the leg.
+
 **A home knows one bit for each particle and open leg:** whether the row has come. It also has the last checkpoint. It does not know where a particle is, or how far.
 
 **Nodes keep what they have sent until it is durable:** packed rows, and each leg's table of sums. That is about 100 MB. It is bounded, and to drop it costs only time.
