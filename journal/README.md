@@ -53,6 +53,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Reading each wind file once](reading-files-once.md)
 - [One supply for all jobs](one-supply-for-all-jobs.md)
 - [Stores block, and the disk cache keeps ranges](stores-and-the-disk-cache.md)
+- [`submit` asks once for each file, and remembers only what it can prove](what-submit-asks.md)
 - [Cloud archives: libcurl and the clouds' own programs, and no address of our own](cloud-archives.md)
 - [One path for every format, and the size of a slab](one-path-for-every-format.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)

@@ -30,6 +30,7 @@ bool has_one_digit(double value) {
 bool looks_like_a_mark(double value) {
   const double size = std::abs(value);
   if (!(size < 1e9)) return true;
+  if (size < 998) return false;
   for (const double next : {1e3, 1e4, 1e5, 1e6, 1e7, 1e8})
     for (const double less : {1.0, 0.1, 0.01, 0.001})
       if (static_cast<float>(size) == static_cast<float>(next - less) && size != next) return true;

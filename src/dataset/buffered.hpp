@@ -14,9 +14,15 @@ using HeadBytes = std::atomic<std::uint64_t>;
 
 class Buffered final : public platform::Objects {
  public:
+  static constexpr std::uint64_t usual_block_bytes = 64 * KiB;
+  // What one with that series will first ask a server for.
+  static std::uint64_t first_request_bytes(std::uint64_t series) {
+    return series > 0 ? series : usual_block_bytes;
+  }
+
   // The sizes of requests for a file and for a URL. The latter takes as long as receiving several MiB.
   explicit Buffered(platform::Objects& store, std::uint64_t file_block_bytes = 4 * KiB,
-                    std::uint64_t remote_block_bytes = 64 * KiB)
+                    std::uint64_t remote_block_bytes = usual_block_bytes)
       : store_(store), file_block_bytes_(file_block_bytes), remote_block_bytes_(remote_block_bytes) {}
 
   // For a file of a series. It asks a server for the rest of the first block only if that is needed.

@@ -12,6 +12,7 @@
 #include "dataset/grib/grib.hpp"
 #include "dataset/grib/statistic.hpp"
 #include "dataset/layout.hpp"
+#include "dataset/listing.hpp"
 #include "dataset/pins.hpp"
 #include "dataset/second_store.hpp"
 #include "dataset/zarr/range.hpp"
@@ -88,6 +89,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const Dimension* passed_over = levels_to_pass_over(**container, request);
   if (passed_over) contents.levels_passed_over = passed_over->name;
   Pages pages;
+  if (request.sampled_variables && has_more_than_sampled({buffered, pages}, **container, request))
+    return bad_input(path + " has other variables than the first files");
   std::set<std::string> checked;  // dimensions of cells
   for (const std::string& name : names) {
     std::optional<Contents::Variable>& variable = contents.variables.emplace_back();

@@ -2,14 +2,19 @@
 // It reads every file's header and coordinates, and a small sample of the wind.
 #pragma once
 
-#include "dataset/cf/request.hpp"
-#include "field/description.hpp"
+#include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
 
-// The description has every snapshot of the files, not only the run's, and its calendar is one that
-// calendar_named() knows. `top_and_bottom` is left to the caller.
+struct Described {
+  field::Description field;
+  std::vector<std::string> passed_over = {};  // the files that were not opened: see excerpt.hpp
+};
+
+// The description has every snapshot of the files that were opened, not only the run's, and its calendar is
+// one that calendar_named() knows. `top_and_bottom` is left to the caller.
 // Errors are bad_input, and name the data file, the variable and the remedy.
-Result<field::Description> describe(platform::Objects& objects, Request request);
+Result<Described> describe(platform::Objects& objects, const Request& request, const Matches& matches);
+Result<field::Description> describe(platform::Objects& objects, const Request& request);
 
 }  // namespace tidewright::dataset

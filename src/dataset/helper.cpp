@@ -19,6 +19,7 @@
 #include <system_error>
 
 #include "dataset/container.hpp"
+#include "dataset/turns.hpp"
 
 namespace tidewright::dataset::helper {
 namespace {
@@ -27,8 +28,9 @@ constexpr char program_name[] = "tidewright-reader";
 constexpr int parent_socket = 0;  // in a helper
 constexpr int idle_ms_max = 10'000;
 constexpr std::size_t idle_helpers_max = 48;
-constexpr int processor_seconds_max = 20;  // for one task
-constexpr int silent_seconds_max = 120;    // it may have been stopped from outside
+constexpr unsigned busy_helpers_max = 256;  // most of them wait for a store
+constexpr int processor_seconds_max = 20;   // for one task
+constexpr int silent_seconds_max = 120;     // it may have been stopped from outside
 constexpr std::uint64_t frame_bytes_max = 2 * GiB;
 constexpr int attempts_max = 4;
 
@@ -261,6 +263,8 @@ bool is_crash(int status) {
 
 Result<Bytes> run(Task task, ByteView request, const std::string& path, const ReadRange& read) {
   static IdleHelpers& idle = *new IdleHelpers;  // threads may still read while the program exits
+  static Turns& turns = *new Turns(busy_helpers_max);
+  const std::lock_guard turn(turns);
   for (int attempt = 0, crashes = 0; attempt < attempts_max; ++attempt) {
     // A helper that has been used may have been harmed by an earlier file.
     Result<std::unique_ptr<Process>> process = attempt == 0 ? idle.take(task) : Process::start();

@@ -4,14 +4,18 @@
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
-#include "dataset/parallel.hpp"
-#include "dataset/paths.hpp"
+#include "dataset/inspection.hpp"
 #include "dataset/watched.hpp"
 
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t threads = 16, files_at_once = 512;
+bool may_be_field(const cf::Variable& variable) {
+  const Array& array = variable.array();
+  return array.dimensions.size() >= 2 || !array.refusal.empty() ||
+         (array.dimensions.size() == 1 && cf::conversion_to_rate(variable.units_of(array), "m") &&
+          cf::find_cells(variable));
+}
 
 bool has_levels(const cf::Variable& variable) {
   // Nothing is known of it, so it may have.
@@ -23,8 +27,12 @@ bool has_levels(const cf::Variable& variable) {
          }) >= (cf::find_cells(variable) ? 2 : 3);
 }
 
-Result<Listing> list_file(platform::Objects& objects, const Request& request, const std::string& path) {
-  Buffered buffered(objects);
+Result<Listing> list_file(platform::Objects& objects, const Request& request, const std::string& path,
+                          HeadBytes& heads) {
+  std::optional<Witness> witness;  // which saves a request
+  if (request.format != field::Format::zarr)
+    witness.emplace(objects, path, Buffered::first_request_bytes(heads));
+  Buffered buffered(witness ? *witness : objects, heads);
   const Result<field::File> file = find_file(buffered, request.format, path);
   TW_TRY(file);
   const OpenContainer container =
@@ -42,21 +50,25 @@ void add_grib_levels(const Array& array, Listing::Variable& to) {
         to.add_grib_level(name.substr(grib::levels_on.size()), level);
 }
 
-Result<Listing> list_files(platform::Objects& objects, const Request& request) {
-  const Result<Matches> matches = match_patterns(objects, request);
-  TW_TRY(matches);
+Result<Listing> list_files(platform::Objects& objects, const Request& request, const Matches& matches) {
   std::vector<std::string> paths;
-  for (const Match& match : *matches)
+  for (const Match& match : matches)
     for (const Paths& file : match.files) paths.push_back(file.front());
+  const auto bytes_of = [](const Result<Listing>& one) {
+    std::size_t bytes = sizeof one;
+    if (one)
+      for (const auto& [name, variable] : one->variables) bytes += variable.memory_bytes();
+    return bytes;
+  };
+  HeadBytes heads = 0;
+  Ahead<Result<Listing>> ahead(
+      paths.size(), {[&](std::size_t i) { return list_file(objects, request, paths[i], heads); }, bytes_of,
+                     [&](std::size_t i) { return openers_wanted(objects, request, paths[i]); }});
   Listing listing;
-  for (std::size_t first = 0; first < paths.size(); first += files_at_once) {
-    std::vector<Result<Listing>> some(std::min(files_at_once, paths.size() - first));
-    in_parallel(some.size(), threads,
-                [&](std::size_t i) { some[i] = list_file(objects, request, paths[first + i]); });
-    for (const Result<Listing>& one : some) {
-      TW_TRY(one);
-      listing.add(*one);
-    }
+  for (std::size_t file = 0; file < paths.size(); ++file) {
+    const Result<Listing> one = ahead.next();
+    TW_TRY(one);
+    listing.add(*one);
   }
   for (const auto& [name, variable] : listing.variables) {
     const auto whole = listing.variables.find(variable.text(grib::level_of));
@@ -88,9 +100,7 @@ Listing list_variables(Means means, const Container& container, const Request& r
   Listing listing{.is_whole = container.is_listed(), .may_be_stale = container.may_hide_arrays()};
   for (const Array& array : container.arrays()) {
     const cf::Variable variable(means, container, array, path, request);
-    const bool is_a_map = array.dimensions.size() == 1 &&
-                          cf::conversion_to_rate(variable.units_of(array), "m") && cf::find_cells(variable);
-    if (array.dimensions.size() < 2 && array.refusal.empty() && !is_a_map) continue;
+    if (!may_be_field(variable)) continue;
     listing.variables[array.name] = {array, variable.units_of(array), has_levels(variable),
                                      cf::producers_of(container, array)};
     add_grib_levels(array, listing.variables[array.name]);
@@ -98,15 +108,26 @@ Listing list_variables(Means means, const Container& container, const Request& r
   return listing;
 }
 
-Result<Listing> list_variables(platform::Objects& objects, const Request& request) {
+Result<Listing> list_variables(platform::Objects& objects, const Request& request, const Matches& matches) {
   Watched watched(objects);
-  return watched.vouch_for(list_files(watched, request));
+  return watched.vouch_for(list_files(watched, request, matches));
 }
 
-Result<field::Format> detect_format(platform::Objects& objects, const Request& request) {
-  const Result<Matches> matches = match_patterns(objects, request);
-  TW_TRY(matches);
-  return format_of(objects, matches->front().files.front().front());
+std::map<std::string, bool> names_and_levels_in(const Listing& listing) {
+  std::map<std::string, bool> all;
+  for (const auto& [name, variable] : listing.variables) all[name] = variable.has_levels;
+  return all;
+}
+
+bool has_more_than_sampled(Means means, const Container& container, const Request& request) {
+  const std::string path;
+  return std::ranges::any_of(container.arrays(), [&](const Array& array) {
+    const auto sampled = request.sampled_variables->find(array.name);
+    const bool is_known = sampled != request.sampled_variables->end();
+    if (is_known && sampled->second) return false;
+    const cf::Variable variable(means, container, array, path, request);
+    return may_be_field(variable) && (!is_known || has_levels(variable));
+  });
 }
 
 }  // namespace tidewright::dataset

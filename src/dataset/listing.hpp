@@ -2,8 +2,7 @@
 #pragma once
 
 #include "dataset/cf/producers.hpp"
-#include "dataset/cf/request.hpp"
-#include "platform/objects.hpp"
+#include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
 
@@ -26,10 +25,11 @@ struct Listing {
 // It reads no values.
 Listing list_variables(Means means, const Container& container, const Request& request);
 
-// Of the request, only the format, the patterns and the units count. It reads every file's header.
-Result<Listing> list_variables(platform::Objects& objects, const Request& request);
+// Of the request, only the format and the units count. It reads the header of each of those files.
+Result<Listing> list_variables(platform::Objects& objects, const Request& request, const Matches& matches);
 
-// That of the first file, which the others must share.
-Result<field::Format> detect_format(platform::Objects& objects, const Request& request);
+// For Request::sampled_variables, and whether a file has more than those.
+std::map<std::string, bool> names_and_levels_in(const Listing& listing);
+bool has_more_than_sampled(Means means, const Container& container, const Request& request);
 
 }  // namespace tidewright::dataset

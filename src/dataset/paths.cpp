@@ -4,6 +4,7 @@
 
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "dataset/ahead.hpp"
 #include "dataset/cf/producers.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
@@ -13,7 +14,7 @@
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t files_at_once = 512, threads_max = 32;
+constexpr std::size_t patterns_at_once = 64;
 
 Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<std::string>& variables,
                                 const std::vector<Paths>& files) {
@@ -23,21 +24,21 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   };
   std::map<std::tuple<std::string, double, double>, First> firsts;
   boost::disjoint_sets_with_storage<> sets(files.size());
-  for (std::size_t begin = 0; begin < files.size(); begin += files_at_once) {
-    std::vector<Result<std::vector<grib::Place>>> places(std::min(files_at_once, files.size() - begin));
-    const auto look = [&](std::size_t i) {
-      places[i] =
-          find_file(objects, field::Format::grib, files[begin + i].front()).and_then([&](const auto& file) {
-            return grib::places_in(objects, file.object, variables);
-          });
-    };
-    in_parallel(places.size(), threads_max, look);
-    for (std::size_t i = 0; i < places.size(); ++i) {
-      TW_TRY(places[i]);
-      for (const auto& [parameter, member, time, level] : *places[i]) {
-        const First first = firsts.try_emplace({parameter, member, time}, begin + i, level).first->second;
-        if (first.level != level) sets.union_set(first.file, begin + i);
-      }
+  using Places = Result<std::vector<grib::Place>>;
+  const auto look = [&](std::size_t i) {
+    return find_file(objects, field::Format::grib, files[i].front()).and_then([&](const auto& file) {
+      return grib::places_in(objects, file.object, variables);
+    });
+  };
+  Ahead<Places> ahead(files.size(),
+                      {look, [](const Places& some) { return some ? std::span(*some).size_bytes() : 0; },
+                       [&](std::size_t i) { return objects.callers_wanted(files[i].front()); }});
+  for (std::size_t file = 0; file < files.size(); ++file) {
+    const Places places = ahead.next();
+    TW_TRY(places);
+    for (const auto& [parameter, member, time, level] : *places) {
+      const First first = firsts.try_emplace({parameter, member, time}, file, level).first->second;
+      if (first.level != level) sets.union_set(first.file, file);
     }
   }
   std::vector<Paths> joined;
@@ -97,13 +98,19 @@ Result<platform::Globbed> expand(platform::Objects& objects, const Request& requ
       found->missing.front(), pattern));
 }
 
+std::size_t files_in(const Matches& matches) {
+  std::size_t files = 0;
+  for (const Match& match : matches) files += match.files.size();
+  return files;
+}
+
 std::string shown(const Request& request, const std::string& pattern) {
   return platform::is_url(pattern) ? pattern : (request.folder / pattern).string();
 }
 
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request) {
   Matches matches(request.patterns.size());
-  for (std::size_t member = 0; member < matches.size(); ++member) {
+  const auto match = [&](std::size_t member) -> Result<> {
     std::vector<std::string> patterns{request.patterns[member]};
     if (const auto more = request.more_patterns.find(member); more != request.more_patterns.end())
       patterns.insert(patterns.end(), more->second.begin(), more->second.end());
@@ -116,9 +123,15 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
         return bad_input(
             fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
                         shown(request, pattern), member));
+      for (const std::string& path : found->paths)
+        if (auto listed = found->listed.extract(path)) matches[member].listed.insert(std::move(listed));
       for (std::string& path : found->paths) matches[member].files.push_back({std::move(path)});
     }
-  }
+    matches[member].pattern = shown(request, patterns.front());
+    return {};
+  };
+  const bool is_remote = !matches.empty() && platform::is_url(request.patterns.front());
+  TW_TRY(try_in_parallel(matches.size(), patterns_at_once, match, is_remote ? 1 : 4));
   return matches;
 }
 

@@ -11,11 +11,14 @@ namespace tidewright::dataset {
 using Paths = std::vector<std::string>;
 struct Match {
   std::vector<Paths> files;
+  std::string pattern = {};  // as shown(). Empty if nothing should be remembered of these files
+  std::map<std::string, platform::Listed> listed = {};
 
   bool operator==(const Match&) const = default;
 };
 // For each entry of [field] files.
 using Matches = std::vector<Match>;
+std::size_t files_in(const Matches& matches);
 
 // The paths that match one pattern, which is relative to the request's folder.
 Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,

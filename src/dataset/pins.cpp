@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/arithmetic.hpp"
+#include "dataset/ahead.hpp"
 #include "dataset/parallel.hpp"
 #include "platform/checksums.hpp"
 #include "platform/sample.hpp"
@@ -100,7 +101,13 @@ Result<> add_samples(platform::Objects& objects, std::span<Object* const> all) {
       all[i]->is_sample_whole = false;
     });
   };
-  return try_in_parallel(all.size(), threads_max, add, platform::is_url(all[0]->path) ? 1 : 16);
+  if (!platform::is_url(all[0]->path)) return try_in_parallel(all.size(), threads_max, add, 16);
+  Ahead<Result<>> ahead(all.size(), {add, [](const Result<>& added) { return sizeof added; },
+                                     [&](std::size_t i) {
+                                       return std::max(objects.callers_wanted(all[i]->path), threads_max);
+                                     }});
+  for (std::size_t i = 0; i < all.size(); ++i) TW_TRY(ahead.next());
+  return {};
 }
 
 Result<> pin_files(platform::Objects& objects, const Request& request, std::int64_t began,

@@ -24,7 +24,7 @@ Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::siz
     : bricks_(bricks),
       bytes_max_(slab_bytes_max),
       threads_(is_remote(bricks.field().files) ? threads_max : std::min(threads, threads_max)),
-      objects_(platform::make_objects()),
+      objects_(platform::make_paced_objects()),
       dataset_({std::shared_ptr<void>(), &bricks.field()}, piece_scratch_bytes_max) {}
 
 Result<> Source::fill(BrickKey key, float* values, bool is_last) {
@@ -54,15 +54,18 @@ Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, boo
   for (const SlabKey slab : wanted) bytes += field::Slabs(bricks_.field(), slab).bytes();
   if (bytes <= bytes_max_ / 2)
     std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.slab.slab; });
-  return try_in_parallel(parts.size(), threads_, [&](std::size_t i) {
-    const SlabKey of = parts[i].slab;
-    return slab_of(of, wanted).map([&](const SharedSlab& slab) {
-      fill_part(bricks_, key.brick, parts[i], *slab, values);
-      if (!is_last || of.member != key.member || of.snapshot != key.snapshot) return;
-      const std::scoped_lock lock(mutex_);
-      if (--parts_left[of] == 0) forget(of);
-    });
-  });
+  return try_in_parallel(
+      parts.size(), threads_,
+      [&](std::size_t i) {
+        const SlabKey of = parts[i].slab;
+        return slab_of(of, wanted).map([&](const SharedSlab& slab) {
+          fill_part(bricks_, key.brick, parts[i], *slab, values);
+          if (!is_last || of.member != key.member || of.snapshot != key.snapshot) return;
+          const std::scoped_lock lock(mutex_);
+          if (--parts_left[of] == 0) forget(of);
+        });
+      },
+      is_remote(bricks_.field().files) ? 1 : 4);
 }
 
 // Reads go on side by side while together they would fill no more than half of the cache.

@@ -17,7 +17,7 @@ namespace maths = field::maths;
 
 constexpr std::uint32_t slabs_sampled_max = 32;  // for each component
 constexpr std::uint64_t bytes_sampled_max = 8 * MiB;
-constexpr std::size_t threads_max = 8;
+constexpr std::size_t local_threads_max = 8, remote_threads_max = 32;
 // Cells narrow to nothing at a pole, and a halo wide enough for them would be wasted everywhere else.
 constexpr double latitude_max = 70;
 
@@ -109,6 +109,8 @@ Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Descript
   const auto sample = [&](std::size_t i) {
     return speed_in(pieces[i].second).map([&](double speed) { speeds[i] = speed; });
   };
+  const std::size_t threads_max =
+      platform::is_url(field.files.files.front().object.path) ? remote_threads_max : local_threads_max;
   TW_TRY(try_in_parallel(pieces.size(), std::min(threads_max, all_scratch_bytes_max / scratch), sample, 1));
   field::Vec fastest{};
   for (std::size_t i = 0; i < pieces.size(); ++i) {

@@ -7,14 +7,13 @@
 #include <cmath>
 
 #include "dataset/cf/units.hpp"
-#include "dataset/contents.hpp"
 #include "dataset/dataset.hpp"
-#include "dataset/parallel.hpp"
+#include "dataset/inspection.hpp"
 
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t threads = 16, files_at_once_max = 256;
+constexpr std::size_t files_at_once_max = 256;
 
 Result<> describe_ground(const cf::Survey& ground, const cf::Survey& wind, field::Description& field) {
   field::Variable& variable = field.variables[*field.vertical.surface_pressure];
@@ -80,15 +79,15 @@ Result<VerticalNames> name_vertical(platform::Objects& objects, const Request& r
         R"(surface_pressure = "{}")",
         fmt::join(likely, R"(" and ")"), likely[0]));
   };
-  HeadBytes heads = 0;
+  const std::vector names{request.wind[0]};
   for (std::size_t done = 0; done < paths.size();) {
-    std::vector<Result<Contents>> some(std::min({done + 1, files_at_once_max, paths.size() - done}));
-    in_parallel(some.size(), threads, [&](std::size_t i) {
-      some[i] = look_into(objects, paths[done + i], {request.wind[0]}, request, paths.size(), heads);
-    });
-    done += some.size();
-    for (const Result<Contents>& contents : some) {
-      TW_TRY(contents);
+    const std::span some = paths.subspan(done, std::min({done + 1, files_at_once_max, paths.size() - done}));
+    const Match batch{{some.begin(), some.end()}};
+    Inspection inspection(objects, {&batch, 1}, {names, request, paths.size()});
+    for (const std::size_t end = done + some.size(); done < end; ++done) {
+      const Result<const Contents*> next = inspection.next();
+      TW_TRY(next);
+      const Contents* const contents = *next;
       if (!wind && contents->variables[0]) wind = contents->variables[0]->survey;
       if (likely.empty()) likely = contents->surface_pressures;
       for (const std::string& name : contents->others)

@@ -29,6 +29,11 @@ class Watched final : public platform::Objects {
   Result<std::optional<platform::Object>> stat(const std::string& path) override {
     return noted(store_.stat(path));
   }
+  Result<std::optional<platform::Object>> stat_with_head(const std::string& path, Bytes& head) override {
+    return noted(store_.stat_with_head(path, head));
+  }
+  std::size_t callers_wanted(const std::string& path) override { return store_.callers_wanted(path); }
+  std::size_t ranges_at_once(const std::string& path) override { return store_.ranges_at_once(path); }
   Result<std::vector<platform::Object>> list(const std::string& prefix) override {
     return noted_unless_unlistable(store_.list(prefix));
   }

@@ -7,6 +7,8 @@
 #include <sstream>
 
 #include "dataset/describe.hpp"
+#include "dataset/excerpt.hpp"
+#include "dataset/formats.hpp"
 #include "dataset/formula/flows.hpp"
 #include "dataset/wind_choice.hpp"
 #include "job/atmosphere.hpp"
@@ -80,7 +82,8 @@ T or_mistake(Result<T> result) {
 }
 
 // Gives the request its wind, which the files may tell if the job does not.
-field::Decision read_wind(const Section& field, platform::Objects& objects, dataset::Request& request) {
+field::Decision read_wind(const Section& field, const std::function<dataset::Listing()>& list,
+                          dataset::Request& request) {
   if (field.has("wind")) {
     request.wind = field.texts("wind", R"(["u", "v", "w"])");
     if (request.wind.size() != 2 && request.wind.size() != 3)
@@ -89,15 +92,51 @@ field::Decision read_wind(const Section& field, platform::Objects& objects, data
   }
   std::vector<std::string> others = request.scalars;
   others.push_back(request.temperature);
-  const dataset::WindChoice choice =
-      or_mistake(dataset::choose_wind(or_mistake(dataset::list_variables(objects, request)), others));
+  const dataset::WindChoice choice = or_mistake(dataset::choose_wind(list(), others));
   request.wind = choice.names;
   for (const std::string& name : request.wind) std::erase(request.scalars, name);
   return choice.decision;
 }
 
+// Each pattern is matched once. The wind is chosen by the first of each series of files, unless a later one
+// turns out to have other variables, or anything else goes wrong.
+dataset::Described describe_files(const Section& field, std::optional<field::Format> format,
+                                  dataset::Request request) {
+  const auto objects = platform::make_paced_objects();
+  std::optional<dataset::Matches> matched;
+  const auto matches = [&]() -> const dataset::Matches& {
+    return matched ? *matched : matched.emplace(or_mistake(dataset::match_patterns(*objects, request)));
+  };
+  request.format = format ? *format : dataset::format_of(*objects, matches().front().files.front().front());
+  const auto describe = [&](const std::optional<dataset::Matches>& sample) {
+    dataset::Request whole = request;
+    const auto list = [&] {
+      dataset::Listing listing =
+          or_mistake(dataset::list_variables(*objects, request, sample ? *sample : matches()));
+      if (sample) whole.sampled_variables = dataset::names_and_levels_in(listing);
+      return listing;
+    };
+    const field::Decision wind = read_wind(field, list, whole);
+    read_ocean_keys(field, whole);
+    read_series_keys(field, whole);
+    dataset::Described described = or_mistake(dataset::describe(*objects, whole, matches()));
+    described.field.decisions.insert(described.field.decisions.begin(), wind);
+    return described;
+  };
+  const bool may_sample = !field.has("wind") && request.format == field::Format::netcdf;
+  if (const auto sample = may_sample ? dataset::first_of_each_series(matches()) : std::nullopt) {
+    try {
+      return describe(sample);
+    } catch (const Mistake&) {
+      return describe(std::nullopt);
+    }
+  }
+  return describe(std::nullopt);
+}
+
+// An outline is of all the files.
 void read_files(const Section& field, const Section& time, std::optional<field::Format> format,
-                const fs::path& folder, Job& job) {
+                const fs::path& folder, bool is_outline, Job& job) {
   field.allow_only(field_keys());
   dataset::Request request{.folder = folder,
                            .start = date_in(time, "start"),
@@ -126,14 +165,10 @@ void read_files(const Section& field, const Section& time, std::optional<field::
     request.is_healpix_nested = order == "nested";
   }
 
-  const auto objects = platform::make_objects();
-  request.format = format ? *format : or_mistake(dataset::detect_format(*objects, request));
-  const field::Decision wind = read_wind(field, *objects, request);
-  read_ocean_keys(field, request);
-  read_series_keys(field, request);
-
-  job.field = or_mistake(dataset::describe(*objects, request));
-  job.field.decisions.insert(job.field.decisions.begin(), wind);
+  request.stays_within_run = !is_outline && !job.physics.builtin.empty();
+  dataset::Described described = describe_files(field, format, std::move(request));
+  job.field = std::move(described.field);
+  std::ranges::remove_copy_if(described.passed_over, std::back_inserter(job.inputs), platform::is_url);
   if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
     field.refuse("members",
                  fmt::format("differs from the {} in field.files; leave it out", job.field.members));
@@ -152,14 +187,15 @@ std::optional<field::Format> format_named(const std::string& source) {
 }
 
 // A synthetic field's snapshots depend on the run, so that sets the timeline too.
-void read_any_field(const Section& field, const Section& time, const fs::path& folder, Job& job) {
+void read_any_field(const Section& field, const Section& time, const fs::path& folder, bool is_outline,
+                    Job& job) {
   static const std::map<std::string, field::Flow> flows = {{"double-gyre", field::Flow::double_gyre},
                                                            {"jet", field::Flow::jet},
                                                            {"vortices", field::Flow::vortices}};
   const std::string source =
       field.has("files") && !field.has("source") ? "" : field.text("source", "\"netcdf\"");
   if (source.empty() || format_named(source)) {
-    read_files(field, time, format_named(source), folder, job);
+    read_files(field, time, format_named(source), folder, is_outline, job);
   } else if (flows.contains(source)) {
     read_synthetic(field, time, flows.at(source), job);
   } else {
@@ -286,10 +322,11 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   if (root.has("priority")) job.priority = static_cast<std::int32_t>(root.whole("priority", -100, 100));
   job.overcommit = root.flag("overcommit");
   job.physics = shown_physics_in(physics, folder, on_physics);
-  read_any_field(root.section("field"), time, folder, job);
+  read_any_field(root.section("field"), time, folder, false, job);
   job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
-  job.inputs = inputs_in(root, file);  // before the list of dropped seeds is written
+  // Before the list of dropped seeds is written.
+  std::ranges::move(inputs_in(root, file), std::back_inserter(job.inputs));
   read_particles(root, folder, read_job, submission);
   keep_list_of_dropped(particles, folder, job);
   check_declared_units(particles, submission);
@@ -377,7 +414,7 @@ Result<Outline> read_outline(const fs::path& file, const std::vector<std::string
     Job job;
     const fs::path folder = fs::absolute(file).parent_path();
     if (root.has("physics")) job.physics = shown_physics_in(root.section("physics"), folder, on_physics);
-    read_any_field(root.section("field"), root.section("time"), folder, job);
+    read_any_field(root.section("field"), root.section("time"), folder, true, job);
     Outline outline{job.field, job.field.decisions};
     std::ranges::copy(job.physics.decisions, std::back_inserter(outline.decisions));
     std::ranges::copy(decisions_on_weights(root, job.physics), std::back_inserter(outline.decisions));

@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -94,9 +95,19 @@ struct Object {
   }
 };
 
+// An object as its bucket lists it, if the list has hashes of the objects' bytes.
+struct Listed {
+  std::uint64_t bytes = 0;
+  std::int64_t stamp = 0;
+  std::uint64_t mark = 0;  // of that hash, the time of the upload, and the server. Never 0
+
+  bool operator==(const Listed&) const = default;
+};
+
 struct Globbed {
   std::vector<std::string> paths;
-  std::vector<std::string> missing;  // the alternatives of its braces that match nothing
+  std::vector<std::string> missing;           // the alternatives of its braces that match nothing
+  std::map<std::string, Listed> listed = {};  // by path
 };
 
 inline bool is_in_bucket(std::string_view path) {
@@ -138,6 +149,15 @@ class Objects {
 
   // Nothing only if the store says for certain that there is no such object. A folder is not an object.
   virtual Result<std::optional<Object>> stat(const std::string& path) = 0;
+  // The same, and it fills `head` from the object's start if that saves a request. Otherwise it clears it.
+  virtual Result<std::optional<Object>> stat_with_head(const std::string& path, Bytes& head) {
+    head.clear();
+    return stat(path);
+  }
+  // How many threads may well be reading small ranges from that path's store, by what it has shown so far.
+  virtual std::size_t callers_wanted(const std::string& /*path*/) { return 16; }
+  // How many ranges one caller should ask for side by side. A node has threads enough of its own.
+  virtual std::size_t ranges_at_once(const std::string& /*path*/) { return 1; }
   // All objects whose paths begin with `prefix`, sorted by path.
   // `bad_input` if the store has no quicker way than to stat each name. Only a bucket that may be listed has.
   virtual Result<std::vector<Object>> list(const std::string& prefix) {

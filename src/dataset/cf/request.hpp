@@ -47,6 +47,9 @@ struct Request {
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;
   std::optional<Dimension> model_levels;  // no key, but what describe() finds: see second_store.hpp
+  bool stays_within_run = false;          // no key either: the physics reads the field at no other time
+  // If the wind was chosen by a few files: their variables, and which have levels. No file may have more.
+  std::optional<std::map<std::string, bool>> sampled_variables;
 
   std::vector<std::string> time_coordinate;  // none, the valid times, or a forecast's start and its step
   std::optional<double> longest_interval;    // in seconds; without it, the run's snapshots must be even

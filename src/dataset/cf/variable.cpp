@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <xxhash.h>
+
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 
+#include "base/wire.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/recent.hpp"
 #include "dataset/zarr_labels.hpp"
 
 namespace tidewright::dataset::cf {
@@ -33,6 +37,39 @@ Array trusted_header(const Variable& variable, Array coordinate) {
   if (variable.role_of(coordinate) == x && has_any_of(variable.units_of(coordinate), {"deg"}))
     coordinate.attributes["valid_range"] = {{}, {-720, 720}, Type::f64};
   return coordinate;
+}
+
+using Values = std::vector<double>;
+
+// None, if any is missing.
+Values unpacked(Values values, Array header, const Packing& packing, bool is_axis) {
+  // An axis that was joined keeps the ends of its first part for its range.
+  for (const char* limit : {"valid_range", "valid_min", "valid_max"}) header.attributes.erase(limit);
+  const Packing lenient = is_axis ? Packing::of(header).value_or(packing) : packing;
+  for (double& value : values) {
+    // NumPy's "not a time", and NetCDF's fill values, survive a change of type.
+    const bool written = std::abs(value) < 9e18 && value != default_fill(Type::i32);
+    const bool may_be_mark = std::abs(value) < 1e8 && looks_like_a_mark(value);
+    value = (may_be_mark ? packing : lenient).unpack(value);
+    if (!written || !std::isfinite(value)) return {};
+  }
+  return values;
+}
+
+// Every variable of every file has the same long axes, so each is vetted once.
+Values unpacked_once(Values values, Array header, const Packing& packing, bool is_axis) {
+  constexpr std::size_t long_min = 256, long_max = 1 << 17;
+  static auto& known = *new Recent<std::array<std::uint64_t, 4>, Values>(4 * MiB);
+  if (values.size() < long_min || values.size() > long_max)
+    return unpacked(std::move(values), std::move(header), packing, is_axis);
+  const Bytes rules = wire::encode(std::pair(header, is_axis));
+  const XXH128_hash_t of_rules = XXH3_128bits(rules.data(), rules.size()),
+                      of_values = XXH3_128bits(values.data(), std::span(values).size_bytes());
+  const auto make = [&]() -> Result<std::shared_ptr<const Values>> {
+    return std::make_shared<const Values>(unpacked(std::move(values), std::move(header), packing, is_axis));
+  };
+  return **known.get({of_rules.low64, of_rules.high64, of_values.low64, of_values.high64}, make,
+                     [](const Values& made) { return std::span(made).size_bytes() + 256; });
 }
 
 }  // namespace
@@ -155,19 +192,12 @@ Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
   Result<std::vector<double>> values = stored_values(means_, container_, coordinate);
   if (!values && values.error().kind == Error::Kind::bad_input) return refuse(values.error().message);
   TW_TRY(values);
-  // An axis that was joined keeps the ends of its first part for its range.
-  for (const char* limit : {"valid_range", "valid_min", "valid_max"}) trusted.attributes.erase(limit);
+  if (values->empty()) return values;
   const bool is_axis = std::ranges::count(coordinates_, &coordinate) > 0 || role_of(coordinate) == time;
-  const Packing lenient = is_axis ? Packing::of(trusted).value_or(*packing) : *packing;
-  for (double& value : *values) {
-    // NumPy's "not a time", and NetCDF's fill values, survive a change of type.
-    const bool written = std::abs(value) < 9e18 && value != default_fill(Type::i32);
-    const bool may_be_mark = std::abs(value) < 1e8 && looks_like_a_mark(value);
-    value = (may_be_mark ? *packing : lenient).unpack(value);
-    if (!written || !std::isfinite(value))
-      return refuse(
-          fmt::format("its coordinate \"{}\" has missing values; write the file again", coordinate.name));
-  }
+  values = unpacked_once(std::move(*values), std::move(trusted), *packing, is_axis);
+  if (values->empty())
+    return refuse(
+        fmt::format("its coordinate \"{}\" has missing values; write the file again", coordinate.name));
   return values;
 }
 

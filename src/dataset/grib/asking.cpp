@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <condition_variable>
 #include <thread>
 
 #include "dataset/container.hpp"
 #include "dataset/helper.hpp"
 #include "dataset/recent.hpp"
+#include "dataset/turns.hpp"
 
 namespace tidewright::dataset::grib {
 namespace {
@@ -17,36 +17,11 @@ namespace {
 constexpr std::size_t headers_at_once = 256;
 constexpr std::size_t answers_bytes_max = 4 * MiB;
 
-// A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
-class Turn {
- public:
-  Turn() {
-    std::unique_lock lock(turns().mutex);
-    turns().freed.wait(lock, [] { return turns().free > 0; });
-    --turns().free;
-  }
-  Turn(const Turn&) = delete;
-  ~Turn() {
-    const std::lock_guard lock(turns().mutex);
-    ++turns().free;
-    turns().freed.notify_one();
-  }
-
- private:
-  // GCC 12's std::counting_semaphore can lose a wake-up.
-  struct Turns {
-    std::mutex mutex;
-    std::condition_variable freed;
-    unsigned free = std::clamp(std::thread::hardware_concurrency(), 2u, 16u);
-  };
-  static Turns& turns() {
-    static Turns& all = *new Turns;  // threads may still read while the program exits
-    return all;
-  }
-};
-
 Result<Bytes> run_in_turn(helper::Task task, ByteView question, const std::string& path) {
-  const Turn turn;
+  // A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
+  // Threads may still read while the program exits.
+  static Turns& turns = *new Turns(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
+  const std::lock_guard turn(turns);
   return helper::run(task, question, path);
 }
 

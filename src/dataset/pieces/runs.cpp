@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
+#include "dataset/parallel.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -215,6 +216,7 @@ Result<> PlainReader::add(const platform::Object& object, std::uint64_t offset, 
 Result<> PlainReader::finish() {
   std::vector<Run> all = std::exchange(listed_, {});
   std::ranges::sort(all, {}, &Run::first);
+  std::vector<std::pair<std::span<const Run>, std::uint64_t>> requests;  // each with its end
   for (std::span<const Run> runs = all; !runs.empty();) {
     const Run& first = runs.front();
     std::uint64_t end = first.end();
@@ -223,17 +225,19 @@ Result<> PlainReader::finish() {
            runs[count].end() - first.first <= request_bytes_max;
          ++count)
       end = std::max(end, runs[count].end());
-    const std::span together = runs.first(count);
+    requests.emplace_back(runs.first(count), end);
     runs = runs.subspan(count);
-    if (count == 1) {
-      TW_TRY(means_.objects.read(object_, first.first, {first.to, first.bytes}));
-      continue;
-    }
+  }
+  const auto read = [&](std::size_t r) -> Result<> {
+    const auto& [together, end] = requests[r];
+    const Run& first = together.front();
+    if (together.size() == 1) return means_.objects.read(object_, first.first, {first.to, first.bytes});
     const Scratch window(means_.pages, end - first.first);
     TW_TRY(means_.objects.read(object_, first.first, window.bytes()));
     for (const Run& run : together) std::memcpy(run.to, &window.bytes()[run.first - first.first], run.bytes);
-  }
-  return {};
+    return {};
+  };
+  return try_in_parallel(requests.size(), means_.objects.ranges_at_once(object_.path), read, 1);
 }
 
 Result<> read_blosc_runs(Means means, const Piece& piece, std::uint64_t decoded_bytes, const Runs& runs) {

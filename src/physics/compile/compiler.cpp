@@ -18,15 +18,16 @@
 #include "base/threads.hpp"
 #include "physics/compile/ambiguity.hpp"
 #include "physics/compile/clang.hpp"
-#include "physics/compile/compile_cache.hpp"
 #include "physics/compile/forms.hpp"
 #include "physics/compile/kit.hpp"
 #include "physics/compile/sharing.hpp"
+#include "platform/real/user_cache.hpp"
 
 namespace tidewright::physics {
 namespace {
 
 namespace fs = std::filesystem;
+using platform::hash_of;
 
 std::vector<std::string> split(std::string_view text, const char* separator) {
   std::vector<std::string> parts;
@@ -451,12 +452,12 @@ Result<Bytes> compile_with(std::string_view macros, const std::string& source, c
   const Result<std::string> preprocessed = run.preprocess();
   TW_TRY(preprocessed);
   const std::optional<std::string> entry = entry_for({run.compiler, run.clang}, *preprocessed);
-  if (const std::optional<std::string> library = entry ? recall_library(*entry) : std::nullopt;
+  if (const std::optional<std::string> library = entry ? platform::recall_for_user(*entry) : std::nullopt;
       library && !needs_later_libstdcxx(*library))
     return bytes_in(*library);
   const Result<std::string> library =
       run.make_library(*preprocessed, run.clang.empty() ? std::optional(clang::lack) : std::nullopt);
-  if (library && entry) keep_library(*entry, *library);
+  if (library && entry) platform::keep_for_user(*entry, *library);
   return library.map(bytes_in);
 }
 

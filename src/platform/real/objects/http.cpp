@@ -34,10 +34,17 @@ struct Curl {
   TW_FIND(easy_init);
   TW_FIND(easy_reset);
   TW_FIND(easy_setopt);
-  TW_FIND(easy_perform);
   TW_FIND(easy_getinfo);
   TW_FIND(easy_strerror);
   TW_FIND(easy_cleanup);
+  TW_FIND(multi_init);
+  TW_FIND(multi_setopt);
+  TW_FIND(multi_add_handle);
+  TW_FIND(multi_remove_handle);
+  TW_FIND(multi_perform);
+  TW_FIND(multi_poll);
+  TW_FIND(multi_info_read);
+  TW_FIND(multi_cleanup);
   TW_FIND(share_init);
   TW_FIND(share_setopt);
   TW_FIND(share_cleanup);
@@ -135,12 +142,16 @@ std::string objection_to(const HttpRequest& request, const Url& named, const Url
 struct Transfer {
   CURL* handle;
   const BodySink& sink;
+  Transfer*& first;  // to be answered, of those that ask the same
   HttpResponse response;
   bool ended_by_sink = false, is_barred = false;
 };
 
 std::size_t on_header(char* text, std::size_t /*one*/, std::size_t size, void* context) {
-  HttpResponse& response = static_cast<Transfer*>(context)->response;
+  Transfer& transfer = *static_cast<Transfer*>(context);
+  if (transfer.first == nullptr) transfer.first = &transfer;
+  if (transfer.first != &transfer) return CURL_WRITEFUNC_ERROR;
+  HttpResponse& response = transfer.response;
   const std::string line(text, size);
   if (line.starts_with("HTTP/")) response.headers.clear();  // those of a redirect
   if (const std::size_t colon = line.find(':');
@@ -152,6 +163,7 @@ std::size_t on_header(char* text, std::size_t /*one*/, std::size_t size, void* c
 std::size_t on_body(char* bytes, std::size_t /*one*/, std::size_t size, void* context) {
   Transfer& transfer = *static_cast<Transfer*>(context);
   curl().easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
+  transfer.response.body_bytes += size;
   transfer.ended_by_sink = transfer.response.status >= 300
                                ? transfer.response.error_body.append(bytes, size).size() > error_bytes_max
                                : !transfer.sink(transfer.response, std::as_bytes(std::span(bytes, size)));
@@ -245,21 +257,108 @@ struct Http::Jar {
   ~Jar() { curl().share_cleanup(share); }
 };
 
+// One request on its way.
+class Http::Exchange {
+ public:
+  Exchange(Http& http, const HttpRequest& request, bool is_named, const BodySink& sink, Transfer*& first)
+      : http_(http), handle_(http.take_handle()), transfer_{handle_.easy, sink, first} {
+    TW_CHECK(handle_.easy != nullptr && handle_.multi != nullptr);
+    headers_ = configure(request, is_named, transfer_, http.jar_->share);
+    curl().easy_setopt(handle_.easy, CURLOPT_ERRORBUFFER, reason_.data());
+    curl().multi_add_handle(handle_.multi, handle_.easy);
+  }
+  Exchange(const Exchange&) = delete;
+
+  // A handle that has lost its connection is not kept, so the next request tries one that has worked.
+  ~Exchange() {
+    curl().multi_remove_handle(handle_.multi, handle_.easy);
+    curl().easy_setopt(handle_.easy, CURLOPT_COOKIEFILE, nullptr);  // or libcurl 7.88's reset leaks the name
+    curl().easy_reset(handle_.easy);
+    curl().slist_free_all(headers_);
+    if (code_ != CURLE_OK && !transfer_.ended_by_sink) {
+      close(handle_);
+      return;
+    }
+    const std::lock_guard lock(http_.mutex_);
+    http_.idle_.push_back(handle_);
+  }
+
+  static void close(Handle handle) {
+    curl().easy_cleanup(handle.easy);
+    curl().multi_cleanup(handle.multi);
+  }
+
+  bool is_answered() const { return transfer_.first == &transfer_; }
+
+  // Does what can be done, and then waits at most that long for more. True once it has ended.
+  bool advance(std::chrono::milliseconds wait) {
+    int running = 0, left = 0;
+    if (!code_ && curl().multi_perform(handle_.multi, &running) != CURLM_OK) code_ = CURLE_OUT_OF_MEMORY;
+    if (!code_ && running == 0) {
+      const CURLMsg* const message = curl().multi_info_read(handle_.multi, &left);
+      code_ = message != nullptr ? message->data.result : CURLE_FAILED_INIT;
+    }
+    if (!code_) curl().multi_poll(handle_.multi, nullptr, 0, static_cast<int>(wait.count()), nullptr);
+    return code_.has_value();
+  }
+
+  HttpResponse finish() {
+    while (!advance(std::chrono::seconds(1))) continue;
+    HttpResponse& response = transfer_.response;
+    const auto text_of = [&](CURLINFO what) -> std::string {
+      const char* text = nullptr;
+      curl().easy_getinfo(handle_.easy, what, &text);
+      return text != nullptr ? text : "";
+    };
+    const auto number_of = [&](CURLINFO what) {
+      curl_off_t number = 0;
+      curl().easy_getinfo(handle_.easy, what, &number);
+      return number;
+    };
+    curl().easy_getinfo(handle_.easy, CURLINFO_RESPONSE_CODE, &response.status);
+    response.final_url = text_of(CURLINFO_EFFECTIVE_URL);
+    response.next_url = text_of(CURLINFO_REDIRECT_URL);
+    if (code_ != CURLE_OK && !transfer_.ended_by_sink)
+      response.broken = reason_[0] != 0 ? reason_.data() : curl().easy_strerror(*code_);
+    if (code_ != CURLE_OK && transfer_.is_barred)
+      response.broken = fmt::format("a redirect is not followed, as {}", to_a_metadata_service);
+    response.retry_after = std::chrono::seconds(number_of(CURLINFO_RETRY_AFTER));
+    response.took =
+        std::chrono::microseconds(number_of(CURLINFO_TOTAL_TIME_T) - number_of(CURLINFO_PRETRANSFER_TIME_T));
+    response.timed_out = code_ == CURLE_OPERATION_TIMEDOUT;
+    return std::move(response);
+  }
+
+ private:
+  Http& http_;
+  const Handle handle_;
+  Transfer transfer_;
+  curl_slist* headers_;
+  std::array<char, CURL_ERROR_SIZE> reason_{};
+  std::optional<CURLcode> code_;
+};
+
 Http::~Http() {
   if (process_ != ::getpid()) return;
-  for (void* handle : idle_) curl().easy_cleanup(handle);
+  for (const Handle handle : idle_) Exchange::close(handle);
   delete jar_;
 }
 
-void* Http::take_handle() {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(process_, ::getpid()) != ::getpid()) {
+Http::Handle Http::take_handle() {
+  constexpr long connections_max = 5;  // a redirect leads to another host
+  std::unique_lock lock(mutex_);
+  if (const int process = ::getpid(); std::exchange(process_, process) != process) {
     idle_.clear();  // their connections are the parent's, and so are the old jar's locks
     jar_ = new Jar;
   }
-  if (idle_.empty()) return curl().easy_init();
-  void* handle = idle_.back();
-  idle_.pop_back();
+  if (!idle_.empty()) {
+    const Handle handle = idle_.back();
+    idle_.pop_back();
+    return handle;
+  }
+  lock.unlock();
+  const Handle handle{curl().easy_init(), curl().multi_init()};
+  curl().multi_setopt(handle.multi, CURLMOPT_MAXCONNECTS, connections_max);
   return handle;
 }
 
@@ -281,36 +380,22 @@ Result<HttpResponse> Http::perform(const HttpRequest& request, const BodySink& s
 Result<HttpResponse> Http::ask(const HttpRequest& request, bool is_named, const BodySink& sink) {
   if (!curl().usable)
     return unavailable("libcurl cannot be loaded; install " TIDEWRIGHT_CURL_SONAME ", or use the bundle");
-  Transfer transfer{take_handle(), sink};
-  TW_CHECK(transfer.handle != nullptr);
-  curl_slist* headers = configure(request, is_named, transfer, jar_->share);
-  std::array<char, CURL_ERROR_SIZE> reason{};
-  curl().easy_setopt(transfer.handle, CURLOPT_ERRORBUFFER, reason.data());
-  const CURLcode code = curl().easy_perform(transfer.handle);
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::milliseconds turn{5};
+  Transfer* first = nullptr;
+  Exchange one(*this, request, is_named, sink, first);
+  if (!request.may_repeat) return one.finish();
+  do {
+    for (const Clock::time_point late = Clock::now() + request.late_after; Clock::now() < late;)
+      if (one.advance(std::chrono::ceil<std::chrono::milliseconds>(std::max(late - Clock::now(), {}))) ||
+          first)
+        return one.finish();
+    if (one.advance({}) || first) return one.finish();
+  } while (!request.may_repeat());
 
-  HttpResponse& response = transfer.response;
-  const char* final_url = nullptr;
-  curl().easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &response.status);
-  curl().easy_getinfo(transfer.handle, CURLINFO_EFFECTIVE_URL, &final_url);
-  response.final_url = final_url != nullptr ? final_url : "";
-  const char* next_url = nullptr;
-  curl().easy_getinfo(transfer.handle, CURLINFO_REDIRECT_URL, &next_url);
-  response.next_url = next_url != nullptr ? next_url : "";
-  if (code != CURLE_OK && !transfer.ended_by_sink)
-    response.broken = reason[0] != 0 ? reason.data() : curl().easy_strerror(code);
-  if (code != CURLE_OK && transfer.is_barred)
-    response.broken = fmt::format("a redirect is not followed, as {}", to_a_metadata_service);
-  curl_off_t retry_after = 0;
-  curl().easy_getinfo(transfer.handle, CURLINFO_RETRY_AFTER, &retry_after);
-  response.retry_after = std::chrono::seconds(retry_after);
-  response.timed_out = code == CURLE_OPERATION_TIMEDOUT;
-
-  curl().easy_setopt(transfer.handle, CURLOPT_COOKIEFILE, nullptr);  // or libcurl 7.88's reset leaks the name
-  curl().easy_reset(transfer.handle);
-  curl().slist_free_all(headers);
-  const std::lock_guard lock(mutex_);
-  idle_.push_back(transfer.handle);
-  return std::move(response);
+  Exchange again(*this, request, is_named, sink, first);
+  while (!first && !one.advance(turn) && !first && !again.advance(turn)) continue;
+  return again.is_answered() ? again.finish() : one.finish();
 }
 
 std::string HttpResponse::error_code() const {

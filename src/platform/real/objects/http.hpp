@@ -40,6 +40,10 @@ struct HttpRequest {
   bool avoids_proxies = false;
   std::string ca_file;                 // empty for the system's
   std::chrono::seconds silence_max{};  // before it is given up
+  // If no reply has begun by then, and `may_repeat` allows, it is sent again. The first reply to begin
+  // counts.
+  std::chrono::microseconds late_after{};
+  std::function<bool()> may_repeat;
 };
 
 struct HttpResponse {
@@ -50,6 +54,8 @@ struct HttpResponse {
   std::string not_followed;  // why, if it is a redirect
   bool timed_out = false;
   std::chrono::seconds retry_after{};
+  std::chrono::microseconds took{};  // once it had a connection
+  std::uint64_t body_bytes = 0;
   std::string error_body;  // its beginning. It may repeat a secret, so it must not be shown
 
   std::string header(const std::string& name) const {
@@ -77,11 +83,15 @@ class Http {
  private:
   // With no redirect. Its host `is_named` by the user, or else only by a server.
   Result<HttpResponse> ask(const HttpRequest& request, bool is_named, const BodySink& sink);
-  void* take_handle();
+  struct Handle {
+    void *easy, *multi;  // the latter keeps the connections
+  };
+  Handle take_handle();
+  class Exchange;
 
   Throttles throttles_;
   std::mutex mutex_;
-  std::vector<void*> idle_;
+  std::vector<Handle> idle_;
   struct Jar;
   Jar* jar_ = nullptr;  // the cookies, which all handles share. They are never written down
   int process_ = 0;     // that made them

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <chrono>
 #include <fstream>
 #include <iomanip>
 
@@ -26,9 +27,7 @@ struct Entry {
   bool is_whole() const { return user && password; }
 };
 
-}  // namespace
-
-std::optional<Login> login_for(const std::string& host, bool may_be_default) {
+std::optional<Login> read_login(const std::string& host, bool may_be_default) {
   std::ifstream file(home() + "/.netrc");
   std::optional<Entry> own, by_default;
   Entry later;  // for the same host
@@ -71,6 +70,21 @@ std::optional<Login> login_for(const std::string& host, bool may_be_default) {
   login.password = found.password.value_or("");
   if (login.user.empty() && login.password.empty()) return std::nullopt;
   return login;
+}
+
+}  // namespace
+
+std::optional<Login> login_for(const std::string& host, bool may_be_default) {
+  struct Answer {
+    std::pair<std::string, bool> question;
+    std::chrono::steady_clock::time_point until;
+    std::optional<Login> login;
+  };
+  thread_local Answer last;
+  if (const auto now = std::chrono::steady_clock::now();
+      now >= last.until || last.question.first != host || last.question.second != may_be_default)
+    last = {{host, may_be_default}, now + std::chrono::milliseconds(100), read_login(host, may_be_default)};
+  return last.login;
 }
 
 }  // namespace tidewright::platform

@@ -11,6 +11,7 @@ struct Login {
 };
 
 // The first entry for that host, or else the default entry, if that `may_be_default`.
+// A thread reads the file at most ten times a second.
 std::optional<Login> login_for(const std::string& host, bool may_be_default);
 
 }  // namespace tidewright::platform

@@ -14,8 +14,13 @@ struct RestorePatience {
   std::chrono::milliseconds while_short{}, for_its_time{};
 };
 
+constexpr std::chrono::seconds usual_wait_while_throttled = std::chrono::minutes(5);
+
 // Files and URLs, each by its path. A call that a server throttles is `unavailable` after that long.
 std::unique_ptr<Objects> make_objects(RestorePatience patience = {},
-                                      std::chrono::seconds while_throttled = std::chrono::minutes(5));
+                                      std::chrono::seconds while_throttled = usual_wait_while_throttled);
+
+// For a client that looks into many files. It sets its own pace with each server: see pace.hpp.
+std::unique_ptr<Objects> make_paced_objects();
 
 }  // namespace tidewright::platform

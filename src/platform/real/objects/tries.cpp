@@ -18,14 +18,14 @@ constexpr int failures_max = 8, timeouts_max = 3, doublings_max = 8;
 constexpr auto first_rest = 20ms;
 constexpr std::chrono::seconds rest_max = 10min;  // whatever a server asks for
 
-std::string server_of(const std::string& url) { return url.substr(0, url.find('/', url.find("//") + 2)); }
-
 // So that many clients do not all come back at once.
 std::chrono::milliseconds up_to(std::chrono::milliseconds most) {
   return std::chrono::milliseconds(std::random_device()() % (most.count() + 1));
 }
 
 }  // namespace
+
+std::string server_of(const std::string& url) { return url.substr(0, url.find('/', url.find("//") + 2)); }
 
 void Throttles::note(const std::string& url, std::chrono::seconds rest) {
   const std::lock_guard lock(mutex_);

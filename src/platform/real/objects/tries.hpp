@@ -10,6 +10,8 @@
 
 namespace tidewright::platform {
 
+std::string server_of(const std::string& url);  // or its bucket
+
 // Which servers and buckets have asked us to slow down. All threads heed what one of them was told.
 class Throttles {
  public:

@@ -2,13 +2,16 @@
 // page.
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <xxhash.h>
 
 #include <boost/algorithm/string.hpp>
 #include <boost/property_tree/xml_parser.hpp>
+#include <deque>
 #include <filesystem>
 #include <set>
 #include <unordered_set>
 
+#include "base/threads.hpp"
 #include "platform/real/objects/patterns.hpp"
 #include "platform/real/objects/web_store.hpp"
 
@@ -85,11 +88,29 @@ Page kind_of(const std::string& page, const std::string& title, const std::vecto
   return !has_other_words && boost::contains(page, "<") ? Page::bare_list : Page::other;
 }
 
+// An MD5, or that of an upload's parts with their number. Some gateways give zeros in its place.
+bool is_hash(std::string etag) {
+  constexpr std::size_t digits = 32;
+  std::erase(etag, '"');
+  return etag.find_first_not_of("0123456789abcdefABCDEF") >= digits && etag.size() >= digits &&
+         std::count(etag.begin(), etag.begin() + digits, '0') < 16;
+}
+
+// Files of winds all differ, so equal ETags are not made of the bytes. Small objects may well be alike.
+bool has_twins(const std::map<std::string, Listed>& listed) {
+  std::unordered_set<std::int64_t> stamps;
+  return std::ranges::any_of(listed, [&](const auto& each) {
+    return each.second.bytes > KiB && !stamps.insert(each.second.stamp).second;
+  });
+}
+
 }  // namespace
 
 Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool recursively) {
   const auto [bucket, start] = bucket_and_key(prefix);
   const std::string root = prefix.substr(0, prefix.find("//") + 2) + bucket + "/";
+  const Result<HttpRequest> where = request_for(root);
+  TW_TRY(where);
   Listing listing;
   // A gateway may drop the token, and give the first page for ever. Sound pages are empty among deleted keys.
   constexpr int repeats_max = 3, empty_pages_max = 1000;
@@ -116,8 +137,13 @@ Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool 
           seen.insert(std::hash<std::string>()(entry.get<std::string>(tag == "Contents" ? "Key" : "Prefix")));
         if (tag == "CommonPrefixes") listing.folders.push_back(root + entry.get<std::string>("Prefix"));
         if (tag != "Contents" || entry.get<std::string>("Key").ends_with('/')) continue;
-        listing.objects.push_back({root + entry.get<std::string>("Key"), entry.get<std::uint64_t>("Size"),
-                                   stamp_of(entry.get("ETag", ""))});
+        const std::string etag = entry.get("ETag", ""), time = entry.get("LastModified", "");
+        const Object& object = listing.objects.emplace_back(
+            Object{root + entry.get<std::string>("Key"), entry.get<std::uint64_t>("Size"), stamp_of(etag)});
+        if (recursively || !is_hash(etag) || time.empty()) continue;
+        const std::string marks = fmt::format("{} {} {}", where->url, etag, time);
+        listing.hashed[object.path] = {object.bytes, object.stamp,
+                                       XXH3_64bits(marks.data(), marks.size()) | 1};
       }
       if (page.get<std::string>("IsTruncated") == "false") return listing;
       if (seen.size() > known)
@@ -147,7 +173,7 @@ Result<std::vector<Object>> WebStore::list(const std::string& prefix) {
   return std::move(listing->objects);
 }
 
-Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, const std::string& part) {
+Result<Globbed> WebStore::names_in(const std::string& folder, const std::string& part) {
   std::vector<std::string> names;
   const auto differs = [&](const std::string& name) {
     return ::fnmatch(part.c_str(), (is_in_bucket(folder) ? name : percent_decoded(name)).c_str(),
@@ -164,7 +190,7 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
       return kind == Page::index || (kind == Page::bare_list && std::exchange(before, names) == names);
     });
     std::erase_if(names, differs);
-    if (page) return names;
+    if (page) return Globbed{std::move(names)};
     if (page.error().kind != Error::Kind::bad_input) return tl::unexpected(page.error());
     return bad_input(page.error().message + "; a wildcard needs the server's index page, and {a,b} does not");
   }
@@ -176,10 +202,13 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
     if (path.size() > folder.size() + 1)
       names.push_back(path.substr(folder.size(), path.size() - folder.size() - 1));
   std::erase_if(names, differs);
-  return names;
+  if (has_twins(listing->hashed)) listing->hashed.clear();
+  return Globbed{.paths = std::move(names), .listed = std::move(listing->hashed)};
 }
 
-Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
+Result<std::vector<std::string>> WebStore::match(const std::string& pattern,
+                                                 std::map<std::string, Listed>& listed) {
+  constexpr std::size_t folders_at_once = 32;
   const std::size_t wildcard = first_wildcard(pattern);
   if (wildcard == std::string::npos) return std::vector{unescaped(pattern)};
   const auto plain = [&](const std::string& name) {
@@ -190,17 +219,31 @@ Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
   for (std::size_t to = 0; ++from < pattern.size(); from = to) {
     to = std::min(pattern.find('/', from), pattern.size());
     const std::string part = plain(pattern.substr(from, to - from));
-    for (const std::string& folder : std::exchange(paths, {})) {
-      const auto names = names_in(folder + "/", part);
-      TW_TRY(names);
-      for (const std::string& name : *names) paths.push_back(fmt::format("{}/{}", folder, name));
+    const std::vector<std::string> folders = std::exchange(paths, {});
+    const auto look_at = [&](std::size_t f) {
+      return [this, &part, folder = folders[f] + "/"] { return names_in(folder, part); };
+    };
+    std::deque<std::future<Result<Globbed>>> begun;
+    if (!folders.empty()) begun.push_back(std::async(std::launch::deferred, look_at(0)));
+    for (std::size_t f = 0; f < folders.size(); ++f) {
+      while (begun.size() < std::min(folders_at_once, folders.size() - f))
+        begun.push_back(try_async(look_at(f + begun.size())));
+      Result<Globbed> within = begun.front().get();
+      begun.pop_front();
+      TW_TRY(within);
+      for (const std::string& name : within->paths) paths.push_back(fmt::format("{}/{}", folders[f], name));
+      listed.merge(within->listed);
     }
   }
   return paths;
 }
 
 Result<Globbed> WebStore::glob(const std::string& pattern) {
-  return match_alternatives(pattern, [&](const std::string& alternative) { return match(alternative); });
+  std::map<std::string, Listed> listed;
+  Result<Globbed> all =
+      match_alternatives(pattern, [&](const std::string& alternative) { return match(alternative, listed); });
+  if (all) all->listed = std::move(listed);
+  return all;
 }
 
 }  // namespace tidewright::platform

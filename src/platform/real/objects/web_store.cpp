@@ -15,6 +15,8 @@ namespace {
 // An excuse can look just like a changed object, but it passes.
 constexpr int signs_of_change_min = 3, overlong_bodies_max = 8;
 constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB, glance_bytes_max = 4 * KiB;
+constexpr std::size_t glance_bytes = 256;
+constexpr std::uint64_t small_reply_bytes = 256 * KiB;  // its time tells of the server, and not of its size
 // From a server that ignores ranges, an object is read from its start each time.
 constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
 
@@ -264,9 +266,19 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
                                        Tries& tries) {
   if (!tries.wait_for_turn()) return tries.error();
   request.silence_max = tries.silence_max();
+  std::optional<Pace::Turn> turn;
+  if (pace_) {
+    request.late_after = turn.emplace(*pace_, path, !request.url.starts_with("http:")).late_after();
+    request.may_repeat = [&] { return turn->may_repeat(); };
+  }
   Result<HttpResponse> response = http_.perform(request, sink);
   TW_TRY(response);
   const long status = response->status;
+  if (turn && (status == 429 || status >= 500 || !response->broken.empty()))
+    turn->note_trouble();
+  else if (turn && response->body_bytes <= small_reply_bytes)
+    turn->note_served(response->took);
+  turn.reset();
   Cloud* const cloud = cloud_of(path);
   const bool has_learnt =
       cloud && status >= 300 && cloud->learn(bucket_and_key(path).first, request, *response);
@@ -294,23 +306,41 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   return response;
 }
 
+std::size_t WebStore::callers_wanted(const std::string& path) {
+  return pace_ ? pace_->callers_wanted(path) : Objects::callers_wanted(path);
+}
+
 Result<std::optional<Object>> WebStore::stat(const std::string& path) {
+  Bytes none;
+  return stat_with_head(path, none);
+}
+
+Result<std::optional<Object>> WebStore::stat_with_head(const std::string& path, Bytes& head) {
+  const std::size_t head_bytes = is_document(path) ? 0 : head.size();
   Tries tries(path, throttles_);
   std::optional<std::uint64_t> last_bytes;
   // A server may redirect GET and not HEAD, so it is asked as a read would ask. That does not matter for a
   // bucket, nor for a document, whose text is pinned.
-  bool by_head = is_in_bucket(path) || is_document(path), has_tried_both = false;
+  bool by_head = (is_in_bucket(path) && head_bytes == 0) || is_document(path), has_tried_both = false;
   for (;;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
     request->head = by_head;
-    request->range = by_head ? "" : "0-255";
+    request->range = by_head ? "" : fmt::format("0-{}", std::max(head_bytes, glance_bytes) - 1);
+    head.clear();
     bool is_worded = false;
     std::size_t received = 0;
     const auto glance = [&](const HttpResponse& answer, ByteView body) {
-      if (received == 0) is_worded = is_success(answer) && is_note_for(path, answer, body);
+      const bool is_range = answer.status == 206;
+      // A bucket's object is no note, whatever its type.
+      if (received == 0)
+        is_worded =
+            is_success(answer) && (head_bytes == 0 || !is_in_bucket(path) || !is_range) &&
+            is_note_for(path, answer, is_range ? body.first(std::min(body.size(), glance_bytes)) : body);
       received += body.size();
-      return received <= glance_bytes_max;  // to hang up would cost the next request a new connection
+      if (is_range && received <= head_bytes) append(head, body);
+      // To hang up would cost the next request a new connection.
+      return received <= std::max(is_range ? head_bytes : 0, glance_bytes_max);
     };
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
@@ -344,8 +374,13 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
       // A note may have any type. So what is as small, and has no stamp, must come twice with the same size.
       const bool is_first = !last_bytes;
       if (claim.stamp() != 0 || *claim.object_bytes > note_bytes_max ||
-          std::exchange(last_bytes, claim.object_bytes) == claim.object_bytes)
-        return object_in(*response, path, is_astray);
+          std::exchange(last_bytes, claim.object_bytes) == claim.object_bytes) {
+        Object object = object_in(*response, path, is_astray);
+        // As fetch() would take it.
+        if (claim.end != received || head.size() != received || vet(*response, head, object, 0) != 0u)
+          head.clear();
+        return object;
+      }
       if (is_first) continue;
       tries.note("the server gives it another size each time", true);
     }

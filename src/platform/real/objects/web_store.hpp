@@ -5,6 +5,7 @@
 
 #include "platform/real/objects/clouds/aws.hpp"
 #include "platform/real/objects/clouds/google.hpp"
+#include "platform/real/objects/pace.hpp"
 #include "platform/real/objects/restorations.hpp"
 #include "platform/real/objects/samples.hpp"
 #include "platform/real/objects/tries.hpp"
@@ -13,10 +14,15 @@ namespace tidewright::platform {
 
 class WebStore final : public Objects {
  public:
-  WebStore(RestorePatience patience, std::chrono::seconds while_throttled)
-      : http_(while_throttled), restorations_(patience) {}
+  // With no `pace`, its callers decide how many requests are open, and none is sent twice at once.
+  WebStore(RestorePatience patience, std::chrono::seconds while_throttled,
+           std::unique_ptr<Pace> pace = nullptr)
+      : http_(while_throttled), restorations_(patience), pace_(std::move(pace)) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override;
+  Result<std::optional<Object>> stat_with_head(const std::string& path, Bytes& head) override;
+  std::size_t callers_wanted(const std::string& path) override;
+  std::size_t ranges_at_once(const std::string&) override { return pace_ ? 16 : 1; }
   Result<std::vector<Object>> list(const std::string& prefix) override;
   Result<Globbed> glob(const std::string& pattern) override;
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
@@ -25,6 +31,7 @@ class WebStore final : public Objects {
   struct Listing {
     std::vector<Object> objects;
     std::vector<std::string> folders;
+    std::map<std::string, Listed> hashed;  // by path
   };
 
   Cloud* cloud_of(const std::string& path);  // null for a web server
@@ -40,15 +47,16 @@ class WebStore final : public Objects {
   Result<std::string> get_text(const std::string& path, const std::string& query,
                                const std::function<bool(const std::string&, bool)>& will_do);
   Result<Listing> list_bucket(const std::string& prefix, bool recursively);
-  // The last parts of the paths of what a folder holds, if they match `part`.
-  Result<std::vector<std::string>> names_in(const std::string& folder, const std::string& part);
-  Result<std::vector<std::string>> match(const std::string& pattern);
+  // Its paths are only the last parts of those of what a folder holds, if they match `part`.
+  Result<Globbed> names_in(const std::string& folder, const std::string& part);
+  Result<std::vector<std::string>> match(const std::string& pattern, std::map<std::string, Listed>& listed);
 
   Http http_;
   Aws aws_{http_};
   Google google_{http_};
   Editions editions_;
   Restorations restorations_;
+  const std::unique_ptr<Pace> pace_;
   Throttles& throttles_ = http_.throttles();
 };
 

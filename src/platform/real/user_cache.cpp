@@ -1,4 +1,4 @@
-#include "physics/compile/compile_cache.hpp"
+#include "platform/real/user_cache.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -6,16 +6,17 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <random>
+#include <vector>
 
-#include "physics/worker/process.hpp"
+#include "platform/real/files.hpp"
 
-namespace tidewright::physics {
+namespace tidewright::platform {
 namespace {
 
 namespace fs = std::filesystem;
-using worker::Descriptor;
 using Status = struct stat;
 
 // The open file is what is checked and then used, so it does not matter who can change the path to it.
@@ -45,7 +46,7 @@ Descriptor open_folder() {
 }
 
 // An entry begins with this, so that one which is torn, or has been given another name, is not believed.
-std::string seal_of(const std::string& name, const std::string& library) { return hash_of(name + library); }
+std::string seal_of(const std::string& name, std::string_view body) { return hash_of(name + hash_of(body)); }
 
 }  // namespace
 
@@ -54,26 +55,45 @@ std::string hash_of(std::string_view text) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-std::optional<std::string> recall_library(const std::string& name) {
+std::optional<std::string> recall_for_user(const std::string& name) {
   const Descriptor entry(
       openat(open_folder().get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   const std::optional<Status> status = status_if_own(entry);
   if (!status || (status->st_mode & S_IWGRP) != 0) return std::nullopt;
   std::string contents(status->st_size, '\0');
   if (read(entry.get(), contents.data(), contents.size()) != status->st_size) return std::nullopt;
-  const std::string library = contents.substr(std::min(contents.size(), hash_of("").size()));
-  return contents.starts_with(seal_of(name, library)) ? std::optional(library) : std::nullopt;
+  futimens(entry.get(), nullptr);  // for trim_for_user()
+  const std::string body = contents.substr(std::min(contents.size(), hash_of("").size()));
+  return contents.starts_with(seal_of(name, body)) ? std::optional(body) : std::nullopt;
 }
 
-void keep_library(const std::string& name, const std::string& library) {
+void keep_for_user(const std::string& name, std::string_view body) {
   const Descriptor folder = open_folder();
   const std::string draft = fmt::format("{}.{:x}", name, std::random_device()());
   const Descriptor file(openat(folder.get(), draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (file.get() < 0) return;
-  const std::string contents = seal_of(name, library) + library;
+  const std::string contents = seal_of(name, body).append(body);
   if (write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
       renameat(folder.get(), draft.c_str(), folder.get(), name.c_str()) != 0)
     unlinkat(folder.get(), draft.c_str(), 0);
 }
 
-}  // namespace tidewright::physics
+void trim_for_user(std::string_view prefix, std::uint64_t bytes_max) {
+  const Descriptor folder = open_folder();
+  if (!folder) return;
+  std::vector<std::tuple<std::time_t, std::string, std::uint64_t>> entries;
+  std::error_code error;
+  for (fs::directory_iterator each(fmt::format("/proc/self/fd/{}", folder.get()), error), end;
+       !error && each != end; each.increment(error)) {
+    const std::string name = each->path().filename();
+    if (Status status{};
+        name.starts_with(prefix) && fstatat(folder.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0)
+      entries.emplace_back(status.st_mtime, name, std::max<std::uint64_t>(status.st_size, status.st_blksize));
+  }
+  std::ranges::sort(entries, std::greater());
+  std::uint64_t bytes = 0;
+  for (const auto& [used, name, size] : entries)
+    if ((bytes += size) > bytes_max) unlinkat(folder.get(), name.c_str(), 0);
+}
+
+}  // namespace tidewright::platform
