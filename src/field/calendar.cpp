@@ -4,6 +4,7 @@
 
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <regex>
@@ -48,23 +49,46 @@ int days_in_month(int year, int month, Calendar calendar) {
 constexpr double reform_seconds = -141427 * day_seconds;
 constexpr double julian_lag_seconds = 13 * day_seconds;  // in 1970
 
+// The usual form, which a table may have in each of a million rows: 2020-01-31T06:30:00, in UTC. The regular
+// expressions give the same, and take thirty times as long.
+std::optional<Date> parse_plain_date(std::string_view text) {
+  constexpr std::string_view form = "0000-00-00T00:00:00";
+  const auto fits = [](char sign, char wanted) {
+    return wanted == '0' ? sign >= '0' && sign <= '9' : sign == wanted || (wanted == 'T' && sign == ' ');
+  };
+  if (!std::ranges::equal(text.substr(0, form.size()), form, fits)) return std::nullopt;
+  const auto two = [&](std::size_t at) { return 10 * (text[at] - '0') + (text[at + 1] - '0'); };
+  const int month = two(5), day = two(8), hour = two(11), minute = two(14);
+  double second = 0;
+  const char* const end =
+      std::from_chars(&text[17], text.data() + text.size(), second, std::chars_format::fixed).ptr;
+  const std::string_view zone(end, text.data() + text.size()), seconds(&text[17], end);
+  if ((!zone.empty() && zone != "Z" && zone != "+00:00") || (seconds.size() > 2 && seconds[2] != '.') ||
+      seconds.size() > 20 || month < 1 || month > 12 || day < 1 || day > 31 || hour > 23 || minute > 59 ||
+      second >= 60)
+    return std::nullopt;
+  return Date{100 * two(0) + two(2), month, day, hour * 3600.0 + minute * 60.0 + second};
+}
+
 }  // namespace
 
 std::optional<Calendar> calendar_named(std::string_view name) {
+  for (const auto& [known, calendar] : names)
+    if (known == name) return calendar;
   // People also write "Gregorian calendar" and "360 days".
   std::string lower = boost::to_lower_copy(std::string(name));
   std::ranges::replace_if(lower, boost::is_any_of(" -"), '_');
   boost::erase_last(lower, "_calendar");
   boost::replace_last(lower, "_days", "_day");
   boost::trim_if(lower, boost::is_any_of("_"));
-  for (const auto& [known, calendar] : names)
-    if (known == lower) return calendar;
-  return std::nullopt;
+  const auto found = std::ranges::find(names, lower, [](const auto& each) { return each.first; });
+  return found == std::end(names) ? std::nullopt : std::optional(found->second);
 }
 
 std::string name_of(Calendar calendar) { return std::string(names[static_cast<int>(calendar)].first); }
 
 std::optional<Date> parse_date(std::string_view text) {
+  if (const std::optional<Date> plain = parse_plain_date(text)) return plain;
   // As in UDUNITS, a date or a time of day may lack its separators, and a number is a zone only after a time.
   static const std::regex form(R"(\s*(?:(-?\d{1,6})-(\d\d?)-(\d\d?)|(\d{4})(\d\d)(\d\d)))"
                                R"((?:(?:T|\s+)(?:(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)"
@@ -86,6 +110,7 @@ std::optional<Date> parse_date(std::string_view text) {
 }
 
 std::optional<Date> parse_typed_date(std::string_view text) {
+  if (const std::optional<Date> plain = parse_plain_date(text)) return plain;
   static const std::regex doubtful(
       R"(\d(?:T|\s+)(?:\d\d?-(?!00?\b)\d\d?|[\d:.]+\s+(?=[0:]*[1-9])[\d:]+)\s*$)", std::regex::icase);
   const std::optional<Date> date = parse_date(text);

@@ -2,13 +2,44 @@
 
 #include <fmt/format.h>
 
+#include "dataset/parallel.hpp"
 #include "dataset/source.hpp"
 #include "field/sampler.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
+namespace {
 
 constexpr double scale_height = 8000;
+constexpr std::size_t threads_max = 8, seeds_for_each_thread = 4096;
+
+// Each member goes through all of them, so they lie side by side in the order in which they are asked about.
+struct Asked {
+  std::pair<std::uint32_t, field::BrickIndex> window_and_brick;
+  std::size_t row;
+  field::Vec position;
+  double time;
+};
+
+// Its bricks have only the variables that give the walls. It throws an Error if they cannot be read.
+field::Sampler::Fetch fetch_walls(const field::Bricks& bricks, dataset::Source& source) {
+  using Room = std::shared_ptr<float[]>;
+  return [&, rooms = std::make_shared<std::vector<Room>>()](field::BrickKey key) {
+    const auto spare = std::ranges::find(*rooms, 1, &Room::use_count);
+    const Room values =
+        spare != rooms->end() ? *spare : rooms->emplace_back(std::make_shared<float[]>(bricks.floats_max()));
+    const field::Box box = bricks.box(key.brick);
+    for (const std::uint32_t variable : bricks.field().vertical.variables_of_walls()) {
+      std::fill(values.get() + bricks.start_of(variable, box),
+                values.get() + bricks.start_of(variable + 1, box), 0.0f);
+      if (const Result<> filled = source.fill_scalar(key, variable, values.get()); !filled)
+        throw filled.error();
+    }
+    return field::BrickValues(values, values.get());
+  };
+}
+
+}  // namespace
 
 Airspace::Airspace(field::Sampler& sampler, const field::Vec& position, double time)
     : walls_(sampler.walls(position, time)),
@@ -24,49 +55,64 @@ bool Airspace::is_above_top(double z, double slack) const {
 }
 
 Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds, double slack,
-                                        std::uint64_t rows_before) try {
+                                        std::uint64_t rows_before) {
   if (!job.field.vertical.has_uneven_walls()) return {};
   const field::Bricks bricks(job.field, {.cells = {32, 32, job.field.axes[2].cells()}});
   const Windows windows(job);
   dataset::Source source(bricks, 64 * MiB);
-  field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
-    const auto values = std::make_shared<float[]>(bricks.floats_max());
-    for (const std::uint32_t variable : job.field.vertical.variables_of_walls())
-      if (const Result<> filled = source.fill_scalar(key, variable, values.get()); !filled)
-        throw filled.error();
-    return field::BrickValues(values, values.get());
-  });
-  std::map<std::pair<std::uint32_t, field::BrickIndex>, std::vector<std::size_t>> rows;
-  const auto sort_rows = [&](std::size_t first, std::size_t count) {
-    rows.clear();
-    for (std::size_t row = first; row < first + count; ++row)
-      if (!seeds[row].has_ended())
-        rows[{windows.containing(seeds[row].release), bricks.containing(seeds[row].position)}].push_back(row);
-  };
-  const std::uint64_t own_rows = job.seeding.continued;
-  if (own_rows == 0) sort_rows(0, seeds.size());
-
-  std::map<std::size_t, Buried> found;
-  for (std::uint32_t member = 0; member < job.field.members; ++member) {
-    const auto begin_of = [&](std::uint64_t nth) {
-      return std::clamp(nth * own_rows, rows_before, rows_before + seeds.size()) - rows_before;
-    };
-    if (own_rows > 0) sort_rows(begin_of(member), begin_of(member + 1) - begin_of(member));
-    for (const auto& [place, some] : rows) {
-      sampler.focus_on(member, place.second, windows.snapshots(place.first));
-      for (const std::size_t row : some) {
-        const Airspace air(sampler, seeds[row].position, job.timeline.time_at(seeds[row].release));
-        const double z = seeds[row].position[2];
-        if (air.is_under_ground(z, slack)) found.try_emplace(row, Buried{row, member, air.ground()});
-        if (air.is_above_top(z, slack)) found.try_emplace(row, Buried{row, member, air.top()});
-      }
+  const auto in_order = [&](std::size_t first, std::size_t end) {
+    std::vector<Asked> all;
+    for (std::size_t row = first; row < end; ++row) {
+      const Seed& seed = seeds[row];
+      if (!seed.has_ended())
+        all.push_back({{windows.containing(seed.release), bricks.containing(seed.position)},
+                       row,
+                       seed.position,
+                       job.timeline.time_at(seed.release)});
     }
-  }
+    std::ranges::sort(all, {}, &Asked::window_and_brick);
+    return all;
+  };
+
+  std::mutex mutex;
+  std::map<std::size_t, Buried> found;
+  const auto look_at = [&](std::uint32_t member, std::span<const Asked> some) -> Result<> {
+    field::Sampler sampler(bricks, field::best_instruction_set(), fetch_walls(bricks, source));
+    try {
+      for (std::size_t i = 0; i < some.size(); ++i) {
+        const auto& [place, row, position, time] = some[i];
+        if (i == 0 || place != some[i - 1].window_and_brick)
+          sampler.focus_on(member, place.second, windows.snapshots(place.first));
+        const Airspace air(sampler, position, time);
+        const bool is_under = air.is_under_ground(position[2], slack);
+        if (!is_under && !air.is_above_top(position[2], slack)) continue;
+        const Buried one{row, member, is_under ? air.ground() : air.top()};
+        const std::lock_guard lock(mutex);
+        if (Buried& first = found.try_emplace(row, one).first->second; member < first.member) first = one;
+      }
+    } catch (const Error& error) {
+      return tl::unexpected(error);
+    }
+    return {};
+  };
+
+  const std::uint64_t own_rows = job.seeding.continued;
+  const auto begin_of = [&](std::uint64_t member) {
+    return std::clamp(member * own_rows, rows_before, rows_before + seeds.size()) - rows_before;
+  };
+  const std::vector<Asked> shared = in_order(0, own_rows == 0 ? seeds.size() : 0);
+  const std::size_t parts = std::clamp<std::size_t>(shared.size() / seeds_for_each_thread, 1,
+                                                    divide_up(threads_max, std::size_t{job.field.members}));
+  const auto look_at_part = [&](std::size_t task) {
+    const auto member = static_cast<std::uint32_t>(task / parts);
+    if (own_rows > 0) return look_at(member, in_order(begin_of(member), begin_of(member + 1)));
+    const auto start_of = [&](std::size_t part) { return shared.data() + shared.size() * part / parts; };
+    return look_at(member, {start_of(task % parts), start_of(task % parts + 1)});
+  };
+  TW_TRY(dataset::try_in_parallel(job.field.members * parts, threads_max, look_at_part, 1));
   std::vector<Buried> buried;
   for (const auto& [row, one] : found) buried.push_back(one);
   return buried;
-} catch (const Error& error) {
-  return tl::unexpected(error);
 }
 
 std::string why_buried(const Job& job, const Seed& seed, const Buried& buried) {

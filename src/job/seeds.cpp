@@ -78,7 +78,9 @@ bool was_rounded(std::string_view text, double value) {
 
 Result<Step> release_in(std::string_view text, const Job& job, Releases& known) {
   if (text.empty()) return 0;
-  if (const auto found = known.find(text); found != known.end()) return found->second;
+  // Once it is full, few repeat, and to look for one takes longer than to read it.
+  if (const auto found = known.size() < releases_max ? known.find(text) : known.end(); found != known.end())
+    return found->second;
   const Result<double> time = time_in(text, job);
   TW_TRY(time);
   const std::optional<Step> release = job.timeline.release_step(*time);

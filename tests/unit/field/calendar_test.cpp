@@ -41,6 +41,21 @@ TEST(Calendar, DatesGoThereAndBack) {
   }
 }
 
+// A blank before it keeps a text from the short cut.
+TEST(Calendar, TheUsualFormMeansWhatItDoesTheLongWay) {
+  const auto parts = [](const std::optional<Date>& date) {
+    return date ? std::optional(std::tuple(date->year, date->month, date->day, date->seconds)) : std::nullopt;
+  };
+  for (const std::string day : {"2020-02-29", "0001-12-31", "2020-13-01", "2020-00-10", "2020-01-32"})
+    for (const char* time : {"T06:07:08", " 23:59:59.125", "T24:00:00", " 00:00:60", " 00:60:00",
+                             " 01:02:03.", " 01:02:034", " 01:02:03.1e2", " 01:02:03.123456789"})
+      for (const char* zone : {"", "Z", "+00:00", "+02:00", " 5", "-1", "x"}) {
+        const std::string text = day + time + zone;
+        EXPECT_EQ(parts(parse_date(text)), parts(parse_date(" " + text))) << text;
+        EXPECT_EQ(parts(parse_typed_date(text)), parts(parse_typed_date(" " + text))) << text;
+      }
+}
+
 TEST(Calendar, ParsesTheFormsThatFilesUse) {
   for (const char* text : {"2025-05-01T06:00:00Z", "2025-5-1 6", "2025-5-1 06:00:0.0", "2025-05-01 06:00 UTC",
                            "2025-05-01T08:30:00+02:30", "2025-05-01 00:00:00 -6", "2025-05-01 06:00:00 0:00"})
