@@ -332,10 +332,9 @@ Result<std::optional<Object>> WebStore::stat_with_head(const std::string& path, 
     std::size_t received = 0;
     const auto glance = [&](const HttpResponse& answer, ByteView body) {
       const bool is_range = answer.status == 206;
-      // A bucket's object is no note, whatever its type.
       if (received == 0)
         is_worded =
-            is_success(answer) && (head_bytes == 0 || !is_in_bucket(path) || !is_range) &&
+            is_success(answer) &&
             is_note_for(path, answer, is_range ? body.first(std::min(body.size(), glance_bytes)) : body);
       received += body.size();
       if (is_range && received <= head_bytes) append(head, body);
@@ -344,6 +343,12 @@ Result<std::optional<Object>> WebStore::stat_with_head(const std::string& path, 
     };
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
+    // A gateway before a bucket may answer GET with anything. Only a plain range spares the HEAD.
+    if (is_in_bucket(path) && !by_head && !has_tried_both && is_success(*response) &&
+        (response->status != 206 || Claim(*response).etag == 0 || is_worded || is_web_page(*response))) {
+      by_head = true;
+      continue;
+    }
     if (is_success(*response) && response->header("x-goog-stored-content-encoding") == "gzip")
       return bad_input(path +
                        " is stored with Content-Encoding: gzip, so it has no ranges; upload it without that");
