@@ -5,7 +5,17 @@ It made two requests for each file, 32 at a time, and waited at every 512th. It 
 
 All figures are from three cores of a crowded machine, with the servers on the same machine, so compare processor time. The jobs' fingerprints equal those of 0.14.0's way.
 
-FIGURES
+| 40 members, 720 hours, one run each | Aim, s | Before, s | Now, s | Processor, s |
+|---|---|---|---|---|
+| `http://`, first | 10 | 135 | 10.4 | 22 |
+| One reply in 1,000 is 5 s late | 15 | 269, in an earlier review | 13.8 | 25 |
+| `http://`, again; with late replies | 3 | 134 | 5.8; 8.1 | 8.4; 9.7 |
+| `s3://`, first | 10 | 132 | 12.8; 17.1; 15.8 from Python | 26 |
+| `s3://`, again | 3 | 132 | 2.7; 2.5; 2.2 from Python | 1.5 |
+| A nearby store; again | 3 | 12 on five cores, in that review | 12.6; 5.5 | 22; 6 |
+| Six hours of `rk4` | | | 1.7 | 0.8 |
+
+Every miss is bound by those cores. Whether eight free ones meet the aims was not measured.
 
 ## Each change
 
@@ -25,6 +35,8 @@ That needs a list of what each rule reads, and real archives differ in `history`
 
 A fixed 1,024 would overwhelm a laboratory's own server, which works today. So the limit starts at the old 32, doubles while the median reply takes at most 1.5 times the least median, and halves on a 5xx, a 429 or a broken transfer (`pace.hpp`).
 A client that is short of processor sees slow replies too, and stops growing. Over TLS it doubles only after 16 requests for each connection, since libcurl 7.88 reads all trusted certificates again for each. Sharing one store of them was rejected: it would mean reaching into libcurl's OpenSSL.
+
+To find a bucket's object by GET alone took a gateway's note for the object, which an older test caught. So anything but a plain range with an ETag is asked again by HEAD.
 
 A reply that has not begun after four medians is asked for again, and the first to begin counts. To give up the first would starve a server that is merely slow. One request in twenty may be repeated.
 
@@ -54,10 +66,12 @@ It is only for the built-in physics. A user's may read the wind "at any time", o
 
 Under a ground, each seed is held against each member's. That took a third of the time in missed cache lines, and a tenth in clearing bricks. Another third went into regular expressions for the dates.
 Seeds are now sorted once by window and brick, members go side by side, and the usual form of a date is read directly. Ten members took 9.3 s of processor, and take 2.4, before the upload.
+The whole `submit` still took 4.7 and 8.3 s, with three nodes on the same cores and a busy disk. Its 70 pieces go up one at a time, and each waits for its syncs. That is next.
 
 ## Still open
 
 - **GRIB** takes a request for each message: 39,000 for 96 files of 360 messages, in 11 s. The ensemble would need 12 million, so about an hour on these cores.
   Many files are open at once, so an index file would only spare the messages of other parameters. Each wind's own header must be read to check its grid and time. Two minutes need the nodes to scan.
 - **NetCDF-4** took four requests and 7 ms a file, most of it in HDF5: 10 s for 2,888 files, and 3.3 s again.
+- **The fixed cost** near a store was not lowered, as far as this machine could show: 0.5 s for the benchmark's slice. It is spread over the files, the sample of speeds and the preprocessor.
 - A weak ETag or a redirect still costs 16 more requests a file, for its sample.
