@@ -37,10 +37,11 @@
 #define TW_END_TARGET TW_PRAGMA(clang attribute pop)
 #else
 // g++ 12 takes its own intrinsics for uninitialised.
-#define TW_BEGIN_TARGET(features)                                                    \
-  TW_PRAGMA(GCC push_options)                                                        \
-  TW_PRAGMA(GCC target(features))                                                    \
-  TW_PRAGMA(GCC diagnostic push) TW_PRAGMA(GCC diagnostic ignored "-Wuninitialized") \
-      TW_PRAGMA(GCC diagnostic ignored "-Wmaybe-uninitialized")
+#define TW_BEGIN_TARGET(features)                     \
+  TW_PRAGMA(GCC push_options)                         \
+  TW_PRAGMA(GCC target(features))                     \
+  TW_PRAGMA(GCC diagnostic push)                      \
+  TW_PRAGMA(GCC diagnostic ignored "-Wuninitialized") \
+  TW_PRAGMA(GCC diagnostic ignored "-Wmaybe-uninitialized")
 #define TW_END_TARGET TW_PRAGMA(GCC diagnostic pop) TW_PRAGMA(GCC pop_options)
 #endif
