@@ -93,6 +93,10 @@ class Judge:
             first = answer.sample["first"]
             if (counts != answer.counts[first : first + 200]).any() or answer.sample["hash"] != answer.prefix_hash(first, counts):
                 self.complain([80], f"the plain and the fast reference differ on {kind}", event)
+            if hasattr(answer, "emitted"):
+                masses = answer.rows[answer.starts[:-1], 1 + answer.columns.index("mass")].reshape(answer.members, -1).sum(1)
+                if not np.allclose(masses, answer.emitted, rtol=1e-9, atol=0):
+                    self.complain([351], f"the members of {kind} release {masses} kg, and its map {answer.emitted}", event)
 
     def on_fault(self, event, _):
         self.calm_since = NEVER
@@ -126,6 +130,20 @@ class Judge:
 
     def on_store(self, event, _):
         self.counts.update({"store " + way: count for way, count in event["answers"].items()})
+
+    def on_logs(self, event, _):
+        self.counts.update({"logged " + what: count for what, count in event["lines"].items()})
+
+    def on_numbers(self, event, _):
+        """Each is a list of the numbers under which a machine is present."""
+        self.counts["numbers passed on"] += bool(event["taken"]) and event["taken"] == event["before"]
+        if event["old"] and event["old"] in (event["taken"], event["new"]):
+            self.complain([355], f"a forgotten node counts as number {event['old']}, which a newcomer had taken", event)
+
+    def on_awaiting(self, event, job):
+        """A read, while a new etcd awaits disks."""
+        if event["served"] and job.deleted < NEVER:
+            self.complain([45, 144], "a deleted job is read while disks are awaited", event)
 
     def on_leftovers(self, event, _):
         if event["files"]:
@@ -359,6 +377,13 @@ class Judge:
             self.note_done(event, job)
             if event["got"] != (expected := self.answers[job.kind].grid):
                 self.complain([64, 65], f"a grid is {event['got']}, not {expected}", event)
+
+    def on_samples(self, event, job):
+        if "got" in event:
+            self.counts["samples checked"] += 1
+            self.note_done(event, job)
+            if event["got"] != (expected := self.answers[job.kind].samples):
+                self.complain([350, 65], f"samples are {event['got']}, not {expected}", event)
 
     def on_verify(self, event, job):
         if event["rc"] == 0:

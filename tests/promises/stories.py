@@ -13,7 +13,7 @@ from lab import PORT, shell
 
 DISK_TRUSTED_AFTER = 5  # seconds since it was mended
 MEMBER, NODE, ZONE = "a spare member of etcd", "more nodes than copies", "a spare zone"
-PLAIN_NODE = "a fourth node that runs no etcd"
+PLAIN_NODE, TWO_PLAIN_NODES = "a fourth node that runs no etcd", "a fifth node that runs no etcd"
 # For each round: its weight, and which of those and which kinds of job it needs.
 STORIES = {
     "damaged_member": (1.5, [MEMBER]),
@@ -31,6 +31,9 @@ STORIES = {
     "asked_apart": (1, []),
     "moved": (1, []),
     "backed_up": (0.7, []),
+    "churn": (4, []),
+    "replaced": (1, [TWO_PLAIN_NODES]),
+    "late_disk": (1.5, ["members", MEMBER, PLAIN_NODE]),
 }
 
 

@@ -1,0 +1,54 @@
+"""A job that emits from a flux map and is sampled at stations and in columns, and the map's integral by hand."""
+
+import netCDF4
+import numpy as np
+
+RADIUS, SECONDS = 6371000.0, 2 * 86400
+
+
+def write(path, axes, name, units, values):
+    """`axes` gives the units and the points of each."""
+    with netCDF4.Dataset(path, "w") as file:
+        for axis, (unit, points) in axes.items():
+            file.createDimension(axis, len(points))
+            file.createVariable(axis, "f8", (axis,))[:] = points
+            file[axis].units = unit
+        file.createVariable(name, "f8", tuple(axes))[:] = values
+        file[name].units = units
+
+
+def write_inputs(folder, seed):
+    """The ground, a map with a few strong sources and some uptake, and observations of which half are near those."""
+    random = np.random.default_rng(seed)
+    hours, lat, lon = np.arange(0.0, 49, 4), np.arange(-90.0, 91, 2), np.arange(0.0, 360, 2)
+    axes = {"time": ("hours since 2021-03-01", hours), "lat": ("degrees_north", lat), "lon": ("degrees_east", lon)}
+    hills = 96000 + 3000 * np.cos(np.radians(lat))[:, None] * np.sin(np.radians(3 * lon))
+    write(folder / "ground.nc", axes, "sp", "Pa", hills + 10 * hours[:, None, None])
+
+    lat, lon = np.arange(-57.5, 60, 5), np.arange(-177.5, 180, 5)
+    flux = random.normal(1e-10, 2e-10, (len(lat), len(lon)))
+    rows, columns = random.integers(len(lat), size=5), random.integers(len(lon), size=5)
+    flux[rows, columns] = 1e-7
+    axes = {"lat": ("degrees_north", lat), "lon": ("degrees_east", lon)}
+    write(folder / "flux.nc", axes, "co2", "kg m-2 s-1", flux)
+
+    places = [*zip(lon[columns], lat[rows], strict=True), *random.uniform(-55, 55, (5, 2)) * [3, 1]]
+    lines = [f"{x:.3f},{y:.3f},{height}\n" for x, y in places for height in ("300", "")]
+    (folder / "sites.csv").write_text("lon,lat,height\n" + "".join(lines))
+
+
+def keys():
+    """What makes a job on the usual winds into the study."""
+    sample = {"name": "s", "file": "sites.csv", "radius": 6e5, "depth": 600, "window": "2h", "molar_mass": 44.01}
+    return {
+        "release": [{"flux": {"files": ["flux.nc"], "variable": "co2"}, "height": [0, 500]}],
+        "sample": [sample | {"sigma": [0, 0.5, 1], "kernel": [0.6, 1.0, 1.1]}],
+        "grid": [{"name": "g", "weight": "mass", "x": [-180, 180, 72], "y": [-90, 90, 36], "every": "12h"}],
+    }
+
+
+def emitted(folder):
+    with netCDF4.Dataset(folder / "flux.nc") as file:
+        lat, flux = file["lat"][:], file["co2"][:]
+    areas = RADIUS**2 * np.radians(5) * (np.sin(np.radians(lat + 2.5)) - np.sin(np.radians(lat - 2.5)))
+    return float((flux * areas[:, None]).sum() * SECONDS)
