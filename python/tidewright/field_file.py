@@ -16,7 +16,7 @@ from .fills import check_lost_fill, note_fills, note_unwritten
 from .joins import check_join
 from .limits import check_plain_marks, settle_limits
 from .netcdf import add_headers, write
-from .origins import origins_of
+from .origins import origins_of, sources_of
 
 _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
 _UNITS_OF_LEVELS = (r"[kc]?m|gpm|(kilo|centi)?met(er|re)s?|ft|foot|feet", r"[hk]?pa|mb|.*(pascal|bar).*")
@@ -73,8 +73,7 @@ def write_field(
     used |= {str(name) for name, each in dataset.items() if _may_place_levels(each)}
     unused = {name: each.variable for name, each in dataset.items() if each.ndim >= large and name not in used}
     encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
-    # Coordinates remember them when changed values do not.
-    sources = dict.fromkeys(str(each["source"]) for each in encodings if "source" in each)
+    sources = sources_of(dataset)
     is_from_zarr = any("fill_value" in each for each in encodings)  # they do not remember where a store is
     has_store = any(each.keys() & {"compressor", "compressors"} for each in encodings)  # of Zarr 2 as well
     has_lost_file = has_store and not any(map(os.path.isdir, sources)) or not all(map(os.path.exists, sources))
@@ -91,8 +90,7 @@ def write_field(
                 f"field: `{key}` has a time zone; give it in UTC without one, as pandas' tz_convert(None) does"
             )
         is_sampled = key in copy.data_vars and key in sampled
-        own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
-        origins = origins_of(name, dataset, own_first) if is_sampled else []
+        origins = origins_of(name, dataset, sources) if is_sampled else []
         if is_sampled:
             check_join(dataset[key], origins)
             check_lost_fill(name, variable, origins)

@@ -6,6 +6,10 @@ from typing import Any
 import xarray as xr
 
 from .command import BadInput
+from .fills import check_lost_fill, note_fills
+from .joins import check_join
+from .limits import settle_limits
+from .origins import origins_of, sources_of
 
 
 def is_flux_map(key: str, value: Any) -> bool:
@@ -30,9 +34,23 @@ def write_fluxes(table: dict[str, Any], folder: Path) -> None:
         bounds = [each.attrs.get("bounds") for each in data.coords.values()]
         others = [each for each in maps if each != name and each not in bounds]
         # An encoding may be left from the file, and would pack the values that were worked out since.
-        data = data.drop_vars(others).drop_encoding()
+        data = _with_marks_settled(data, str(name)).drop_vars(others).drop_encoding()
         for variable in data.variables.values():
             if variable.dtype.kind in "MO" and "bounds" in variable.attrs:
                 variable.encoding = {"units": "seconds since 1970-01-01", "dtype": "float64"}
         data.to_netcdf(folder / f"flux-{nth}.nc")
         release["flux"] = keys | {"files": [f"flux-{nth}.nc"], "variable": name}
+
+
+def _with_marks_settled(data: xr.Dataset, name: str) -> xr.Dataset:
+    """As for a wind: xarray leaves some marks for what is missing among the values, and keeps stale limits."""
+    origins, copy = origins_of(name, data, sources_of(data)), data.copy()
+    variable = copy.variables[name]
+    try:
+        check_join(data[name], origins)
+        check_lost_fill(name, variable, origins)
+        note_fills(variable, origins)
+        settle_limits(name, variable, origins, is_sampled=True, is_wind=False)
+    except BadInput as error:
+        raise BadInput(f"release.flux: {str(error).removeprefix('field: ')}") from None
+    return copy

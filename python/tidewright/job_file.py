@@ -222,8 +222,8 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
     message = re.sub(rf"{folder}/flux-\d+\.nc", "the flux map", message)
-    message = re.sub(rf"{folder}/sample-\d+\.csv, line (\d+)", lambda m: f"row {int(m[1]) - 2}", message)
-    message = re.sub(rf"{folder}/sample-\d+\.csv", "the table", message)
+    message = re.sub(rf"{folder}/sample-\d+\.csv, line (?!1\b)(\d+)", lambda m: f"row {int(m[1]) - 2}", message)
+    message = re.sub(rf"{folder}/sample-\d+\.csv(, line 1)?", "the table", message)
     message = re.sub(seeds, "seeds", re.sub(rf"particles\.file: (?={seeds}: )", "", message))
     message = _with_keywords(message, arguments) if arguments else message
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key

@@ -29,6 +29,12 @@ def unreadable_ignored() -> Iterator[None]:
         yield
 
 
+def sources_of(dataset: xr.Dataset) -> list[str]:
+    """Coordinates remember them when changed values do not."""
+    encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
+    return list(dict.fromkeys(str(each["source"]) for each in encodings if "source" in each))
+
+
 def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[Origin]:
     """The variable of that name. If no file has one, it may have been renamed: then all that it could have been."""
     variable, others = dataset[name].variable, []
@@ -39,7 +45,7 @@ def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[O
         way = stored.attrs | other_marks(stored.attrs) | {"dtype": stored.dtype, "fill_value": fill}
         return Origin(source, str(stored.name), way, stored.name != name)
 
-    for source in sources:
+    for source in sorted(sources, key=lambda each: each != variable.encoding.get("source")):
         with unreadable_ignored(), open_raw(source) as raw:
             if name in raw:
                 return [origin(source, raw[name])]

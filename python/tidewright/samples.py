@@ -1,11 +1,14 @@
 """Tables of samples as pandas has them, and the values that come back."""
 
+import csv
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import xarray as xr
+
+_TIMES = (pd.DatetimeIndex, pd.PeriodIndex, xr.CFTimeIndex)
 
 
 def is_sample_table(key: str, value: Any) -> bool:
@@ -17,10 +20,13 @@ def write_sample_tables(table: dict[str, Any], folder: Path) -> None:
     """Writes each into the folder, and leaves its file's name in its place."""
     for nth, sample in enumerate(table["sample"] if isinstance(table.get("sample"), list) else ()):
         if isinstance(sample, dict) and isinstance(rows := sample.get("file"), pd.DataFrame):
-            if isinstance(rows.index, pd.DatetimeIndex) and rows.index.name is None:
-                rows = rows.rename_axis("time")
+            levels = map(rows.index.get_level_values, range(rows.index.nlevels))
+            rows = rows.rename_axis(
+                ["time" if each.name is None and isinstance(each, _TIMES) else each.name for each in levels]
+            )
             has_labels = any(name is not None and name not in rows.columns for name in rows.index.names)
-            rows.to_csv(folder / f"sample-{nth}.csv", index=has_labels)
+            # Without quotes, a row that begins with # could be a comment.
+            rows.to_csv(folder / f"sample-{nth}.csv", index=has_labels, quoting=csv.QUOTE_ALL)
             sample["file"] = f"sample-{nth}.csv"
 
 

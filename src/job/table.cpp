@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <fstream>
 #include <limits>
 
@@ -200,7 +201,7 @@ bool Table::is_comment() const {
   const std::size_t start = first.find_first_not_of("# \t");
   const bool was_a_row =
       start != first.npos && std::string_view("0123456789+-.").find(first[start]) != first.npos;
-  if (was_a_row && is_used(0)) return true;
+  if (was_a_row && is_used(0) && !boost::iequals(names_[0], "name")) return true;
   for (std::size_t column = 1; column < std::min(cells_.size(), names_.size()); ++column)
     if (is_used(column) && (is_number_with_either_mark(cells_[column]) || cells_[column].starts_with('#')))
       return false;

@@ -178,6 +178,15 @@ MONTHS = 2 / 29 + 1 / 31  # that the run lasts
         ("tonne carbon/cell", {"molar_mass": 12.011}, {}, CELLS * 1e3 * MONTHS),
         ("Tg", {}, {"standard_name": "emission_expressed_as_carbon_dioxide"}, CELLS * 1e9 * MONTHS),
         ("Tonnes", {"units": "t/yr"}, {}, CELLS * 1e3 * 3 / 366),
+        ("kg m-2 3h-1", {}, {}, GLOBE * 24),
+        ("g/m2/8 days", {}, {}, GLOBE * 3e-3 / 8),
+        (
+            "",
+            {"units": "kg s-1", "molar_mass": 24.022},
+            {"standard_name": "x_expressed_as_carbon"},
+            2 * CELLS * 3 * DAY,
+        ),
+        ("", {"units": "kg CO2 s-1"}, {"standard_name": "x_expressed_as_carbon"}, CELLS * 3 * DAY),
         ("kg s-1", {"positive": "down"}, {}, -CELLS * 3 * DAY),
         (
             "kg m-2 s-1",
@@ -201,6 +210,35 @@ def test_months_without_bounds_and_maps_without_times() -> None:
         assert starts(trace({"dated": dated})).mass.sum() == pytest.approx(CELLS * (2 / 29 + 10 / 31), rel=1e-12)
     months.isel(time=0, drop=True).to_netcdf("flux.nc")
     assert starts(trace({})).mass.sum() == pytest.approx(CELLS * MONTHS, rel=1e-12)
+
+
+def test_a_day_that_the_maps_calendar_lacks_is_a_gap() -> None:
+    def without_leap_days(every: str, since: str) -> dict[str, Any]:
+        times = xr.date_range(since, periods=12, freq=every, calendar="noleap", use_cftime=True)
+        return {"files": even("kg s-1").co2.isel(time=0, drop=True).expand_dims(time=times), "dated": "start"}
+
+    for every in ("6h", "1D"):
+        flux = without_leap_days(every, "2020-02-28")
+        with pytest.raises(tw.BadInput, match="2020-02-29.*noleap"):
+            trace(flux)
+        for start in (START, START + 48 * HOUR):
+            assert starts(trace(flux, start=start, runtime="1d")).mass.sum() == pytest.approx(CELLS * DAY, rel=1e-12)
+    assert starts(trace(without_leap_days("MS", "2020-01-01"))).mass.sum() == pytest.approx(CELLS * 3 * DAY, rel=1e-12)
+
+
+def test_a_dataset_emits_what_its_file_does_or_what_it_holds() -> None:
+    """xarray neither applies a valid_range nor drops it."""
+    codes = np.where(LAT[:, None] > 0, 32761, 1000) * np.ones((2, 1, 75))
+    packed = even("kg s-1")
+    packed["co2"] = packed.co2.copy(data=codes.astype("i2"))
+    packed.co2.attrs |= {"scale_factor": 0.5, "valid_range": np.int16([0, 30000])}
+    packed.to_netcdf("flux.nc")
+    with xr.open_dataset("flux.nc") as opened:
+        for flux in ({}, opened):
+            assert starts(trace(flux)).mass.sum() == pytest.approx(CELLS / 2 * 500 * 3 * DAY, rel=1e-12)
+    scaled = even("kg s-1").assign(co2=lambda data: data.co2.copy(data=codes).assign_attrs(valid_max=2000.0))
+    with pytest.raises(tw.BadInput, match="release.flux: `co2` .* beyond its valid_max"):
+        trace(scaled)
 
 
 def test_a_region_and_a_period_take_their_part() -> None:
@@ -274,6 +312,12 @@ def test_bad_maps_are_refused() -> None:
         (even("mt CO2/yr"), {}, "no known flux"),
         (even("ton/yr"), {}, "no known flux"),
         (even("kg N m-2 s-1"), {}, "no known flux"),
+        (even("kg 100km-2 s-1"), {}, "no known flux"),
+        (even("kg s-1", long_name="Carbon Mass Flux out of Atmosphere"), {}, "sign in doubt"),
+        (even("kg s-1", long_name="Net Biome Production"), {}, "sign in doubt"),
+        (even("kg s-1", long_name="atmosphere to land flux"), {}, "sign in doubt"),
+        (even("kg s-1", long_name="Monthly GPP"), {}, "sign in doubt"),
+        (even("kg s-1").rename(co2="nbp"), {"variable": "nbp"}, "sign in doubt"),
         (even("mol m-2 s-1"), {}, "molar_mass = 44.01"),
         (even("kg s-1", long_name="Ocean uptake"), {}, "sign in doubt"),
         (even("kg s-1", comment="negative is upward"), {}, "sign in doubt"),

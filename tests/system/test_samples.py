@@ -235,6 +235,23 @@ def test_what_cannot_be_known_is_not_clean_air() -> None:
     np.testing.assert_equal(np.sign(found.mixing_ratio.values[0]), [0, np.nan, 1, np.nan, np.nan])
 
 
+def test_a_dataframe_keeps_its_rows_and_times() -> None:
+    times = pd.DatetimeIndex([START + HOUR, START + 5 * HOUR])
+    rows = pd.DataFrame({"name": ["#1", "b"], "lon": 5, "lat": 0, "height": [np.nan, 30]})
+    for table in (
+        rows.assign(time=times),
+        rows.set_axis(times.to_period("h")),
+        rows.set_axis(pd.MultiIndex.from_arrays([["x", "y"], times])),
+    ):
+        found = trace(table, lon=5, lat=0, height=10)
+        assert found.name.values.tolist() == ["#1", "b"] and (found.time.values == times).all()
+    rows.to_csv("rows.csv", index=False)
+    with pytest.raises(tw.BadInput, match="line 2: it begins with #"):
+        trace(rows, {"file": "rows.csv"}, lon=5, lat=0, height=10)
+    with pytest.raises(tw.BadInput, match="the table: the column `hour`"):
+        trace(rows.assign(hour=1), lon=5, lat=0, height=10)
+
+
 def test_bad_samples_are_refused() -> None:
     air(np.arange(0.0, 21), np.arange(-10.0, 11)).to_netcdf("air.nc")
     good = {"lon": [5.0], "lat": 0, "time": START + HOUR}

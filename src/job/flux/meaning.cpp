@@ -17,8 +17,8 @@ constexpr double carbon_g_per_mol = 12.011;
 constexpr std::size_t letters_max = 100;
 
 struct Units {
-  std::string text;  // without what UDUNITS cannot read
-  bool are_of_carbon = false;
+  std::string text;                   // without what UDUNITS cannot read
+  std::optional<bool> are_of_carbon;  // if they name a substance
 };
 
 Units plain_units(const std::string& given) {
@@ -31,6 +31,10 @@ Units plain_units(const std::string& given) {
              regex::icase),
        ""},
       {regex(R"(\bmt\b)"), "?"},  // a metric ton or a megatonne, but no millitonne
+      // UDUNITS would multiply by the 3 of "3h-1". Any other number before a unit is in doubt.
+      {regex(R"( (\d+)[ -]?(h|hr|hours?|d|days?)(\^|\*\*)?-1)"), "/($1 $2)"},
+      {regex(R"(/ *(\d+)[ -]?(h|hr|hours?|d|days?)$)"), "/($1 $2)"},
+      {regex(R"(([A-Za-z\d]) +\d)"), "$1?"},
       {regex(R"(\bmolec(ules?)?\b\.?)", regex::icase), "(1.66053906717e-24 mol)"}};
   Units units{given.substr(0, letters_max + 1)};
   if (std::smatch found; std::regex_search(units.text, found, substance)) {
@@ -58,6 +62,16 @@ std::optional<std::pair<Meaning, bool>> reading_of(const std::string& text) {
   return std::nullopt;
 }
 
+// The usual words for what leaves the air.
+bool names_a_sink(const std::string& text) {
+  static const std::regex sink(
+      "downward|uptake|sink|deposition|productivity|(primary|ecosystem|biome|biospheric)[ _]production|"
+      "(into|(air|atmosphere)[ _-]to)[ _-](the )?(ocean|sea|land)|out[ _]of[ _](the )?atmosphere|"
+      "(^|[^a-z])(gpp|npp|nep|nbp)($|[^a-z])",
+      std::regex::icase);
+  return std::regex_search(text.substr(0, 1000), sink);
+}
+
 bool counts_downward(const Variable& variable, const Section& keys, const std::string& where) {
   if (keys.has("positive")) {
     const std::string word = keys.text("positive", "\"up\"");
@@ -72,21 +86,18 @@ bool counts_downward(const Variable& variable, const Section& keys, const std::s
   // Free text settles nothing, but may cast doubt.
   for (const auto& [attribute, value] : array.attributes) {
     const Said said = sign_in(attribute, value.text);
-    const bool names_a_sink =
-        is_any_of(attribute, {"standard_name", "long_name"}) &&
-        has_any_of(value.text,
-                   {"downward", "uptake", "sink", "deposition", "productivity", "primary production",
-                    "ecosystem production", "into the ocean", "into ocean", "air-to-sea", "air to sea"});
+    const bool is_a_sink = is_any_of(attribute, {"standard_name", "long_name"}) && names_a_sink(value.text);
     if (said == (is_down ? Said::up : Said::down) ||
-        (!is_down && !is_up && (said == Said::unknown || names_a_sink)))
+        (!is_down && !is_up && (said == Said::unknown || is_a_sink)))
       doubt = attribute;
   }
-  if (doubt.empty()) return is_down;
-  keys.refuse(
-      "positive",
-      fmt::format(R"({} has {} = "{:.200}", which leaves its sign in doubt; add positive = "up" if values )"
-                  R"(above 0 enter the air, or positive = "down" if they leave it)",
-                  where, doubt, array.text(doubt)));
+  if (doubt.empty() && (is_down || is_up || !names_a_sink(array.name))) return is_down;
+  keys.refuse("positive",
+              fmt::format(R"({} has {}, which leaves its sign in doubt; add positive = "up" if values )"
+                          R"(above 0 enter the air, or positive = "down" if they leave it)",
+                          where,
+                          doubt.empty() ? "a sink's name"
+                                        : fmt::format(R"({} = "{:.200}")", doubt, array.text(doubt))));
 }
 
 }  // namespace
@@ -95,7 +106,7 @@ Meaning meaning_of(const Variable& variable, const Section& keys) {
   const dataset::Array& array = variable.array();
   const std::string where = fmt::format(R"({}: "{}")", variable.path(), array.name);
   const std::string given = keys.has("units") ? keys.text("units", "\"kg m-2 s-1\"") : units_in_file(array);
-  Units units = plain_units(given);
+  const Units units = plain_units(given);
   const auto reading = reading_of(units.text);
   if (!reading) {
     keys.refuse("units", fmt::format(R"({} {}; give a mass or moles for each area or cell, as in units = )"
@@ -107,8 +118,11 @@ Meaning meaning_of(const Variable& variable, const Section& keys) {
   }
   auto [meaning, in_moles] = *reading;
   static const std::regex as_carbon("expressed_as_carbon(?!_(di|mon)oxide)");
-  units.are_of_carbon |= !keys.has("units") && std::regex_search(array.text("standard_name"), as_carbon);
-  if (in_moles || units.are_of_carbon) {
+  // Only units of the job's own that name another substance overrule the standard name.
+  const bool is_carbon =
+      units.are_of_carbon == true || (!(keys.has("units") && units.are_of_carbon.has_value()) &&
+                                      std::regex_search(array.text("standard_name"), as_carbon));
+  if (in_moles || is_carbon) {
     if (!keys.has("molar_mass"))
       keys.refuse(
           "molar_mass",

@@ -131,13 +131,17 @@ void date(std::vector<Period>& records, std::span<const Dates> files, Calendar o
       records[i - 1].time[1] = records[i].time[0];
   if (std::fmod(records.back().time[1] + 1, 60) == 0) records.back().time[1] += 1;
   if (counted(theirs) == counted(ours)) return;
-  for (Period& record : records)
+  for (Period& record : records) {
+    const double length = record.time[1] - record.time[0];
     for (double& edge : record.time) {
       // A day that the wind's calendar lacks takes no time.
       const field::Date day = date_at(edge, theirs);
       edge = seconds_since_1970(day, ours).value_or(
           start_of(seconds_since_1970({day.year, day.month, 1}, ours).value_or(0), 1, 1, ours));
     }
+    // A month's mean holds for its leap day too. An hour's or a day's does not, so that day is a gap.
+    if (length <= day_s) record.time[1] = std::min(record.time[1], record.time[0] + length);
+  }
 }
 
 }  // namespace
@@ -213,6 +217,12 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Pe
     }
   }
   if (reached < wanted[1]) {
+    if (const auto& own = files[0].times;
+        own && !seconds_since_1970(date_at(reached, calendar), own->calendar))
+      keys.refuse("files",
+                  fmt::format("the run reaches {}, which the {} calendar of {} lacks; add records for that "
+                              "day, as xarray's convert_calendar does, or give the release a shorter period",
+                              text_of(reached, calendar), name_of(own->calendar), files[0].path));
     keys.refuse("files", fmt::format("no record holds the time just after {}, and they run from {} to {}; "
                                      "add the missing file, or give "
                                      "the release a shorter period",
