@@ -26,13 +26,14 @@ Each is fixed, with a test in `system/flux_maps` or `system/samples` that failed
 - **A study from the manual.** Two inventories, three members, 20,000 particles and 300 columns. The columns' mean gave the fossil burden to 0.8% at each of 12 times. Twin members had the same bits with `same_randoms`.
 - **Archives.** 672 random cases: five layouts of names, forward and backward, with up to three of twelve flaws that keep the file's date, and mostly with notes from before the flaw.
   None gave other bits than 0.14.0, and none was newly refused. 119 passed that 0.14.0 refused. Those that we read all had their flaw in a file that a short run does not open, as [the manual](../docs/reading.md#what-submit-reads) says.
+  So it was with 90 cases in GRIB, also split by level, by member and by forecast step: 9 newly passed, none with a flaw in a file of the run.
 - **Notes.** Classic NetCDF and NetCDF-4, from a folder and from a server with one ETag for everything: seven changed keys and four edits each gave 0.14.0's bits or refusal.
   So did servers that were late, short, busy, cut off in mid-reply, or without ranges or ETags. No URL, parameter or file name was in the notes.
 - **One cluster, eight jobs** on near and far parts of one archive, with a file rewritten before the last: all had 0.14.0's bits.
 - **Faults.** `faults/studies` kills and pauses a home under a flux and two samples.
   By hand, the same job on six nodes twice went through six faults in random order: the coordinator, two nodes, all nodes, workers, short pauses, and a kill during a pause. Records and samples had `reference`'s bits.
 
-Not tried: buckets, GRIB archives, real inventories, and maps that are large.
+Not tried: buckets, real inventories, and maps that are large.
 
 ## Left as it is
 
