@@ -2,6 +2,7 @@
 #include "control/keys.hpp"
 #include "control/seed_pieces.hpp"
 #include "sim/stories/story.hpp"
+#include "store/paper_files.hpp"
 #include "store/seeds.hpp"
 
 namespace tidewright::sim {
@@ -24,6 +25,32 @@ TEST(Submission, ACopyThatWasGoneBeforeTheNextWasMadeDoesNotCount) {
       stage.cluster.start(1);
     });
   }));
+}
+
+// A full disk took only a deed's first page. The node cannot know that this is gone when it adds the second.
+TEST(Submission, TheJudgeExcusesALostPageOnlyIfOneProcessHadBoth) {
+  const Scenario scenario = plain_scenario({"a", "b"});
+  for (const std::string first_page : {"destroyed", "never written", "destroyed before a restart"}) {
+    tell(scenario, [&](const Stage& stage) {
+      stage.world.after(500ms, [&, stage] {
+        constexpr JobId id = 7;
+        const std::string name = store::deed_name(id);
+        const auto add_page = [&](store::Deed page) {
+          store::Filed filed;
+          const Bytes bytes = pages_to_add(std::move(page), filed, id, stage.cluster.settings(1).cluster_id);
+          Drive& drive = stage.cluster.machine(1).drive;
+          ASSERT_TRUE(drive.append(name, bytes) && drive.sync(name));
+        };
+        stage.durability.track(id, scenario.errands[0].job.submission.job);
+        if (first_page != "never written") add_page({.definition = Bytes(1)});
+        stage.durability.damage(1, [&](Drive& drive) { drive.remove(name); });
+        if (first_page == "destroyed before a restart") stage.durability.on_death(1);
+        add_page({.record = Bytes(1), .stamp = {store::Rank::open}});
+        EXPECT_EQ(stage.durability.best_input_cover(id).drives, first_page == "destroyed" ? 1U : 0U);
+        stage.cluster.machine(1).drive.remove(name);
+      });
+    });
+  }
 }
 
 void expect_one_job_after_a_disk_hangs_for(Duration time) {

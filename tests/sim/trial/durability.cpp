@@ -49,9 +49,9 @@ void Durability::damage(std::size_t index, const std::function<void(Drive&)>& ha
 }
 
 void Durability::on_death(std::size_t index) {
-  harmed_unnoticed_.erase(index);
-  if (unnoticed_[index].empty()) return;
+  if (!is_harmed_unnoticed(index)) return;
   take_stock();
+  harmed_unnoticed_.erase(index);
   unnoticed_[index].clear();
 }
 
@@ -70,7 +70,7 @@ void Durability::take_stock() {
     std::ranges::set_difference(seeds_before, seeds_held_[index],
                                 std::inserter(seeds_removed_, seeds_removed_.end()));
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
-    shelves.back().merge(deeds_on(index, Kept::durably));
+    shelves.back().merge(deeds_as_far_as_known(index));
   }
   std::set<store::ChunkKey> inputs;
   for (const auto& shelf : shelves) {
@@ -144,7 +144,7 @@ std::multiset<store::ChunkKey> Durability::copies_as_far_as_known() const {
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     std::set<store::ChunkKey> keys = all_on(index);
     keys.insert(unnoticed_[index].begin(), unnoticed_[index].end());
-    if (is_harmed_unnoticed(index)) keys.merge(deeds_on(index, Kept::durably, harmed_unnoticed_.at(index)));
+    keys.merge(deeds_as_far_as_known(index));
     held.merge(keys);
   }
   return held;
@@ -170,6 +170,10 @@ std::set<store::ChunkKey> Durability::deeds_on(std::size_t index, Kept kept, Pag
     if (page == Page::definition && pages.contains({id, Page::record}))
       keys.insert({id, control::deed_shard, 0});
   return keys;
+}
+
+std::set<store::ChunkKey> Durability::deeds_as_far_as_known(std::size_t index) const {
+  return deeds_on(index, Kept::durably, is_harmed_unnoticed(index) ? harmed_unnoticed_.at(index) : Pages());
 }
 
 Durability::Pages Durability::pages_on(std::size_t index, Kept kept) const {

@@ -72,6 +72,8 @@ class Durability {
   Pages pages_on(std::size_t index, Kept kept) const;
   std::set<store::ChunkKey> deeds_on(std::size_t index, Kept kept,
                                      Pages pages = {}) const;  // if it had these too
+  // With the pages that were destroyed under the running process.
+  std::set<store::ChunkKey> deeds_as_far_as_known(std::size_t index) const;
   void each_chunk(std::size_t index, Kept kept,
                   const std::function<void(const store::ChunkHeader&, ByteView)>& visit) const;
   Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
