@@ -111,6 +111,18 @@ TEST(Blocked, NodesWithoutTheWindLeaveAJobToThoseThatHaveIt) {
   }
 }
 
+// Each member has two nodes, whose ids leave its number when divided by 3.
+TEST(Blocked, NorDoesAMemberStayWithAPoolOfSuchNodes) {
+  std::string text = on_a_plain_grid();
+  const std::string file = fmt::format("'{}'", plain_files().path(0).string());
+  text.replace(text.find(file), file.size(), fmt::format("{0}, {0}, {0}", file));
+  text.replace(text.find("leg_steps"), 0, "pool_nodes = 2, ");
+  for (const Indices& lacking : {Indices{1, 4}, Indices{0, 1, 2, 3, 4}, Indices{1, 2, 3, 4, 5}}) {
+    EXPECT_SOUND(tell(scenario_of(6, text, 1s), [&](const Stage& stage) { unmount(stage, lacking); }))
+        << lacking.front() << " " << lacking.size();
+  }
+}
+
 TEST(Blocked, NorDoesARecountStayWithSuchANode) {
   std::string text = on_a_mesh(200, 10) + "\n[[grid]]\nname = 'g'\nx = [0, 90, 4]\ny = [-20, 20, 4]";
   text.replace(text.find("leg_steps = 10"), 14, "leg_steps = 40");

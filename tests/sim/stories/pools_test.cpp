@@ -89,9 +89,12 @@ TEST(Pools, AHomeMovesOnlyForSlownessThatLasts) {
     Record record;
     Scenario scenario = three_pools();
     scenario.costs.step_ns *= 2;
+    scenario.costs.overrun_max =
+        1s;  // or else tasks are cut short, and the job ends before any home could move
     EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
       record.watch(stage);
       stage.world.after(3s, [=] { throttle(stage.world, stage.cluster.machine(7), length, 0.9); });
+      stage.world.after(10s, [stage] { EXPECT_TRUE(stage.onlooker.any_job_open()); });
     }));
     EXPECT_EQ(record.new_homes.size(), length == 2s ? 0 : 3);
   }
