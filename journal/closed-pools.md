@@ -89,7 +89,7 @@ One loss, replacement or addition moves under 2/N of the tiles, on 4 to 240 node
 
 Nothing on a disk names an id: chunks go by job and shard, disk lists by disk and address, and drains by address. So to other nodes a new holder is a restart on another disk. These things did depend on the address:
 
-- Nodes took an id's new address for the sign of a new etcd, and began again. They now accept it for a forgotten id other than their own. So an id rests for 30 s, until all have heard. One that has not heard begins again, which costs only time.
+- Nodes took an id's new address for the sign of a new etcd, and began again. They now accept it for a forgotten id other than their own. So an id rests for 30 s, until all have heard. One that has not heard begins again. At first it also reported a new etcd, which [stopped all jobs](promise-checks-of-0.15.0.md#a-late-sleeper-stopped-all-jobs).
 - Links for letters were kept by id.
 - A drain is confirmed by the sum of all serials, so the newcomer inherits the old address's.
 

@@ -93,7 +93,7 @@ class Control::Parts final : public platform::Network::Receiver {
     self_.disk = *store_.disk();
     election_.emplace(
         platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); },
-        [this] { start_anew(); }, renewal_.give_way);
+        [this] { start_anew(); }, renewal_.give_way, [this] { rejoin(); });
     if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(true, beat_.pace);
   }
@@ -218,6 +218,14 @@ class Control::Parts final : public platform::Network::Receiver {
     if (!renewal_.start_anew) return;
     platform_.log.warn("etcd is new, or has gone back in time: this node begins again, and keeps its data");
     std::exchange(renewal_.start_anew, nullptr)(heard_);
+  }
+
+  // The registry has lost nothing, so the coordinator must hear of no lapse: it would stop all jobs.
+  void rejoin() {
+    if (!renewal_.start_anew) return;
+    platform_.log.warn(
+        "a forgotten node's number has passed to another: this node begins again, and keeps its data");
+    std::exchange(renewal_.start_anew, nullptr)(saw_lapse_ ? heard_ : Reign());
   }
 
   void retire_if_deposed() {

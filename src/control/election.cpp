@@ -2,6 +2,7 @@
 
 #include "base/wire.hpp"
 #include "control/bulletin.hpp"
+#include "control/coordinator/roster.hpp"
 #include "membership/groups.hpp"
 
 namespace tidewright::control {
@@ -14,13 +15,14 @@ constexpr std::uint32_t comebacks_max = 2;
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
                    std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
-                   std::function<void()> on_namesake)
+                   std::function<void()> on_namesake, std::function<void()> on_id_passed)
     : platform_(platform),
       watch_(watch),
       self_(std::move(self)),
       on_lead_(std::move(on_lead)),
       on_lapse_(std::move(on_lapse)),
-      on_namesake_(std::move(on_namesake)) {}
+      on_namesake_(std::move(on_namesake)),
+      on_id_passed_(std::move(on_id_passed)) {}
 
 // Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
 // they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
@@ -79,8 +81,21 @@ void Election::check_roster(std::shared_ptr<const membership::View> view, Durati
     addresses.resize(view->members.size());
     const NodeId self =
         std::ranges::find(view->members, self_.address, &membership::Member::address) - view->members.begin();
-    for (NodeId node = 0; node < addresses.size(); ++node)
-      if (addresses[node].empty() || !may_have_id(addresses[node], node, *view, self)) return on_lapse_();
+    Serials serials;
+    if (const auto found = std::ranges::find(*entries, serials_key, &Registry::Entry::key);
+        found != entries->end())
+      serials = wire::decode<Serials>(found->value).value_or(serials);
+    bool has_id_passed = false;
+    for (NodeId node = 0; node < addresses.size(); ++node) {
+      if (addresses[node].empty()) return on_lapse_();
+      if (may_have_id(addresses[node], node, *view, self)) continue;
+      // Forgetting raises an address's serial, and the next holder of its id inherits that.
+      const membership::Member& known = view->members[node];
+      if (known.service != membership::Service::forgotten && serials[addresses[node]] <= known.service_serial)
+        return on_lapse_();
+      has_id_passed = true;
+    }
+    if (has_id_passed) on_id_passed_();
   });
 }
 

@@ -14,9 +14,11 @@ class Election {
   // `on_lead` is told who holds the lead whenever that is learned. It may be this node.
   // `on_lapse` is called if the registry no longer has an epoch or an id that it once gave.
   // `on_namesake` is called if the cluster works with another living process of this address.
-  Election(platform::Platform platform, Watch& watch, membership::Member self,
-           std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
-           std::function<void()> on_namesake);
+  // `on_id_passed` is called if an id has gone to a newcomer, and this node's view cannot follow.
+  Election(
+      platform::Platform platform, Watch& watch, membership::Member self,
+      std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse,
+      std::function<void()> on_namesake, std::function<void()> on_id_passed = [] {});
 
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
@@ -63,7 +65,7 @@ class Election {
   Watch& watch_;
   membership::Member self_;
   std::function<void(const Lead&, Epoch)> on_lead_;
-  std::function<void()> on_lapse_, on_namesake_;
+  std::function<void()> on_lapse_, on_namesake_, on_id_passed_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
   Reign reign_;        // the latest that it has heard of

@@ -10,8 +10,7 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t nodes_max = 16384;
-constexpr std::size_t left_disks_max = 8;                   // of one node
-const std::string serials_key = keys::roster + "/serials";  // written with keys::services
+constexpr std::size_t left_disks_max = 8;  // of one node
 const std::string disks_key = keys::roster + "/disks";
 const std::string left_disks_key = keys::roster + "/left";
 const std::string starts_key = keys::roster + "/starts";

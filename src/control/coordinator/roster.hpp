@@ -11,6 +11,9 @@
 
 namespace tidewright::control {
 
+using Serials = std::map<std::string, std::uint64_t>;  // by address: membership::Member::service_serial
+inline const std::string serials_key = keys::roster + "/serials";  // written with keys::services
+
 // By host and then by port, with numbers compared as numbers: "n9:1" comes before "n10:1".
 bool address_before(std::string_view one, std::string_view other);
 
@@ -69,7 +72,6 @@ class Roster {
     void serialize(auto& archive) { archive(incarnation, first_place); }
   };
   using Services = std::map<std::string, membership::Service>;  // by address
-  using Serials = std::map<std::string, std::uint64_t>;
   struct Change {
     membership::Service service{};
     std::uint64_t serial = 0;

@@ -150,5 +150,37 @@ TEST(Replacements, AProcessThatWakesToFindItsIdTakenJoinsUnderAnother) {
   EXPECT_GE(cluster.least_copies(1, 16, 20), 2);
 }
 
+// It must not take the id's new address for the sign of a new registry, or all would wait for the lost disk.
+TEST(Replacements, ANodeThatMissedTheForgettingStopsNoJobWhileAnotherIsLost) {
+  for (const bool is_its_own_id : {true, false}) {
+    Cluster cluster(size);
+    cluster.submit(1, 16, 2);
+    ASSERT_TRUE(cluster.await(1, JobState::done, 30s));
+    const NodeId sleeper = cluster.other(2), old = is_its_own_id ? sleeper : cluster.other(1),
+                 lost = cluster.other(4);
+    cluster.nodes[sleeper].process().loop.pause();
+    const std::uint64_t incarnation = cluster.view().members[sleeper].incarnation;
+    cluster.world.fabric.tap = [deaf = cluster.nodes[sleeper].machine->number](auto, std::size_t to, auto,
+                                                                               auto&) {
+      return to != deaf;  // so that no news awaits it
+    };
+    if (!is_its_own_id) cluster.nodes[old].machine->kill();
+    forget(cluster, old);
+    cluster.world.run_for(1min);
+    cluster.add_node();
+    ASSERT_TRUE(cluster.await([&] { return cluster.nodes[size].tracer->self == old; }, 30s));
+    cluster.nodes[lost].machine->kill();
+    cluster.submit(2, 16, 2000);
+    cluster.world.fabric.tap = {};
+    cluster.nodes[sleeper].process().loop.resume();
+    EXPECT_TRUE(cluster.await([&] { return cluster.present() == size - (is_its_own_id ? 0 : 1); }, 30s));
+    cluster.world.run_for(10s);
+    const membership::View view = cluster.view();
+    EXPECT_NE(view.members.at(cluster.nodes[sleeper].tracer->self).incarnation, incarnation) << is_its_own_id;
+    const auto disks = cluster.world.registry.peek(keys::disks);
+    EXPECT_TRUE(wire::decode<DiskRecord>(disks.at(0).value).value().is_settled) << is_its_own_id;
+  }
+}
+
 }  // namespace
 }  // namespace tidewright::control
