@@ -34,7 +34,7 @@ Its object is linked beside g++'s, so the constructor, `seed` and `record` stay 
 | Bounds | Clang lets `a[n]++` and `(a[n]) = x` pass with n one too large, and stops `rows[0] + all`, which g++ lets pass. All are doubts. |
 | `long double` | The same x87 instructions. Its inexact functions link with neither. |
 | The sign of a NaN; undefined behaviour | Not covered, as between 0.13.0's own forms. Records have one NaN, and repeated steps forgive its sign. |
-| Layouts | Both follow the Itanium ABI. If they see other sizes, the step stays g++'s. |
+| Layouts | Both follow the Itanium ABI, but [differ on padding](#an-independent-test). That is a doubt. If they see other sizes, the step stays g++'s too. |
 
 The dump is no stable format. A later clang that prints otherwise should give a doubt, since only known kinds of node pass. Only clang 19 was tried.
 
@@ -68,6 +68,31 @@ Times below are of the step's own loop alone, with the field's part left out: th
 `test_two_compilers.py` has a case for most rows of the table above, and `test_compiler.py` now runs both compilers, in AVX2 and AVX-512.
 It was also run on 2,600 other kernels, 100 to a file, with g++ 12.2 and clang 19.1. None differed. The first 2,000 were compiled before the vector epilogue and `-mno-scatter` were added.
 **The aim was 10,000, which a busy machine did not reach.** `TIDEWRIGHT_KERNELS=0:500 pytest tests/differential/test_compiler.py` does that many.
+
+## An independent test
+
+A tester who wrote none of this tried about 95 steps against 0.14.0. Nothing got past the check of order. These did get past the rest, and all but the last two are now doubts:
+
+| What | How it showed |
+|---|---|
+| A base with `Base() = default` | g++ puts a derived class's members in its last padding, and clang does not. The physics' own size was the same, as the objects lay in a vector. `--fast` gave wrong numbers. |
+| `[[no_unique_address]]` | The same. Of 900 random families of four classes, 85 had two layouts. 57 had a class of the first kind, and the other 28 had this attribute. |
+| A constant made from a later one, or from a template's | g++ works out `std::sqrt(2.0)` beforehand. Clang does so in its turn, so the earlier constant read 0. |
+| A `mutable` member of a constant | The constructor filled g++'s copy alone. `reference` did not notice. |
+| `std::is_constant_evaluated`, or a copy constructor that changes something | They fold other initialisers, and leave out other copies. |
+| `Vec v = all[n]`, with n one too large | g++ stops there, and clang read on. Neither stops `v = all[n]` or `all[n].f()`. |
+| A draw or a static that only a `throw` names | The message had 0 and an empty string. Both are now looked for there, though not in what it calls. |
+| A hash whose `int` overflows | That is undefined, but common, and 0.14.0's forms agreed. With `-fwrapv` clang agrees too. It is still not promised. |
+
+For five of them, plain `reference` said that the physics was not deterministic, which blamed the user.
+
+The same test compared the rest of this release's speed work with 0.14.0, and found no difference. Each job ran with `reference --fast`, in AVX-512 and in AVX2, and on three nodes with 4 to 24 MiB for wind.
+
+- 54 jobs on real and made-up winds (hybrid levels, WRF, ICON, HEALPix, GRIB, NEMO, POP, ROMS), backward too, with jumps of up to hundreds of kilometres. Their maps differed only in which empty cells are unknown under `"leave"`, as was meant.
+- 60 random sets of files, half with a branching Python physics and its records, and 20 random Python programs.
+- 190 winds with odd sizes, seams, poles, holes, reversed axes, shards and either byte order. 65 had one absurd value, and were refused in the same words. On 54, a C++ step jumped over the poles and called masked maths.
+
+Unstructured meshes, reduced Gaussian grids and buckets were not tried.
 
 ## Whole steps
 

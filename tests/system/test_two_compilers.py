@@ -37,6 +37,7 @@ TIDEWRIGHT_PHYSICS(P)
 """
 ORDER = "operands whose order may matter"
 TABLE = "constexpr double table[3] = {1, 2, 4};"
+KINDS = "struct Kind : Base { float rate; }; std::vector<Kind> kinds{3}; P() { kinds[1].rate = 0.5; }"
 
 # A part of the reason for which each is left to g++, if it is; its step; and what else it needs.
 CASES: dict[str, tuple[str, str, dict[str, str]]] = {
@@ -90,11 +91,56 @@ CASES: dict[str, tuple[str, str, dict[str, str]]] = {
         "s.a += k;",
         {"outside": "const double k = std::tgamma(7.3f) + std::sin(22);"},
     ),
+    "a constant made from a later one": (
+        "not constexpr",
+        "s.a += early;",
+        {"outside": "double late(); const double early = late(), k = std::sqrt(2.0); double late() { return k; }"},
+    ),
+    "a constant made from a template's": (
+        "not constexpr",
+        "s.a += twice<2>;",
+        {"outside": "template <int n> const double k = std::sqrt(n); template <int n> const double twice = 2 * k<n>;"},
+    ),
+    "a constant with a mutable member": (
+        "a mutable member",
+        "s.a += table.rate;",
+        {"outside": "const struct { mutable double rate; } table{};", "members": "P() { table.rate = 0.5; }"},
+    ),
+    "a base whose padding is used": (
+        "defaulted",
+        "s.a += kinds[1].rate;",
+        {"outside": "struct Base { Base() = default; double mass; int n; };", "members": KINDS},
+    ),
+    "a base with no unique address": (
+        "no_unique_address",
+        "s.a += kinds[1].rate;",
+        {"outside": "struct Base { double mass; [[no_unique_address]] int n; };", "members": KINDS},
+    ),
+    "a function that knows when it is folded": (
+        "is_constant_evaluated",
+        "s.a += k;",
+        {
+            "outside": "constexpr double f() { return std::is_constant_evaluated(); } const double k = f() + std::sqrt(4.0);"
+        },
+    ),
+    "a copy that may be left out": (
+        "a copy constructor",
+        "s.a = [&] { if (s.a > 5) { Q a(1); return a; } Q b(s.a); return b; }().x;",
+        {"outside": "struct Q { double x; Q(double x) : x(x) {} Q(const Q& q) : x(q.x + 1) {} };"},
+    ),
     "complex numbers": ("complex", "s.a = (std::complex(s.a, s.b) / std::complex(0.1, 3.0)).real();", {}),
     "powers of floats": ("std::pow of floats", "s.a = std::pow(float(r.uniform()), 0.5f);", {}),
     "an offset past a row": ("an offset", "std::fill(s.rows[0], s.rows[0] + 4, s.b);", {}),
     "a pragma": ("a pragma", "s.a = s.a * s.b + 0.1;", {"outside": "#pragma STDC FP_CONTRACT ON"}),
     "an extension of g++": ("cannot read it", "constexpr double k = __builtin_exp(0.3); s.a += k;", {}),
+    "constants made in turn": (
+        "",
+        "s.a += twice + kinds[1].rate;",
+        {
+            "outside": "const double k = std::sqrt(2.0), twice = 2 * k; struct Base { double m; int n; };",
+            "members": KINDS,
+        },
+    ),
     "draws in braces": ("", "p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});", {}),
     "draws of its own in turn": (
         "",
@@ -118,6 +164,11 @@ CASES: dict[str, tuple[str, str, dict[str, str]]] = {
         "",
         "s.a = std::exp(0.7) + std::tan(1e22) + std::sinh(2.5f) + std::pow(s.b, 0.5) + std::pow(2, s.b) + std::erf(1) + k;",
         {"outside": "const double k = std::log(2.0) / 3;"},
+    ),
+    "a hash that overflows": (
+        "",
+        "int h = int(p.id) * 1103515245 + 12345; s.a = h % 1000; s.b = (h * 31 + s.n) / 7; s.n = h < 0;",
+        {},
     ),
     "long doubles": ("", "s.a = double((1.0L / 3 + s.a) * s.b);", {}),
     "tables and the library": (
@@ -148,11 +199,24 @@ def test_a_step_has_the_bits_of_gcc(tmp_path: Path, name: str) -> None:
 
 @pytest.mark.parametrize(
     "step",
-    ["s.cells[{}] = 1;", "s.cells[{}]++;", "(s.cells[{}]) = 1;", "s.a += s.cells[{}];", "s.rows[0][{} - 2] += 1;"],
+    [
+        "s.cells[{}] = 1;",
+        "s.cells[{}]++;",
+        "(s.cells[{}]) = 1;",
+        "s.a += s.cells[{}];",
+        "s.rows[0][{} - 2] += 1;",
+        "tw::Vec all[4] = {{}}, one = all[{}]; s.a += one[0];",
+        "struct {{ double x; }} all[4] = {{}}; s.a += all[{}].x;",
+    ],
 )
 def test_an_index_that_is_one_too_large_fails_the_job(tmp_path: Path, step: str) -> None:
     job = job_for(tmp_path, step.format("(p.id == 9 && p.time > 0.05 ? 4 : 2)"))
     assert "particle 9" in tidewright("reference", "--fast", job, expect=1).stderr
+
+
+def test_a_message_has_the_draw_that_only_it_makes(tmp_path: Path) -> None:
+    job = job_for(tmp_path, 'if (p.id == 9) throw std::runtime_error(std::to_string(int(r.uniform() != 0)) + "!");')
+    assert "exception: 1!" in tidewright("reference", "--fast", job, expect=1).stderr
 
 
 def test_the_main_job_is_vectorised_but_needs_no_clang(tmp_path: Path) -> None:

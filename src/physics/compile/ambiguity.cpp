@@ -36,7 +36,7 @@ constexpr std::string_view sequences =
     " NullStmt SwitchStmt CaseStmt DefaultStmt AttributedStmt GotoStmt LabelStmt ParenExpr ExprWithCleanups"
     " MaterializeTemporaryExpr ConditionalOperator ConstantExpr SubstNonTypeTemplateParmExpr OpaqueValueExpr"
     " CXXStdInitializerListExpr ArrayInitLoopExpr CXXRewrittenBinaryOperator CXXCtorInitializer BindingDecl ";
-// Nothing of them runs. A step that throws has ended, since it may not catch.
+// Nothing of them runs. A step that throws has ended, since it may not catch, so only its message matters.
 constexpr std::string_view inert =
     " IntegerLiteral FloatingLiteral StringLiteral CharacterLiteral CXXBoolLiteralExpr CXXNullPtrLiteralExpr"
     " GNUNullExpr CXXThisExpr ImplicitValueInitExpr CXXScalarValueInitExpr ArrayInitIndexExpr PredefinedExpr"
@@ -73,10 +73,12 @@ constexpr Places members = 0xffffffff0, privates = 0xfffffff000000000;
 
 struct Effects {
   Places reads = 0, writes = 0;
-  bool may_fold = false;  // it calls inexact maths that g++ alone can work out as a constant
+  bool may_fold = false;    // it calls inexact maths that g++ alone can work out as a constant
+  std::size_t made_by = 0;  // the turn by which the statics that it names are made, as the library is loaded
 
   Effects& operator|=(const Effects& more) {
     reads |= more.reads, writes |= more.writes, may_fold |= more.may_fold;
+    made_by = std::max(made_by, more.made_by);
     return *this;
   }
   Effects operator|(const Effects& more) const { return Effects(*this) |= more; }
@@ -149,6 +151,21 @@ bool is_static(const Node& variable) {
          variable.says_after_type("tls") || variable.says_after_type("tls_dynamic");
 }
 
+// Whether it is made in the order of the source. Clang makes inline variables and those of templates apart.
+bool is_made_in_turn(const Node& variable) {
+  for (const Node* outer = &variable; outer; outer = outer->parent)
+    if (outer->kind.ends_with("SpecializationDecl") || outer->kind == "DeclStmt") return false;
+  return !variable.says_after_type("inline");
+}
+
+// Where clang sees a plain struct of C and g++ does not, g++ alone lets a derived class use its last padding.
+void check_layout(const Node& node) {
+  const bool is_plain = node.kind == "DefinitionData" && node.says_before_type("pod");
+  if (is_plain && !node.says_before_type("aggregate") && !is_in_library(node))
+    doubt("a plain struct with a defaulted or deleted constructor");
+  if (node.kind == "NoUniqueAddressAttr" && !is_in_library(node)) doubt("[[no_unique_address]]");
+}
+
 // The array of which this is an element, or the object of which it is a member. Null if there is a pointer
 // between.
 const Node* whole_of(const Node& part) {
@@ -190,6 +207,7 @@ class Review {
       const bool is_used = node.kind.ends_with("Decl") && node.says_before_type("used");
       if (node.kind == "CXXConstructorDecl" && (is_used || node.says_before_type("referenced")))
         constructors_.emplace(node.type(), &node);
+      check_layout(node);
       if (node.kind == "CXXDestructorDecl" && is_used && !node.says_after_type("default"))
         has_destructors_ |= !is_in_library(node);
       if (node.kind == "CXXMethodDecl" && is_used && node.name().starts_with("step") &&
@@ -316,15 +334,28 @@ class Review {
     if (++depth_ > depth_max) doubt("deep nesting");
     if (const std::string_view type = node.type(); contains(type, "_Complex") || contains(type, "_Float"))
       doubt("complex or extended numbers");
-    if (node.kind.ends_with("Expr") && node.type().ends_with("tidewright::Random"))
-      names_a_random_ |= !only_hands_over(node);
+    note_random(node);
     const Effects effects = by_kind(node);
     --depth_;
     return effects;
   }
 
+  void note_random(const Node& node) {
+    if (node.kind.ends_with("Expr") && node.type().ends_with("tidewright::Random"))
+      names_a_random_ |= !only_hands_over(node);
+  }
+
+  void check_message(const Node& node) {
+    note_random(node);
+    if (node.kind == "DeclRefExpr")
+      for (const Node* named : tree_.declarations(node.target()))
+        if (is_variable(*named) && is_static(*named) && !is_in_library(*named)) check_static(*named);
+    for (const Node* child : node.children) check_message(*child);
+  }
+
   Effects by_kind(const Node& node) {
     const std::string_view kind = node.kind;
+    if (kind == "CXXThrowExpr") check_message(node);
     if (kind.ends_with("Attr") || is_among(kind, inert)) return {};
     if (is_among(kind, sequences) || is_operator(node, {"&&", "||", ","})) return in_turn(node.children);
     if (is_among(kind, casts)) return of_cast(node);
@@ -336,6 +367,7 @@ class Review {
     if (kind == "CXXConstructExpr" || kind == "CXXTemporaryObjectExpr") return of_construction(node);
     if (is_among(kind, " BinaryOperator UnaryOperator ArraySubscriptExpr CXXParenListInitExpr ")) {
       if (is_operator(node, {"+", "-"})) check_offset(node);
+      if (kind == "ArraySubscriptExpr") check_element(node);
       return in_any_order(node.children);
     }
     // Braces have an order. It is relied on only among draws, which g++ cannot put off as it may a load.
@@ -372,6 +404,17 @@ class Review {
       doubt("++ or -- on an element of a plain array, or such an element in brackets");
     const Places place = place_of(target);
     return in_any_order(node.children) | Effects{place, place != 0 ? place : memory};
+  }
+
+  // Where a new object is a copy of an element, clang lets the index be one too large, and g++ does not.
+  static void check_element(const Node& element) {
+    const Node* user = element.parent;
+    while (is_among(user->kind, casts) || user->kind == "ParenExpr" || user->kind == "ConditionalOperator" ||
+           is_operator(*user, {","}))
+      user = user->parent;
+    if (user->kind == "CXXConstructExpr" && !is_number(element.type()) && whole_of(element) &&
+        operand(element, 1).kind != "ArrayInitIndexExpr" && !is_in_library(element))
+      doubt("a copy of a struct in a plain array, rather than in a std::array");
   }
 
   // Clang checks `array + n` too, so `rows[0] + all` would stop a step that g++ lets pass.
@@ -411,7 +454,23 @@ class Review {
       if (!is_constexpr &&
           (made.writes != 0 || (is_local && (made.reads != 0 || names_a_local(*declaration)))))
         doubt(fmt::format("the static `{}`, which is made at run time", variable.name()));
+      // g++ works out `std::sqrt(2.0)` before anything runs, and clang only in its turn.
+      if (!is_constexpr && !is_local &&
+          made.made_by > (is_made_in_turn(*declaration) ? turn_of(*declaration) : 0))
+        doubt(fmt::format("the static `{}`, which is made from one that is not constexpr", variable.name()));
     }
+  }
+
+  std::size_t turn_of(const Node& declaration) const {
+    return declaration.line.data() - tree_.nodes().front().line.data();
+  }
+
+  std::size_t turn_that_makes(const Node& variable) const {
+    std::size_t last = 0;
+    if (variable.says_after_type("constexpr") || is_in_library(variable)) return last;
+    for (const Node* declaration : tree_.declarations(variable.address()))
+      last = std::max(last, is_made_in_turn(*declaration) ? turn_of(*declaration) : SIZE_MAX);
+    return last;
   }
 
   bool names_a_local(const Node& node) const {
@@ -427,10 +486,14 @@ class Review {
     if (is_function(named)) doubt("the address of a function");
     // Its members overlap, and g++ lets one be read as another.
     if (named.parent->says_before_type("union") && !is_in_library(named)) doubt("a union");
+    // It may belong to a static, which could then change.
+    if (named.says_after_type("mutable") && !is_member_of(named, "Field") && !is_in_library(named))
+      doubt("a mutable member");
     if (named.kind == "EnumConstantDecl" && checked_statics_.insert(&named).second) in_turn(named.children);
     if (is_variable(named) && is_static(named)) {
       check_static(named);
       if (exposes_static(use)) exposed_statics_.insert(&named);
+      return in_turn(use.children) | Effects{.made_by = turn_that_makes(named)};
     }
     return in_turn(use.children);
   }
@@ -441,6 +504,9 @@ class Review {
     if ((callee->kind != "DeclRefExpr" && callee->kind != "MemberExpr") ||
         !is_function(declaration_of(*callee)))
       doubt("a call through a pointer");
+    // The two differ in which initialisers they work out as constants.
+    if (declaration_of(*callee).name().ends_with("is_constant_evaluated") && !is_in_library(call))
+      doubt("std::is_constant_evaluated");
     std::vector operands = callee->children;  // the object, if there is one
     operands.insert(operands.end(), call.children.begin() + 1, call.children.end());
     return in_any_order(operands) | of_function(declaration_of(*callee));
@@ -453,7 +519,14 @@ class Review {
         effects.reads |= place_of(*argument);
     const std::vector constructors = constructors_for(making);
     if (constructors.empty()) doubt("a constructor that is not found");
-    for (const Node* constructor : constructors) effects |= of_function(*constructor);
+    const bool copies =
+        making.children.size() == 1 && unqualified(operand(making).type()) == unqualified(making.type());
+    for (const Node* constructor : constructors) {
+      // Each leaves out other copies.
+      if (copies && !constructor->says_after_type("default") && !is_in_library(*constructor))
+        doubt("a copy constructor");
+      effects |= of_function(*constructor);
+    }
     return effects;
   }
 
@@ -482,7 +555,7 @@ class Review {
     try {
       const Effects effects = in_turn((*defined)->children);
       return known->second = {effects.reads & ~(frame | privates), effects.writes & ~(frame | privates),
-                              effects.may_fold};
+                              effects.may_fold, effects.made_by};
     } catch (Ambiguity& found) {
       if (found.function.empty() && !is_in_library(function)) found.function = function.name();
       throw;

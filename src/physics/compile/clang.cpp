@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <regex>
+#include <boost/regex.hpp>
 
 #include "physics/compile/kit.hpp"
 
@@ -94,18 +94,18 @@ void for_each_line(std::string_view text, const auto& take) {
 
 // A function or a variable that this line of IR defines gets internal linkage.
 std::string made_private(std::string line) {
-  static const std::regex start(
+  static const boost::regex start(
       R"(^(define |@\S+ = )((linkonce_odr|weak_odr|weak|dso_local|hidden|protected) )*)");
-  static const std::regex other_linkage(
+  static const boost::regex other_linkage(
       "^(internal|private|external|extern_weak|appending|available_externally) ");
-  static const std::regex group(R"(,? comdat(\(\S+\))?(?=[ ,]|$))");
-  // A regex recurses, so it sees only the ends of a line, which may hold a whole table.
+  static const boost::regex group(R"(,? comdat(\(\S+\))?(?=[ ,]|$))");
+  // Only the ends of a line are searched, since it may hold a whole table.
   constexpr std::size_t reach = 2000;
   const std::size_t tail = line.size() - std::min(line.size(), reach);
-  line = line.substr(0, tail) + std::regex_replace(line.substr(tail), group, "");
+  line = line.substr(0, tail) + boost::regex_replace(line.substr(tail), group, "");
   const std::string head = line.substr(0, reach);
-  std::smatch found;
-  if (!std::regex_search(head, found, start) || std::regex_search(found.suffix().str(), other_linkage))
+  boost::smatch found;
+  if (!boost::regex_search(head, found, start) || boost::regex_search(found.suffix().str(), other_linkage))
     return line;
   return fmt::format("{}internal {}", found.str(1), line.substr(found.length()));
 }
@@ -219,7 +219,7 @@ std::vector<std::string> front_end_options() {
       "-std=c++20 -nostdinc -Wno-everything -Wfatal-errors -fno-color-diagnostics -O2 -fPIC "
       "-fvisibility=hidden "
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fconstexpr-steps=100000000 "
-      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
+      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks -fwrapv "
       "-fsanitize=array-bounds -fsanitize-trap=array-bounds -fstrict-flex-arrays=3");
   for (const std::string& function :
        words_of(fmt::format("{} fmin fminf fminl fmax fmaxf fmaxl", kit::inexact_functions)))
@@ -244,23 +244,24 @@ std::vector<std::string> back_end_options() {
 }
 
 std::string ir_for(const Form& form, std::string_view ir, bool may_draw) {
-  static const std::regex maths(R"re(^declare [^@]*@"?(?:\\01)?(tidewright_vector_\w+)"?\((.*)\).* #\d+$)re");
-  static const std::regex features(R"( "target-features"="[^"]*")");
+  static const boost::regex maths(
+      R"re(^declare [^@]*@"?(?:\\01)?(tidewright_vector_\w+)"?\((.*)\).* #\d+$)re");
+  static const boost::regex features(R"( "target-features"="[^"]*")");
   std::string result;
   VectorForms vector_forms;
   for_each_line(ir, [&](std::string_view view) {
     std::string line(view);
-    std::smatch found;
+    boost::smatch found;
     if (line.starts_with('$')) return;  // a group, for the linker to merge
     if (line.starts_with("@tidewright_step_may_draw ")) {
       line = fmt::format("@tidewright_step_may_draw = internal constant i8 {:d}", may_draw);
     } else if (line.starts_with("attributes ")) {
-      line = std::regex_replace(line, features, "");  // the form's options then hold
+      line = boost::regex_replace(line, features, "");  // the form's options then hold
     } else if ((line.starts_with("define ") || line.starts_with('@')) &&
                !boost::contains(line, fmt::format("@{}(", entry_name))) {
       line = made_private(std::move(line));
     } else if (line.starts_with("declare ") && boost::contains(line, "tidewright_vector_") &&
-               std::regex_match(line, found, maths)) {
+               boost::regex_match(line, found, maths)) {
       const std::size_t arity = std::ranges::count(found.str(2), ',') + 1;
       line += vector_forms.add(found.str(1), arity, form.set);
     }
