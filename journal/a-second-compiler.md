@@ -76,7 +76,7 @@ A tester who wrote none of this tried about 95 steps against 0.14.0. Nothing got
 | What | How it showed |
 |---|---|
 | A base with `Base() = default` | g++ puts a derived class's members in its last padding, and clang does not. The physics' own size was the same, as the objects lay in a vector. `--fast` gave wrong numbers. |
-| `[[no_unique_address]]` | The same. Of 900 random families of four classes, 85 had two layouts. 57 had a class of the first kind, and the other 28 had this attribute. |
+| `[[no_unique_address]]` | Found by comparing layouts alone. Of 900 random families of four classes, 85 had two layouts. 57 had a class of the first kind, and the other 28 had this attribute. |
 | A constant made from a later one, or from a template's | g++ works out `std::sqrt(2.0)` beforehand. Clang does so in its turn, so the earlier constant read 0. |
 | A `mutable` member of a constant | The constructor filled g++'s copy alone. `reference` did not notice. |
 | `std::is_constant_evaluated`, or a copy constructor that changes something | They fold other initialisers, and leave out other copies. |
@@ -84,7 +84,7 @@ A tester who wrote none of this tried about 95 steps against 0.14.0. Nothing got
 | A draw or a static that only a `throw` names | The message had 0 and an empty string. Both are now looked for there, though not in what it calls. |
 | A hash whose `int` overflows | That is undefined, but common, and 0.14.0's forms agreed. With `-fwrapv` clang agrees too. It is still not promised. |
 
-For five of them, plain `reference` said that the physics was not deterministic, which blamed the user.
+For four of them, plain `reference` said that the physics was not deterministic, which blamed the user.
 
 The same test compared the rest of this release's speed work with 0.14.0, and found no difference. Each job ran with `reference --fast`, in AVX-512 and in AVX2, and on three nodes with 4 to 24 MiB for wind.
 
