@@ -76,6 +76,7 @@ We did not measure the unconfirmed particles, the prompt echoes or the earlier r
 - **Any unread mail of a home of sums held up its recount,** though the mail was for later legs.
 - **A paused coordinator never learnt that it had been given up.** Its successor counts no absence against a node that it has never heard, so the woken node kept its stale particles. The review had guessed at the symptom; a story showed the cause. A node that has missed a whole roll call now drops its work.
 - A story with two deaf nodes of four stopped ending. A deaf node deposed the working coordinator whenever one write of that was late, and so escaped the growing turns of the election. It had passed by the luck of its phase. A side that is known to be weaker now waits 3 s longer.
+- **A lot that was called back, under a new coordinator.** Its pulses name no recount, so the node took the lot for outdated, and put it back for ever. The job stood still. The promise check found it, and no seed had.
 
 ## Left
 

@@ -154,10 +154,10 @@ Errand SumOutbox::sending_again(std::multimap<Key, Kept>::iterator chosen) {
       (*by_counter)[end.id() / job->plan.shard_size % by_counter->size()].push_back(end);
     return Result<>();
   };
-  const auto finish = [this, key, lot, by_counter, summing](bool) {
+  // `summing` may have no recount, if the coordinator has changed. Only a later one calls the lot back.
+  const auto finish = [this, key, lot, by_counter, summing, then = recounts_[key.first]](bool) {
     away_.erase(away_.find(key));
-    if (const job::Recount& latest = recounts_[key.first];
-        latest != summing.recount && latest.covers(key.second)) {
+    if (const job::Recount& latest = recounts_[key.first]; latest != then && latest.covers(key.second)) {
       if (!latest.is_afresh) recalled_.emplace(key, std::move(*lot));
       return;
     }
