@@ -17,24 +17,24 @@ constexpr std::uint64_t first_version_of(Epoch epoch) { return epoch << 24; }
 // Whether a node that has this view can go on when it learns of that. Only a forgotten id changes hands.
 bool may_have_id(std::string_view address, NodeId node, const membership::View& view, NodeId self);
 
+template <class T>
+struct Versioned {
+  std::uint64_t changed_in = 0;
+  T value;
+
+  void serialize(auto& archive) { archive(changed_in, value); }
+};
+
 struct News {
-  template <class T>
-  struct Entry {
-    std::uint64_t changed_in = 0;
-    T value;
-
-    void serialize(auto& archive) { archive(changed_in, value); }
-  };
-
   std::uint64_t base = 0;  // the version that a reader must have; 0 if this is everything
   std::uint64_t version = 0;
   std::uint64_t view_version = 0;
   NodeId coordinator = no_node;
   NodeId nodes = 0;
-  std::map<NodeId, Entry<membership::Member>> members;
-  std::map<JobId, Entry<JobStatus>> jobs;
+  std::map<NodeId, Versioned<membership::Member>> members;
+  std::map<JobId, Versioned<JobStatus>> jobs;
   bool more = false;  // later jobs did not fit, and follow from `version`
-  std::optional<Entry<Seats>> seats;
+  std::optional<Versioned<Seats>> seats;
 
   News since(std::uint64_t later_base) const;
   void serialize(auto& archive) {
