@@ -35,8 +35,9 @@ Each is fixed, with a test in `system/flux_maps` or `system/samples` that failed
 
 Not tried: buckets, real inventories, and maps that are large.
 
+Heights under a heading that says nothing, such as `h`, were ignored, so their rows became columns. A list of likely headings had guarded against that. It is gone: without `height` or levels, every unused column is refused.
+
 ## Left as it is
 
 - Bounds that end at the start of a period's last day are believed. A run within such a month gets its amount spread over a day less, and one across it is refused.
-- A column of heights with a heading that says nothing, such as `h`, is ignored, so its rows are columns. The result's `height` is then NaN.
 - `outside = "drop"` does not drop a seed whose `height` is above the top level. The job is refused.

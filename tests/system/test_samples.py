@@ -263,6 +263,7 @@ def test_bad_samples_are_refused() -> None:
         (good | {"height": 3e4}, {}, "above the top level"),
         (good | {"name": "MLO", "lon": [5, 5], "height": [30, np.nan]}, {}, "none in others"),
         (good | {"altitude": 30}, {}, "`altitude` may give a sample's height"),
+        (good | {"h": 30}, {}, "`h` may give a sample's height"),
         (good | {"hour": 3}, {}, "`hour` may give a sample's time"),
         (good | {"kernel_0": 1, "kernel_1": 1}, {}, "has 0 levels"),
         (good | {"kernel_0": 1, "kernel_1": np.nan}, {"sigma": [0, 1]}, "kernel_1 is ''"),

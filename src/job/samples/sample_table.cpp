@@ -102,18 +102,16 @@ class Reader {
   // Measured values and flags are ignored. A column that could change where or when a row lies is not.
   void check_unused(const std::string& name) const {
     const Heading heading(name);
-    const char* part = heading.names_a_time() || heading.names_a_time_zone()
-                           ? "time; join the date, the hour and any zone in one column `time`, and remove it"
-                       : heading.names_a_hemisphere() ? "place; give lon and lat their signs, and remove it"
-                       : heading.has_any("kernel ak") && samples_.levels.empty()
-                           ? "kernel; call its levels' columns kernel_0, kernel_1 and so on, or remove it"
-                       : !has("height") && samples_.levels.empty() &&
-                               heading.has_any(
-                                   "height ht hgt alt altitude elev elevation z agl magl asl masl inlet "
-                                   "intake level pressure")
-                           ? "height, without which a row is a whole column; give stations a column "
-                             "`height`, in metres above the ground, or remove it"
-                           : nullptr;
+    const char* part =
+        heading.names_a_time() || heading.names_a_time_zone()
+            ? "time; join the date, the hour and any zone in one column `time`, and remove it"
+        : heading.names_a_hemisphere() ? "place; give lon and lat their signs, and remove it"
+        : heading.has_any("kernel ak") && samples_.levels.empty()
+            ? "kernel; call its levels' columns kernel_0, kernel_1 and so on, or remove it"
+        : !has("height") && samples_.levels.empty()
+            ? "height, without which a row is a whole column; give stations a column `height`, in metres "
+              "above the ground, or say that they are columns with sigma = [0, 1]"
+            : nullptr;
     if (part) table_.refuse(fmt::format("the column `{}` may give a sample's {}", name, part));
   }
 
