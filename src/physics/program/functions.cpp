@@ -116,16 +116,16 @@ void moved(Context& context, const Call& call, Register* registers, LaneMask lan
 }
 
 // An idle lane's Random is left as it was.
-template <double (Random::*draw)()>
+template <bool is_normal>
 void draw_numbers(Context& context, const Call& call, Register* registers, LaneMask lanes) {
   if (std::popcount(lanes) <= batch_size_max / 8) {
-    const auto one = [](Lane l) { return (l.random().*draw)(); };
+    const auto one = [](Lane l) { return is_normal ? l.random().normal() : l.random().uniform(); };
     return EachLane<decltype(one)>::run(context, call, registers, lanes);
   }
   Random* const randoms = context.bunch->randoms.data();
   Lanes<double>& numbers = registers[call.to[0]].real;
   const int count = static_cast<int>(std::bit_width(lanes) + 7) & ~7;
-  if constexpr (draw == &Random::normal)
+  if constexpr (is_normal)
     TW_IN_VECTORS(context.set, draw_normals(lanes, count, randoms, numbers));
   else
     TW_IN_VECTORS(context.set, draw_uniforms(lanes, count, randoms, numbers));
@@ -425,8 +425,8 @@ constexpr Function functions[] = {
     {"column", {1, 0, only(Routine::record), Literal::column}, column},
     each("fail", for_particles, [](Lane l) -> void { fail(l.text()); }),
     each("stop", for_changing, [](Lane l) { l.context.bunch->stopped[l.place()] = true; }),
-    {"uniform", {0, 1, for_changing}, draw_numbers<&Random::uniform>},
-    {"normal", {0, 1, for_changing}, draw_numbers<&Random::normal>},
+    {"uniform", {0, 1, for_changing}, draw_numbers</*is_normal=*/false>},
+    {"normal", {0, 1, for_changing}, draw_numbers</*is_normal=*/true>},
 
     {"wind", {4, 3, for_particles}, wind, true},
     naming_a_variable({"scalar", {4, 1, for_particles}, scalar, true}),
