@@ -1,7 +1,13 @@
 # The promise checks of 0.15.0
 
 An independent review tried to break the roll call, recounts that correct, closed pools, seats, ids that are used again, joined appends and the drain of a cancelled job. It wrote none of them.
-It found no wrong answer and no lost data. It found one way to stop all jobs, one mistake of the judge, and five stories that were never built.
+It found no wrong answer and no lost data. It found two hangs, one mistake of the judge, and five stories that were never built.
+
+## A node that spun for ever
+
+Seed 3000073100015 ran out of processor time, with a job that stood still. A recount had recalled a node's kept sums. Before it had sent them, the pulses ceased to name that recount, as they do under a new coordinator or once the member's sums have no home.
+After each try the node compared the last recount that it had heard of with the pulse's, took the difference for a newer recount, and queued the sums again. Errands come before steps, so it never stepped that job again.
+Another check met it under a new coordinator, and made the same mend (fa45d4d7): it now compares with what it had heard when the errand began. `unit/traversal/sum_outbox_test` holds that.
 
 ## A late sleeper stopped all jobs
 
@@ -60,3 +66,16 @@ Nothing changed in `tests/promises` or `unit/traversal`, and no file was deleted
 - **Joined appends** keep each file's order, and come before its sync.
 - **A pool whose nodes all lack the wind** passes its member on. `NorDoesAMemberStayWithAPoolOfSuchNodes` now holds that.
 - **The drain of a cancelled job** has only the gap that [its page](ends-without-guesses.md#old-copies-of-folders-0150) names.
+
+## What was run
+
+| | Runs | Failed |
+|---|---|---|
+| Grids, from 1000073100000 and 1000073400000; and unequal ones, from 1000073200000 | 3,000, 6,000 and 2,000 | None |
+| Plain, from 73100000; and unequal, from 73200000 | 3,000 and 1,500 | None |
+| From N000073100000: meshes, zones, a warden, half alive, a wrecker | 1,000, 1,500, 700, 100 and 700 | None |
+| Long hauls, likewise | 200 | 3000073100015 |
+| Random stories: whole pools lose their wind, drain, fill, slow down, or are forgotten and replaced, under kills and pauses | 1,460, and 400 after the mend | The 3 late sleepers |
+| Six real nodes, with a map and two samples, in built-in, C++ and Python physics | 6, with 33 kills and pauses and 51 recounts | None: all had the bits of `reference` |
+
+All these came before the mend of the spinning node. After it, that seed passed, as did 400 with grids from 1000073500000.
