@@ -31,8 +31,8 @@ One true `member --hours 48` took 33.3 s. That is **0.31 to 0.37** of the forty 
 
 ## What to do next
 
-- **A faster step now buys little on such machines.** On the 24, threads stepped for 22 s where 0.13.0's did for 37, but the plume gained only 1.2 to 1.4 times, and the even and unequal jobs under a twentieth. Threads step for a third to a half of the time.
-  Each node sends 0.4 to 0.7 GB, and the busiest loop works for half of the job. Look at bytes and waits before nanoseconds.
+- **A faster step now buys little on such machines.** On the 24, threads stepped for 22 s where 0.13.0's did for 37, but the plume gained only 1.2 to 1.4 times, and the even and unequal jobs about a twentieth. Threads step for a third to a half of the time.
+  Each node sends 0.3 to 0.7 GB, and the busiest loop works for half of the job. Look at bytes and waits before nanoseconds.
 - In the true member the busiest loop worked for 23 s of 33, and the mean for 11. That fits a hot owner, but does not prove it. [Deputies](deputies.md) were not run here.
 - The roll call closed 3 s after each absence, since it waits for the whole job's slowest node three times. It should be one pool's.
 - The old rule still released particles 41 to 156 times after each fault, beside the roll call's 30 to 292. So recovery is not yet one wave.

@@ -377,6 +377,8 @@ class Review {
     // Between the closure's type and the body lie the captures.
     if (kind == "LambdaExpr" && node.children.size() >= 2)
       return in_any_order(Nodes(node.children).subspan(1, node.children.size() - 2));
+    if (kind == "CXXNewExpr" && !contains(node.line, ", void *)"))  // but for placement
+      doubt("`new`, which clang may leave out, and so hide a leak");
     if (is_among(kind, " CXXNewExpr AtomicExpr GCCAsmStmt ")) return in_any_order(node.children) | anything;
     if (kind == "CXXBindTemporaryExpr" || kind == "CXXDeleteExpr")
       return in_turn(node.children) | of_destruction();
