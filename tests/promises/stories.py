@@ -32,7 +32,7 @@ STORIES = {
     "moved": (1, []),
     "backed_up": (0.7, []),
     "churn": (4, []),
-    "replaced": (1, [TWO_PLAIN_NODES]),
+    "replaced": (1, [MEMBER, TWO_PLAIN_NODES]),
     "late_disk": (1.5, ["members", MEMBER, PLAIN_NODE]),
 }
 

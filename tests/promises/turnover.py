@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import members
-from lab import PORT
+from lab import PORT, send
 
 NUMBER_RESTS = 32  # seconds after `forget`; docs/operating.md says half a minute
 
@@ -73,6 +73,13 @@ class Turnover:
 
         self.mapped_job()
         time.sleep(dice.choice([0.3, 1, 3]))
+        faults.note("kill", [down := dice.choice(lab.etcd)])  # so a wait for every disk would never end
+        down.stop()
+        lab.route([])
+        send(old.processes(), signal.SIGCONT)
+        old.start()
+        if self.insist([355], "a forgotten node does not join again", lambda: self.number_of(old)):
+            self.hand_over(self.traced("tiny", [15, 355], "once a forgotten node is back, and another is down"))
         self.recover(True)
         self.history.add("numbers", before=number, taken=taken, old=self.number_of(old), new=self.number_of(new))
         if job:
