@@ -79,3 +79,66 @@ Nothing changed in `tests/promises` or `unit/traversal`, and no file was deleted
 | Six real nodes, with a map and two samples, in built-in, C++ and Python physics | 6, with 33 kills and pauses and 51 recounts | None: all had the bits of `reference` |
 
 All these came before the mend of the spinning node. After it, that seed passed, as did 400 with grids from 1000073500000.
+
+## The check under load
+
+Another independent review, which wrote none of the product, listed what is new since 0.14.0, widened [the promise check](../tests/promises/README.md), and ran it. It found one job that stood still, and no wrong answer or lost data.
+
+| New | How the check now holds it |
+|---|---|
+| Roll calls, and recounts of only the lost steps (P1, P64, P125) | The round `churn`. Each run counts the log lines of roll calls that found losses. |
+| Samples (P350) and flux maps (P351) | The job `study`: its samples against `reference`, and its masses against the map summed by hand |
+| Pools (P182, P354) | `pool_nodes` is drawn for ensembles. Only the answers are judged. |
+| Numbers that are used again (P355) | The round `replaced` |
+| A disk that comes late to a new etcd (P144) | The round `late_disk`, with no excuse for the last 10 s |
+| Not held | P352, P353, P356, the layouts of a map, that a cut stays in its pool, and the drain of a cancelled job. Their own tests are all that guards them. |
+
+No limit or fault of the older rounds changed. A grid's printed total now skips NaN, and its hash is compared as before. The three new planted defects are caught.
+
+### Runs
+
+Two ran at a time on seven cores, at load averages of 15 to 78. "Some" rounds always include `churn` and `storm`.
+
+| Commit | Seed | Nodes, minutes and options | Faults | Jobs (done) | Million records | Broken |
+|---|---|---|---|---|---|---|
+| cdf4a2bf | 964137 | 6, 7, `--zones 3` | 33 | 197 (180) | 80 | None |
+| cdf4a2bf | 368952 | 9, 7, some rounds, mostly jobs with grids | 51 | 79 (71) | 55 | **P12** |
+| cdf4a2bf | 425588, 885517 | 9, storms like the one before that failure; stopped after 7, before the last checks | 116 | 138 (121) | 62 | None |
+| 510b9505 | 187359 | 14, 8, `--zones 3 --copies 3`, some rounds | 22 | 104 (95) | 59 | None |
+| 510b9505 | 769591 | 7, 8, `--etcd 5`, some rounds | 31 | 80 (70) | 51 | None |
+| **c3b6c58a, after the last fixes** | 961541 | 7, 10, `--zones 3` | 40 | 202 (174) | 98 | None |
+| **c3b6c58a** | 439890 | 9, 10, some rounds, mostly jobs with grids | 63 | 97 (90) | 65 | None |
+
+The last two had five rounds of churn, thirteen storms, two late disks, two numbers passed on, 308 such lines of roll calls and 56 joins of pools. They compared 162 grids and 33 samples. Neither had a `blackout` or a `lasting` fault.
+In both runs on 510b9505 the newcomer got a fresh number, so they show nothing of P355. We did not find out why.
+While the rounds were written, seeds 5502 to 5504 ran them for two minutes each on a slightly earlier build, and broke nothing. 5501 was stopped, since its requests waited too long in turn.
+
+**The job that stood still** had all its trajectories finished, and stayed at 94% for over two minutes on a healed cluster. A recount had been ordered three seconds before the coordinator changed.
+The new one's pulses name no recount, so a node put its recalled sums back for ever, and reported that leg as occupied. We first suspected a storm of letters, since `wire_bytes` grew by 18 MB a second. But that counts all of a node's traffic.
+The cause was found by reading, and two runs that aimed at it never met it again. So it is `unit/traversal/sum_outbox_test`, which failed before fa45d4d7, that shows the fix, and not the later runs.
+
+**`replaced` first missed [the late sleeper](#a-late-sleeper-stopped-all-jobs),** since every node was up when it woke. It now keeps one down, and at once broke P15 and P355 on cdf4a2bf, with that very message.
+
+### A small main job on real winds
+
+`bench/fleet/co2.cpp` ran with a grid on six nodes of `up`. With about a fifth done, one node was killed and another paused for 8 s. Each job has 200,000 trajectories, 860 million steps and 2.6 million records.
+`verify` passed, `read` printed the bytes of `reference --fast`, and the digests and the grids were equal. 3,000 trajectories also had the bytes of the plain `reference`. So it was on 510b9505 too, with seed 731055.
+
+| On c3b6c58a, with seed 402917 | Steps repeated | Digest |
+|---|---|---|
+| ERA5 on hybrid levels over the Alps, as NetCDF | 10.9% | `514f80d06b5455e877fd978b9b28cd29` |
+| Ten members of ERA5, as GRIB 2, with `pool_nodes = 2` | 1.0% | `b24009a5c80141936c93a42d84f2275c` |
+
+### Folders of 0.13.0
+
+0.13.0 stored four jobs with grids on six nodes, one with three copies. It deleted a fifth, and forgot a node. c3b6c58a opened the folders twice: with an empty disk at the forgotten address, and with its old disk and a seventh node.
+Both times all four were `done` and verified, with the same digests, records and grids, and the fifth stayed deleted. Traced anew, each had its old digest.
+
+### Two changes of tests, checked
+
+These verdicts are from reading.
+
+| Change | Verdict |
+|---|---|
+| 8fc5c549: the simulator's judge counts a deed's page that was destroyed unnoticed | Looser in one case, and rightly. One process synced both pages, and could not know of the harm between them. The judge already excused that for whole deeds and chunks. The excuse ends with the process, and the new test shows that a page which was never written, or was lost before a restart, does not count. As before, it lasts even if the process has since noticed. |
+| b24c1f6b: `AHomeMovesOnlyForSlownessThatLasts` gets a longer job | Stricter. Both expectations and the spells are unchanged, and it now asserts that the job is still open 7 s after the spell began. Before, the short spell could not have failed. |
