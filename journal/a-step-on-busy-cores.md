@@ -58,3 +58,8 @@ Lanes in step have therefore nothing left to give. The review's gain came from t
 - Particles that stay at their worker would save about 3 ns: the copies to the desk and back, most of the inspection, and some of the loop. Rows that go home once would save about 2.5. That is arithmetic from the profile, and neither is built.
 - Stages two and three could share their blend in time, and so could the fourth and the next first. By count that is a tenth of RK4, less the stores.
 - The event loop is 6% of all, so it can feed about twelve threads.
+
+## The other benchmarks
+
+One run each of 0.13.0 and 9aeafd61, in turn on the Zen 3, in seconds: `jet` to time 8, 5.2 and 5.1; `sink`, 9.4 and 9.6; `small-uneven`, 16.3 and 12.9; `costly-zone`, 22.2 and 23.5; `far-reads`, 21.2 and 21.0; `members-costs`, 30.2 and 29.7; `point`, 35.2 and 36.0.
+So jobs that are all RK4, or that mostly wait, gained nothing. `costly-zone` may be a seventeenth slower, and needs more runs.

@@ -1,6 +1,7 @@
 # Tiles, crowds and the roll call: three contracts for the next data path
 
-**None of this is built.** Reviews of 0.13.0 proposed sampling tiles in place, keeping particles at their worker, sending a leg's records home as one row, and finding losses by a roll call.
+**This is the plan.** [A smaller roll call](a-loss-in-one-wave.md) and [woven bricks](woven-bricks.md) were built in its place, and [lanes in step had nothing to give](a-step-on-busy-cores.md). Tiles in place, resident crowds and rows are not built.
+Reviews of 0.13.0 proposed sampling tiles in place, keeping particles at their worker, sending a leg's records home as one row, and finding losses by a roll call.
 Three questions each lie between two of those lines of work, so they are settled here first. Figures are arithmetic, unless a method is given. A true member has 2400 × 1201 × 120 points, and 490,000 particles on each of 102 nodes.
 
 ## 1. Tiles, bricks and halos

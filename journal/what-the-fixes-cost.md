@@ -4,7 +4,7 @@ A fix is kept even if it costs speed or availability. This records how much.
 
 ## Time
 
-f18a6377 (0.11.0) and b56a2515 (0.13.0, before its last few changes to moves, readers and `fingerprint`) ran four times in turn. [performance.md](../docs/performance.md#0130-is-slower) has the commands and every run.
+f18a6377 (0.11.0) and b56a2515 (0.13.0, before its last few changes to moves, readers and `fingerprint`) ran four times in turn. [The last section](#the-runs) has every run.
 Both versions ran under the originals from which `bench/member` and `bench/dispersion` were copied.
 
 The machine's cores waited for their host for 3 to 5 s in each of the first three rounds. In the fourth they waited for 22 s under 0.11.0, and for 45 s under 0.13.0.
@@ -75,3 +75,18 @@ These are the chief costs of the fixes for lost data, wrong answers and hangs, f
 | A wind lies behind a redirect | `submit` reads up to 256 MiB twice, and nodes read more to compare. | [left-16](bugs/bug-left-16-a-redirect-moves-on-to-a-file-with-the-same-etag.md) |
 | An export would replace another run's | It is refused while some first records are missing, as early in a job. | [left-01](bugs/bug-left-01-a-later-export-replaces-the-result-behind-a-few-seeds.md) |
 | Slurm's `STATE` belongs to a colleague | The script exits 2. | [leads-04](bugs/bug-leads-04-slurm-uses-another-users-state.md) |
+
+## The runs
+
+They were of `bench/member/run PROGRAM slice`, also with `--fault kill` and `--fault pause`, `bench/dispersion/run PROGRAM` and `bench/python/run 2 co2`, on 32 cores of an AMD EPYC without AVX-512, with no warm-up. A ratio is bold where the two versions' runs do not overlap. The shared host was quiet for all but the fourth pair.
+
+| Measured, each run | 0.11.0 | 0.13.0 | Ratio of medians |
+|---|---|---|---|
+| The main job's `slice`, s | 10.54, 9.62, 9.62, 9.56 | 13.26, 12.17, 12.21, 13.44 | **1.32** |
+| With one node of four killed, s | 10.84, 11.16, 10.69, 10.81 | 13.82, 14.00, 14.31, 16.34 | **1.31** |
+| With one paused, s | 11.43, 11.59, 11.76, 11.90 | 15.28, 15.09, 15.04, 16.44 | **1.30** |
+| Dispersion with RK4 alone, s | 1.38, 1.35, 1.34, 1.38 | 1.48, 1.54, 1.46, 1.53 | **1.10** |
+| With mixing, s | 3.56, 3.60, 3.56, 4.03 | 5.63, 5.82, 6.02, 5.94 | **1.64** |
+| With mixing and a grid, s | 4.81, 4.85, 4.56, 5.29 | 7.83, 8.03, 8.07, 8.50 | **1.67** |
+| `co2` in C++, ns a step | 20.7, 20.4, 24.0, 31.0 | 22.8, 24.0, 25.4, 24.0 | 1.07 |
+| `co2` in Python, ns a step | 22.6, 21.6, 22.1, 22.1 | 29.8, 29.1, 27.8, 30.5 | **1.33** |
