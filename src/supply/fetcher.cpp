@@ -20,6 +20,8 @@ constexpr std::uint8_t attempt_here = 2;
 // wanted for later windows gathers for a while, which is longer the more requests went last time.
 constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
+// The way through a deputy is three times as long, so it is only for what is read two windows ahead.
+constexpr std::uint8_t urgency_for_deputies = 3;
 
 // A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
 constexpr platform::Duration losses_within = 5s, held_for = 3s, between_holds = 30s;
@@ -181,7 +183,7 @@ void Fetcher::queue(Need need) {
   if (job.held_at && platform_.clock.now() - *job.held_at < held_for)
     return resting_.push_back(std::move(need));
   const field::BrickKey key = fetch.run.first();
-  const bool may_refer = need.attempt == 0 && !need.was_referred && fetch.urgency != Ask::a_step_waits;
+  const bool may_refer = need.attempt == 0 && !need.was_referred && fetch.urgency >= urgency_for_deputies;
   const Batch batch{fetch.urgency, job.shelf->id,        key.member,
                     key.snapshot,  reader_of(job, need), may_refer ? Ask::Kind::usual : Ask::Kind::direct};
   add_to(batch, std::move(need));
@@ -207,7 +209,8 @@ void Fetcher::take_referral(const Referral& referral) {
 }
 
 void Fetcher::add_to(const Batch& batch, Need need) {
-  const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
+  const bool can_wait =
+      batch.urgency >= urgency_of_later_windows && batch.reader != here && batch.owner == no_node;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
   if (!can_wait)
     wake();

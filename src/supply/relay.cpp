@@ -5,7 +5,8 @@ namespace {
 
 // Time is counted in ticks, so that our own pause is not held against the owner.
 constexpr platform::Duration tick = std::chrono::milliseconds(250);
-constexpr int silent_ticks_max = 4;
+// A busy owner is worth waiting for, since its askers would only add to its queue. They notice a lost one.
+constexpr int silent_ticks_max = 16;
 
 }  // namespace
 

@@ -260,16 +260,21 @@ void SlabServer::work() {
     return entry.second.requests.empty() && entry.second.cutting_bytes == 0;
   });
 
+  // Many wait for what a deputy waits for.
+  std::size_t turn_bytes = 0;
+  for (auto& [to, outbox] : outboxes_)
+    while (!outbox.requests.empty() && outbox.requests.begin()->second->ask.kind == Ask::Kind::by_a_deputy &&
+           copier_.has_room() && turn_bytes < turn_bytes_max && bytes_on_link(to, outbox) < link_bytes_max)
+      turn_bytes += send_frame(to, outbox);
+
   // The askers take turns, a frame each, until none can take more.
   const std::size_t link_bytes = std::clamp(queued_bytes_max_ / std::max<std::size_t>(outboxes_.size(), 1),
                                             frame_bytes_wanted, link_bytes_max);
-  std::size_t turn_bytes = 0;
   for (std::size_t passed = 0; passed < outboxes_.size() && copier_.has_room();) {
     auto next = outboxes_.upper_bound(served_last_);
     auto& [to, outbox] = next == outboxes_.end() ? *outboxes_.begin() : *next;
     served_last_ = to;
-    if (to == here || outbox.requests.empty() ||
-        outbox.cutting_bytes + platform_.network.queued_on(to, Channel::wind) >= link_bytes) {
+    if (to == here || outbox.requests.empty() || bytes_on_link(to, outbox) >= link_bytes) {
       ++passed;
       continue;
     }
@@ -280,6 +285,10 @@ void SlabServer::work() {
   const bool is_left =
       std::ranges::any_of(outboxes_, [](const auto& entry) { return !entry.second.requests.empty(); });
   if (is_left && !awake_) turn_bytes >= turn_bytes_max ? wake() : alarm_->set(link_poll);
+}
+
+std::size_t SlabServer::bytes_on_link(Peer to, const Outbox& outbox) const {
+  return outbox.cutting_bytes + platform_.network.queued_on(to, Channel::wind);
 }
 
 void SlabServer::answer_here(Outbox& outbox) {

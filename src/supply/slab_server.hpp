@@ -72,6 +72,7 @@ class SlabServer {
   void refuse(const SharedRequest& request, std::optional<Error> error);
   void end(const SharedRequest& request);
   void work();
+  std::size_t bytes_on_link(platform::Peer to, const Outbox& outbox) const;
   void answer_here(Outbox& outbox);
   std::size_t send_frame(platform::Peer to, Outbox& outbox);
   void on_tick();

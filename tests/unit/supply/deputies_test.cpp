@@ -11,6 +11,7 @@ class HotWind : public SupplyTest, public testing::WithParamInterface<bool> {
   void SetUp() override {
     start(files_, nodes, 40, GetParam());
     askers_.erase(askers_.begin());
+    windows_ahead_ = 2;
     for (NodeId node = 0; node < nodes; ++node) wind(node).set_spans({{0, owned_by_one()}}, {});
     is_lost_ = [this](NodeId from, NodeId to, std::size_t bytes) {
       if (is_cut_(from, to, bytes)) return true;
@@ -87,6 +88,12 @@ TEST_P(HotWind, IsPassedOnThoughItsAskersAreFarApart) {
   EXPECT_LT(times_sent(owner), 2);
 }
 
+TEST_P(HotWind, GoesDirectlyToParticlesThatWaitForIt) {
+  windows_ahead_ = 0;
+  trace_crowd();
+  for (const NodeId node : askers_) EXPECT_EQ(sent_[node], 0);
+}
+
 TEST_P(HotWind, GoesDirectlyToAFewAskers) {
   askers_.resize(4);
   trace_crowd();
@@ -111,7 +118,7 @@ TEST_P(HotWind, ComesFromItsOwnerWhenADeputyGetsNoSlab) {
   const NodeId deputy = await_deputy(0);
   is_cut_ = [&](NodeId, NodeId to, std::size_t bytes) { return to == deputy && bytes > 0; };
   std::erase_if(wanted_, [&](const Wanted& wanted) { return wanted.wind == &wind(deputy); });
-  EXPECT_TRUE(run_for(2s));
+  EXPECT_TRUE(run_for(5s));
 }
 
 TEST_P(HotWind, ComesFromAnotherReaderAtOnceWhenItsOwnerIsLost) {
