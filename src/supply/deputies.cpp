@@ -7,6 +7,7 @@ namespace {
 constexpr float hot_slabs_min = 2;
 // On average a node is asked for as much as it receives, so this tells one that is asked for more than most.
 constexpr std::uint64_t asked_over_received_min = 2;
+constexpr NodeId deputies_for_a_snapshot = 3;
 constexpr std::size_t askers_min = 6;
 constexpr std::uint32_t snapshots_foreseen = 8, snapshots_remembered = 16;
 
@@ -23,19 +24,20 @@ bool Deputies::Demand::add(std::uint32_t snapshot, float share) {
 }
 
 NodeId Deputies::Member::name(const membership::View& view, const Ask& ask) {
-  if (const auto found = named.find(ask.snapshot); found != named.end() && view.present(found->second))
+  const std::pair key{ask.snapshot, ask.asker % deputies_for_a_snapshot};
+  if (const auto found = named.find(key); found != named.end() && view.present(found->second))
     return found->second;
   std::erase_if(askers, [&](const auto& asker) {
     return !view.present(asker.first) || apart(asker.second, ask.snapshot) > snapshots_remembered;
   });
   if (askers.size() < askers_min) return no_node;
   std::erase_if(named,
-                [&](const auto& entry) { return apart(entry.first, ask.snapshot) > snapshots_remembered; });
+                [&](const auto& entry) { return apart(entry.first.first, ask.snapshot) > snapshots_remembered; });
   // They take turns. Each owner begins elsewhere, since tickets are random.
   auto next = askers.upper_bound(last_named);
   if (last_named == no_node)
     next = std::next(askers.begin(), static_cast<std::ptrdiff_t>(ask.first % askers.size()));
-  return named[ask.snapshot] = last_named = (next == askers.end() ? askers.begin() : next)->first;
+  return named[key] = last_named = (next == askers.end() ? askers.begin() : next)->first;
 }
 
 void Deputies::note(const Ask& ask) {

@@ -28,7 +28,7 @@ class Deputies {
   };
   struct Member {
     std::map<NodeId, std::uint32_t> askers;  // with the snapshot that each last asked for
-    std::map<std::uint32_t, NodeId> named;   // by snapshot
+    std::map<std::pair<std::uint32_t, NodeId>, NodeId> named;  // by snapshot and share of the askers
     boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, Demand>
         demands;  // by variable and slab
     NodeId last_named = no_node;

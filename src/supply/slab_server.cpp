@@ -343,7 +343,8 @@ void SlabServer::on_tick() {
     if (!request->begun && ++request->ticks >= ticks_to_await_job) refuse(request, std::nullopt);
   for (auto& [to, outbox] : outboxes_)
     if (!outbox.requests.empty() && ++outbox.blocked_ticks > ticks_blocked_max) {
-      for (const auto& [place, request] : std::map(outbox.requests)) end(request);
+      for (const auto& [place, request] : std::map(outbox.requests))
+        request->ask.kind == Ask::Kind::by_a_deputy ? refuse(request, std::nullopt) : end(request);  // it sends no probes
       wake();
     }
   cursors_moved_ |= !early_.empty();
