@@ -3,7 +3,7 @@
 **The problem.** A plume's bricks are shed to many nodes, which all ask the same few owners. In the simulator, `member --hours 48` on 239 machines of 2 cores has a dozen owners with 60 to 200 askers each. The busiest sends 10 to 15 times the mean.
 A trial in which a hot tile had eight readers, each reading the store, took that job from 14.8 s to 11.8. But it read 1.8 times as much.
 
-**Deputies that are fed by the owner made the job no faster, so they are not in the product.** They are commits 39b92dd9, 9e455d01 and 7cd62d6d, with unit tests and simulated faults that passed at 9e455d01.
+**Deputies that are fed by the owner made the job no faster, so they are not in the product.** They are commits 15bc93b2, f38707b3 and e61f61bb, with unit tests and simulated faults that passed at f38707b3, before they were moved onto later code.
 
 ## The design
 
@@ -20,11 +20,11 @@ These are single simulated runs. Placement changed between the groups, so compar
 | With woven bricks, and deputies that a bug seldom named | 0 | 14.7 | 128, 1,763 |
 | A deputy for each variable and snapshot | 0 | 15.4 | 154, **751** |
 | *With closed pools:* no deputies | 0; 2 | 14.5; 20.5 | 117, 1,141; 128, 1,901 |
-| One for each snapshot, and one referral for each request (39b92dd9) | 0 | 19.3 | 201, 1,975 |
-| And only for wind that is two windows ahead, and served first (9e455d01) | 0; 2 | About 21; about 18 | |
+| One for each snapshot, and one referral for each request (15bc93b2) | 0 | 19.3 | 201, 1,975 |
+| And only for wind that is two windows ahead, and served first (f38707b3) | 0; 2 | About 21; about 18 | |
 | That, for urgent wind too | 0; 2 | About 19; about 22 | |
 | *With the roll call.* Share stepped after 10 s: no deputies | 0; 2 | 89%; 55% | |
-| Three deputies for each snapshot (7cd62d6d) | 0; 2 | 55%; 52% | |
+| Three deputies for each snapshot (e61f61bb) | 0; 2 | 55%; 52% | |
 
 ## Why, as far as we saw
 

@@ -39,7 +39,7 @@ In the main job, side by side, the ledger's functions had 845 ms before and 828 
 
 | Tried | Outcome |
 |---|---|
-| The packer compiled for AVX2 (df902aca) | 5%. A first timing showed 20 to 38%, but that was the noise of a core's other thread. The format fixes four lanes |
+| The packer compiled for AVX2 (236ed194) | 5%. A first timing showed 20 to 38%, but that was the noise of a core's other thread. The format fixes four lanes |
 | Slices' checksums in AVX2 (the same commit) | 194 ms to 133, which is 0.4% of the job, for two more files |
 | A counting sort of released particles (9aeafd61) | It spent on a second pass what it saved in copies |
 | Posting a shard's mail at 12 KiB, while it is warm | Taking records rose by a seventh, in the main job too |

@@ -14,7 +14,15 @@ The machine had a load of 15 to 120, and fresh pages alone varied fourfold betwe
 | **All on reading threads** | **6.3** | **5.0** | **2.6** | |
 
 The third column no longer has the bricks' fresh pages on its reading threads. They moved to the stepping threads, where they took 1.0 in that run. They are paid once in a job, so five days pay a fifth of that.
-So wind now costs about 4 ns a byte in a job of one day, of which half is fresh pages, and about 2.5 in a long one by arithmetic. **That is still seven times the bare loop.** What is left is mostly requests: see below.
+
+A later comparison, in turn, of 24 hours. It adds up the reading threads, the wind's code on other threads, and the bricks' fresh pages, and leaves out sending.
+
+| ns a byte | 0.14.0 | Now | Of which the bricks' fresh pages |
+|---|---|---|---|
+| `--even` | 5.8 | 4.4 | 1.0 |
+| A plume, twice | 6.1, 7.7 | 5.9, 5.9 | 1.2, 1.5 |
+
+So a short job gains only a quarter, and a plume less. About half of what is left is fresh pages, so an even job of five days should take about 2.7; that was not measured. **That is still seven times the bare loop,** mostly in requests: see below.
 
 ## What was done
 
@@ -27,6 +35,13 @@ GRIB is decoded into its slab, where it was zeroed, decoded and copied. Complex 
 | Unshuffling, with the first write to a cold slab | 0.23 | 0.17 |
 | Complex packing | 0.97 | 0.80 |
 | Inflating, and CCSDS, which are unchanged | 1.4 to 1.8; 1.0 | |
+
+The whole of that benchmark, once each in turn on four busy cores, took these processor seconds. They include other gains in stepping. The aim of 1.5 times is met by none at this size, where helpers' start and records weigh more.
+
+| | `grib-simple` | `grib-ccsds` | `grib-complex` | `netcdf-levels` | `zarr-snapshots` |
+|---|---|---|---|---|---|
+| 0.13.0 | 29.3 | 31.8 | 32.1 | 32.5 | 30.4 |
+| Now | 25.1 | 27.6 | 21.8 | 25.8 | 23.3 |
 
 **Weaving.** Parts used to be pasted into a brick as they came, and the first step interleaved it: two passes through cold memory, and a hand-over to another thread.
 Parts now stay in their slabs and frames, and the first step writes the brick in one pass. The step then finds it in the cache, and a brick that was fetched in vain is never written.
@@ -48,7 +63,7 @@ Lost particles go back no further than that. If a dropped snapshot is read again
 
 | | Why |
 |---|---|
-| Sampling [tiles in place](tiles-crowds-and-the-roll-call.md), which was the plan | Not built. It would save the slab and part of the halos: about 0.3 ns of 2.5, by arithmetic. But slabs are what jobs and neighbours share, and what the checks of values judge, and every sampler would need strides. |
+| Sampling [tiles in place](tiles-crowds-and-the-roll-call.md), which was the plan | Not built. It would save the slab and part of the halos: about 0.3 ns of 2.7, by arithmetic. But slabs are what jobs and neighbours share, and what the checks of values judge, and every sampler would need strides. |
 | Streaming stores | Not tried. The step that follows would miss on every line. |
 | Huge pages for slabs | Taking 1 GiB cost 0.57 to 2.35 ns a byte, and 0.39 to 1.12 on small pages. This machine's host takes back free huge pages. |
 | Tiles of 64 rows × 12 levels, for 32 × 24, from a web server | Fewer requests, and 15 to 40% more sent. Reading took 2.88 ns for 2.91, and the job 53.1 processor seconds for 52.9. |

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
-#include "base/instruction_set.hpp"
 
 namespace tidewright {
 namespace {
@@ -248,66 +247,22 @@ void take_plain(BitReader& reader, std::span<std::byte> bytes) {
   }
 }
 
-[[gnu::flatten]] auto for_any_processor(auto code) { return code(); }
-[[gnu::flatten, gnu::target("avx2,bmi,bmi2")]] auto for_avx2(auto code) { return code(); }
-
-// The format fixes the vectors' width, but newer instructions spare a quarter of the time all the same.
-auto with_best_instructions(auto code) {
-  static const bool has_avx2 = best_instruction_set() != InstructionSet::plain;
-  return has_avx2 ? for_avx2(code) : for_any_processor(code);
-}
-
-bool unpack(ByteView packed, std::span<std::byte> whole) {
-  BitReader reader(packed);
-  std::byte *to = whole.data(), *const end = to + whole.size();
-  while (to != end) {
-    if (reader.bits_left() < head_bits) return false;
-    const Quad head = reader.take(head_bits);
-    const std::size_t plain_bytes = head[0], items = head[1], item_bytes = head[2];
-    DeltaPacker::Parts parts{head[3], 0};
-    if (parts.count > 0) {
-      if (reader.bits_left() >= head_bits) parts.bytes = reader.take(head_bits)[0];
-      if (parts.bytes == 0 || parts.count * parts.bytes > item_bytes) return false;
-    }
-    if (plain_bytes + items * item_bytes > static_cast<std::size_t>(end - to) ||
-        reader.bits_left() < bits_of_plain(plain_bytes))
-      return false;
-    take_plain(reader, {to, plain_bytes});
-    to += plain_bytes;
-    if (items > 0 && (item_bytes == 0 || item_bytes > static_cast<std::size_t>(to - whole.data())))
-      return false;
-    for (std::size_t done = 0; done < items; done += block_items) {
-      const Block block{std::min(items - done, block_items), item_bytes, parts};
-      if (!block.for_each_column(end, [&](auto column, std::size_t at) {
-            return unpack_column(block, column, to + at, block.earlier_than(at), reader);
-          }))
-        return false;
-      to += block.items * item_bytes;
-    }
-  }
-  const std::size_t spare = reader.bits_left();
-  return packed.size() % quad_bytes == 0 && spare < 32 &&
-         (spare == 0 || sum_of(Quad(reader.take(spare) != 0)) == 0);
-}
-
 }  // namespace
 
 void DeltaPacker::pack(ByteView run, std::size_t item_bytes, Parts parts) {
   constexpr std::size_t items_min = 4;
   if (item_bytes > count_max || run.size() < items_min * item_bytes) return;
-  with_best_instructions([&] {
-    write(static_cast<std::size_t>(run.data() - from_) + item_bytes, run.size() / item_bytes - 1, item_bytes,
+  write(static_cast<std::size_t>(run.data() - from_) + item_bytes, run.size() / item_bytes - 1, item_bytes,
         parts.bytes == 0 ? Parts{} : parts);
-  });
 }
 
 std::optional<ByteView> DeltaPacker::finish() {
-  with_best_instructions([this] { write(static_cast<std::size_t>(whole_.data() + whole_.size() - from_), 0, 0, {}); });
+  write(static_cast<std::size_t>(whole_.data() + whole_.size() - from_), 0, 0, {});
   if (is_too_large_ || whole_.empty()) return std::nullopt;
   return ByteView(room_, divide_up(bits_, 32) * quad_bytes);
 }
 
-void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
+[[gnu::flatten]] void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
                                          Parts parts) {
   if (std::exchange(is_too_large_, true)) return;
   const std::size_t bits_max = bits_in(whole_.size() - whole_.size() / 8);
@@ -348,8 +303,37 @@ std::optional<ByteView> pack_deltas(ByteView items, std::size_t item_bytes, Byte
   return packer.finish();
 }
 
-bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
-  return with_best_instructions([=] { return unpack(packed, whole); });
+[[gnu::flatten]] bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
+  BitReader reader(packed);
+  std::byte *to = whole.data(), *const end = to + whole.size();
+  while (to != end) {
+    if (reader.bits_left() < head_bits) return false;
+    const Quad head = reader.take(head_bits);
+    const std::size_t plain_bytes = head[0], items = head[1], item_bytes = head[2];
+    DeltaPacker::Parts parts{head[3], 0};
+    if (parts.count > 0) {
+      if (reader.bits_left() >= head_bits) parts.bytes = reader.take(head_bits)[0];
+      if (parts.bytes == 0 || parts.count * parts.bytes > item_bytes) return false;
+    }
+    if (plain_bytes + items * item_bytes > static_cast<std::size_t>(end - to) ||
+        reader.bits_left() < bits_of_plain(plain_bytes))
+      return false;
+    take_plain(reader, {to, plain_bytes});
+    to += plain_bytes;
+    if (items > 0 && (item_bytes == 0 || item_bytes > static_cast<std::size_t>(to - whole.data())))
+      return false;
+    for (std::size_t done = 0; done < items; done += block_items) {
+      const Block block{std::min(items - done, block_items), item_bytes, parts};
+      if (!block.for_each_column(end, [&](auto column, std::size_t at) {
+            return unpack_column(block, column, to + at, block.earlier_than(at), reader);
+          }))
+        return false;
+      to += block.items * item_bytes;
+    }
+  }
+  const std::size_t spare = reader.bits_left();
+  return packed.size() % quad_bytes == 0 && spare < 32 &&
+         (spare == 0 || sum_of(Quad(reader.take(spare) != 0)) == 0);
 }
 
 }  // namespace tidewright

@@ -107,7 +107,8 @@ std::optional<std::size_t> Leg::take_records(ParticleId first_id, ByteView items
       std::array<Place, 2 * prefetched_items> places;
       const std::byte* values = rest.data() + head_bytes;
       std::size_t count = 0;
-      for (std::size_t at = 0; has_late_releases && at < std::min(rest.size(), places.size() * stride); at += stride)
+      for (std::size_t at = 0; has_late_releases && at < std::min(rest.size(), places.size() * stride);
+           at += stride)
         __builtin_prefetch(&releases[load<ParticleId>(&rest[at]) - first_id]);
       for (; count < places.size() && rest.size() >= stride; ++count, rest = rest.subspan(stride)) {
         const std::size_t i = load<ParticleId>(rest.data()) - first_id;
@@ -238,7 +239,8 @@ bool Leg::has_heard_of(std::size_t i) const {
   return arrivals_->has(i);
 }
 
-[[gnu::always_inline]] inline bool Leg::gather(std::size_t i, std::span<const Row> rows, std::byte* to, auto record_bytes) const {
+[[gnu::always_inline]] inline bool Leg::gather(std::size_t i, std::span<const Row> rows, std::byte* to,
+                                               auto record_bytes) const {
   constexpr std::size_t ahead_bytes = KiB;  // there are more rows than the processor follows by itself
   for (const Row& row : rows) {
     if (!row.has(i)) return false;

@@ -7,9 +7,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/delta_packing.hpp"
-#include "base/instruction_set.hpp"
 #include "job/plan.hpp"
-#include "store/long_hash.hpp"
 
 namespace tidewright::store {
 namespace {
@@ -65,8 +63,6 @@ bool same(ByteView one, ByteView other) {
 }
 
 std::uint64_t hash(ByteView bytes, std::uint64_t seed) {
-  static const bool has_avx2 = best_instruction_set() != InstructionSet::plain;
-  if (bytes.size() > KiB / 4 && has_avx2) return hash_in_avx2(bytes, seed);
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 

@@ -20,8 +20,6 @@ constexpr std::uint8_t attempt_here = 2;
 // wanted for later windows gathers for a while, which is longer the more requests went last time.
 constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
-// The way through a deputy is three times as long, so it is only for what is read two windows ahead.
-constexpr std::uint8_t urgency_for_deputies = 3;
 
 // A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
 constexpr platform::Duration losses_within = 5s, held_for = 3s, between_holds = 30s;
@@ -32,9 +30,9 @@ constexpr NodeId here = no_node;
 
 Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
     : platform_(platform),
-      next_ticket_(platform.random() / 4),
       assembler_(platform, settings.threads, *this),
-      server_(platform, settings, *this, next_ticket_ + UINT64_MAX / 2),
+      server_(platform, settings, *this),
+      next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
       gatherer_(platform.clock.alarm([this] { send_gathered(); })) {
@@ -46,14 +44,11 @@ Fetcher::~Fetcher() { platform_.network.stop_listening(Channel::wind); }
 void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   const auto before = std::exchange(view_, std::move(view));
   self_ = self;
-  server_.set_view(view_);
   for (NodeId node = 0; node < before->members.size(); ++node)
     if (before->present(node) && !view_->present(node)) server_.forget_asker(peer_of(node));
-  const auto has_gone = [&](NodeId node) {
-    return node != no_node && (!view_->present(node) || view_->has_lost(node, *before));
-  };
   const auto is_lost = [&](const Request& request) {
-    return has_gone(request.reader) || has_gone(request.owner);
+    return request.reader != here &&
+           (!view_->present(request.reader) || view_->has_lost(request.reader, *before));
   };
   const std::vector<Ticket> lost = requests_where(is_lost);
   for (const Ticket request : lost)
@@ -183,34 +178,8 @@ void Fetcher::queue(Need need) {
   if (job.held_at && platform_.clock.now() - *job.held_at < held_for)
     return resting_.push_back(std::move(need));
   const field::BrickKey key = fetch.run.first();
-  const bool may_refer = need.attempt == 0 && !need.was_referred && fetch.urgency >= urgency_for_deputies;
-  const Batch batch{fetch.urgency, job.shelf->id,        key.member,
-                    key.snapshot,  reader_of(job, need), may_refer ? Ask::Kind::usual : Ask::Kind::direct};
-  add_to(batch, std::move(need));
-}
-
-void Fetcher::take_referral(const Referral& referral) {
-  const auto request = requests_.find(referral.request);
-  if (request == requests_.end() || request->second.reader == here) return;
-  const JobId job = request->second.job;
-  const NodeId owner = request->second.reader, deputy = referral.deputy == self_ ? here : referral.deputy;
-  const std::size_t asked = request->second.needs.size();
-  for (const std::uint32_t want : referral.wants) {
-    std::optional<Need> need = want < asked ? take(referral.request + want, std::nullopt) : std::nullopt;
-    if (!need) continue;
-    const field::BrickKey key = need->fetch->run.first();
-    const Batch batch{need->fetch->urgency,   job,  key.member, key.snapshot, deputy,
-                      Ask::Kind::of_a_deputy, owner};
-    if (!std::exchange(need->was_referred, true) && view_->present(referral.deputy))
-      add_to(batch, std::move(*need));
-    else
-      queue(std::move(*need));
-  }
-}
-
-void Fetcher::add_to(const Batch& batch, Need need) {
-  const bool can_wait =
-      batch.urgency >= urgency_of_later_windows && batch.reader != here && batch.owner == no_node;
+  const Batch batch{fetch.urgency, job.shelf->id, key.member, key.snapshot, reader_of(job, need)};
+  const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
   if (!can_wait)
     wake();
@@ -251,14 +220,10 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
           batch.member,
           batch.snapshot,
           oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
-          batch.urgency,
-          {},
-          batch.kind,
-          self_,
-          batch.owner};
+          batch.urgency};
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
-  requests_.emplace(first, Request{batch.job, batch.reader, batch.owner, std::move(needs)});
+  requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs)});
   if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
   jobs_.at(batch.job).asked[batch.member].insert(peer_of(batch.reader));
   if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
@@ -280,12 +245,9 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
 
   if (const Delivery* delivery = std::get_if<Delivery>(&message)) {
     take_delivery(*delivery, frame.last(reader.left()));
-  } else if (const Referral* referral = std::get_if<Referral>(&message)) {
-    take_referral(*referral);
   } else if (const Unknown* unknown = std::get_if<Unknown>(&message)) {
     for (const Ticket request : unknown->requests) repeat(request);
   } else {
-    server_.relay().on_refusal(std::get<Refusal>(message).request);
     on_refusal(std::get<Refusal>(message));
   }
 }
@@ -316,10 +278,7 @@ void Fetcher::take_delivery(const Delivery& delivery, ByteView floats) {
     if (bytes > floats.size()) return;
     if (const std::optional<Need> need = take(ticket, bytes)) {
       need->fetch->run.shelf()->bytes_loaded += bytes;
-      need->fetch->run.shelf()->bytes_received += bytes;
       assembler_.take(need->fetch, need->part, kept.keep(floats.first(bytes)));
-    } else {
-      server_.relay().on_part(ticket, floats.first(bytes));
     }
     floats = floats.subspan(bytes);
   }
@@ -383,12 +342,9 @@ void Fetcher::repeat(Ticket request) {
 }
 
 void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
-  const bool was_of_a_deputy = requests_.at(request).owner != no_node;
   for (Need& need : withdraw(request)) {
     if (error) need.fetch->error = error;
-    if (was_of_a_deputy)
-      queue(std::move(need));
-    else if (need.attempt >= attempt_here)
+    if (need.attempt >= attempt_here)
       resting_.push_back({std::move(need.fetch), need.part});
     else
       queue({std::move(need.fetch), need.part, static_cast<std::uint8_t>(need.attempt + 1)});
@@ -398,7 +354,6 @@ void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
 // Of the request's reader. After a second one, the job asks nobody for a while.
 void Fetcher::note_loss(Ticket ticket) {
   const Request& request = requests_.at(ticket);
-  if (request.owner != no_node) return;  // a deputy opens no file
   Job& job = jobs_.at(request.job);
   const platform::Instant now = platform_.clock.now();
   // A file would soon take a reader of another zone too.

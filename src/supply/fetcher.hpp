@@ -1,7 +1,6 @@
 // The asker's half of the supply: splits a run of bricks into parts, asks each part's reader, and goes on
 // until it has them all. If a reader fails a request, its parts go to their second reader, and then are read
 // here. That is held against nobody: the next request goes to the first reader again.
-// A reader may refer parts to a deputy. If that one fails them, the reader is asked for them directly.
 #pragma once
 
 #include "supply/assembler.hpp"
@@ -51,11 +50,10 @@ class Fetcher final : private SlabServer::Asker,
     field::Part part;
     std::uint8_t attempt = 0;  // at the first reader, the second, or here
     std::uint8_t repeats = 0;  // within that attempt
-    bool was_referred = false;
   };
   struct Request {
     JobId job;
-    NodeId reader, owner;  // the latter if the reader is its deputy
+    NodeId reader;
     std::vector<Need> needs;
     std::size_t unmet = needs.size();
     int ticks = 0;
@@ -83,8 +81,6 @@ class Fetcher final : private SlabServer::Asker,
     JobId job;
     std::uint32_t member, snapshot;
     NodeId reader;
-    Ask::Kind kind;
-    NodeId owner = no_node;
     auto operator<=>(const Batch&) const = default;
   };
   using Batches = std::map<Batch, std::vector<Need>>;
@@ -105,8 +101,6 @@ class Fetcher final : private SlabServer::Asker,
   void on_watch(platform::Peer from, const Watch& watch);
   void begin_fetches(Job& job);
   void queue(Need need);
-  void add_to(const Batch& batch, Need need);
-  void take_referral(const Referral& referral);
   void wake();
   void work();
   void send_gathered();
@@ -124,7 +118,6 @@ class Fetcher final : private SlabServer::Asker,
   void review(Job& job);
 
   platform::Platform platform_;
-  Ticket next_ticket_;
   Assembler assembler_;
   SlabServer server_;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
@@ -133,6 +126,7 @@ class Fetcher final : private SlabServer::Asker,
   Batches unsent_, gathered_;  // until the end of this turn, and for longer
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
+  Ticket next_ticket_;
   std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_;
   bool awake_ = false;
 };

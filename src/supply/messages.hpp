@@ -24,12 +24,6 @@ struct Want {
 // Asks for parts of one snapshot. Their tickets count up from `first`, which also names the request.
 struct Ask {
   static constexpr std::uint8_t a_step_waits = 0;
-  enum class Kind : std::uint8_t {
-    usual,        // the reader may refer parts to a deputy
-    direct,       // it may not
-    of_a_deputy,  // which gets the slabs from `owner`
-    by_a_deputy,  // for whole slabs
-  };
 
   JobId job = 0;
   Ticket first = 0;
@@ -37,13 +31,9 @@ struct Ask {
   std::uint32_t oldest = 0;  // of the member's snapshots that the asker still needs
   std::uint8_t urgency = 0;  // a_step_waits, or else one more than the windows until it is needed
   std::vector<Want> wants;
-  Kind kind = Kind::direct;
-  NodeId asker = no_node, owner = no_node;
 
   field::SlabKey slab_of(const Want& want) const { return {member, snapshot, want.variable, want.slab}; }
-  void serialize(auto& archive) {
-    archive(job, first, member, snapshot, oldest, urgency, wants, kind, asker, owner);
-  }
+  void serialize(auto& archive) { archive(job, first, member, snapshot, oldest, urgency, wants); }
 };
 
 // The floats follow it in the frame, part after part.
@@ -51,15 +41,6 @@ struct Delivery {
   std::vector<std::pair<Ticket, std::uint32_t>> bytes;
 
   void serialize(auto& archive) { archive(bytes); }
-};
-
-// These parts of a request are to be asked of the reader's deputy.
-struct Referral {
-  Ticket request = 0;
-  NodeId deputy = no_node;
-  std::vector<std::uint32_t> wants;  // by their places, in order
-
-  void serialize(auto& archive) { archive(request, deputy, wants); }
 };
 
 // Asks after requests that are overdue. The reply is always an Unknown, so it also shows that the reader
@@ -101,7 +82,7 @@ struct Progress {
   void serialize(auto& archive) { archive(job, member, oldest); }
 };
 
-using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, Referral>;
+using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress>;
 
 constexpr std::size_t wants_per_ask_max = 4096;
 

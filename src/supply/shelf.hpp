@@ -64,7 +64,7 @@ class Shelf {
   // On the event loop only: fetches a brick, and then wakes the waiter. Empty once the job has stopped.
   std::function<void(field::BrickKey, std::shared_ptr<Slot>, std::shared_ptr<Waiter>)> fetch;
 
-  std::uint64_t fetches_ended = 0, bytes_received = 0;  // on the event loop only
+  std::uint64_t fetches_ended = 0;  // on the event loop only
 
   std::atomic<std::size_t> bricks_held = 0;
   std::atomic<std::uint64_t> bytes_loaded = 0, source_bytes_read = 0;

@@ -54,8 +54,7 @@ struct Cut {
 
 }  // namespace
 
-SlabServer::SlabServer(platform::Platform platform, const Settings& settings, Asker& asker,
-                       Ticket first_ticket)
+SlabServer::SlabServer(platform::Platform platform, const Settings& settings, Asker& asker)
     : platform_(platform),
       asker_(asker),
       queued_bytes_max_(std::min(settings.memory_bytes / 16, 32 * MiB)),
@@ -66,8 +65,6 @@ SlabServer::SlabServer(platform::Platform platform, const Settings& settings, As
                if (to != here) platform_.network.send(to, Channel::wind, wire::encode(Message{watch}));
              }),
       loader_(platform, cache_, settings.threads, std::bind_front(&SlabServer::on_loaded, this)),
-      relay_(platform, cache_, first_ticket,
-             [this](const SlabId& id, const field::SharedSlab& slab) { answer_waiters(id, slab, {}); }),
       copier_(platform.background, settings.threads),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })) {}
@@ -82,9 +79,7 @@ void SlabServer::open(const std::shared_ptr<Shelf>& shelf) {
 
 void SlabServer::close(JobId job) {
   jobs_.erase(job);
-  deputies_.erase(job);
   loader_.close(job);
-  relay_.close(job);
   pacer_.close(job);
   cursors_.forget(job);
   std::erase_if(early_, [&](const auto& entry) { return entry.first.first == job; });
@@ -114,12 +109,9 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
   const field::Description& field = shelf.field();
   if (!makes_sense(field, ask)) return refuse(request, std::nullopt);
   request->begun = true;
-  if (ask.kind == Ask::Kind::by_a_deputy) return void(admit(request, shelf));  // its askers have been paced
   cursors_.note_ask({ask.job, request->from, field, ask.member, shelf.backward()}, ask.oldest, ask.snapshot);
   cursors_moved_ = true;
-  if (ask.kind == Ask::Kind::of_a_deputy)
-    begin_as_deputy(request);
-  else if (!admit(request, shelf))
+  if (!admit(request, shelf))
     early_[{ask.job, ask.member}].emplace(shelf.backward() ? -std::int64_t{ask.snapshot} : ask.snapshot,
                                           request);
   wake();
@@ -128,8 +120,6 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
 bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   const Ask& ask = request->ask;
   if (pacer_.is_early(shelf, ask)) return false;
-  if (request->from != here) request->referral = deputies_[ask.job].refer(shelf, *view_, ask);
-  request->referred_unread = request->referral.wants.size();
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = shelf.identity_of(key);
@@ -141,30 +131,7 @@ bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
       loader_.want(ask.job, key, id, request->due);
     }
   }
-  wake();
   return true;
-}
-
-void SlabServer::begin_as_deputy(const SharedRequest& request) {
-  const Ask& ask = request->ask;
-  const std::shared_ptr<Shelf>& shelf = jobs_.at(ask.job);
-  if (!view_->alive(ask.owner) || shelf->field().rings) return refuse(request, std::nullopt);
-  deputies_[ask.job].note(ask);
-  std::vector<field::SlabKey> missing;
-  std::vector<std::pair<SlabId, std::uint32_t>> waits;
-  for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
-    const field::SlabKey key = ask.slab_of(ask.wants[want]);
-    const SlabId id = Relay::id_of(*shelf, key);
-    if (field::SharedSlab slab = cache_.use(id)) {
-      make_ready(request, want, std::move(slab));
-    } else {
-      missing.push_back(key);
-      waits.emplace_back(id, want);
-    }
-  }
-  if (!relay_.fetch(shelf, platform_.network.peer(view_->members[ask.owner].address), missing))
-    return refuse(request, std::nullopt);
-  for (const auto& [id, want] : waits) waiting_[id].emplace_back(request, want);
 }
 
 void SlabServer::admit_early() {
@@ -201,28 +168,16 @@ void SlabServer::on_probe(Peer from, const Probe& probe) {
 }
 
 void SlabServer::on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab) {
-  slab ? answer_waiters(id, *slab, {}) : answer_waiters(id, nullptr, slab.error());
-}
-
-void SlabServer::answer_waiters(const SlabId& id, const field::SharedSlab& slab,
-                                const std::optional<Error>& error) {
   const auto found = waiting_.find(id);
   if (found == waiting_.end()) return;
   const Waiters waiters = std::move(found->second);
   waiting_.erase(found);
   for (const auto& [waiter, want] : waiters)
     if (const SharedRequest request = waiter.lock(); request && !request->ended)
-      slab ? make_ready(request, want, slab) : refuse(request, error);
+      slab ? make_ready(request, want, *slab) : refuse(request, slab.error());
 }
 
 void SlabServer::make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab) {
-  // A deputy does not wait long for its slabs, so askers hear of it only once all of those have been read.
-  if (const Referral& referral = request->referral; std::ranges::binary_search(referral.wants, want)) {
-    if (--request->referred_unread > 0) return;
-    platform_.network.send(request->from, Channel::wind, wire::encode(Message{referral}));
-    if ((request->unsent -= referral.wants.size()) == 0) end(request);
-    return;
-  }
   if (request->ready.empty()) outboxes_[request->from].requests[{request->due, request->ask.first}] = request;
   request->ready.emplace_back(want, std::move(slab));
   wake();
@@ -260,21 +215,16 @@ void SlabServer::work() {
     return entry.second.requests.empty() && entry.second.cutting_bytes == 0;
   });
 
-  // Many wait for what a deputy waits for.
-  std::size_t turn_bytes = 0;
-  for (auto& [to, outbox] : outboxes_)
-    while (!outbox.requests.empty() && outbox.requests.begin()->second->ask.kind == Ask::Kind::by_a_deputy &&
-           copier_.has_room() && turn_bytes < turn_bytes_max && bytes_on_link(to, outbox) < link_bytes_max)
-      turn_bytes += send_frame(to, outbox);
-
   // The askers take turns, a frame each, until none can take more.
   const std::size_t link_bytes = std::clamp(queued_bytes_max_ / std::max<std::size_t>(outboxes_.size(), 1),
                                             frame_bytes_wanted, link_bytes_max);
+  std::size_t turn_bytes = 0;
   for (std::size_t passed = 0; passed < outboxes_.size() && copier_.has_room();) {
     auto next = outboxes_.upper_bound(served_last_);
     auto& [to, outbox] = next == outboxes_.end() ? *outboxes_.begin() : *next;
     served_last_ = to;
-    if (to == here || outbox.requests.empty() || bytes_on_link(to, outbox) >= link_bytes) {
+    if (to == here || outbox.requests.empty() ||
+        outbox.cutting_bytes + platform_.network.queued_on(to, Channel::wind) >= link_bytes) {
       ++passed;
       continue;
     }
@@ -285,10 +235,6 @@ void SlabServer::work() {
   const bool is_left =
       std::ranges::any_of(outboxes_, [](const auto& entry) { return !entry.second.requests.empty(); });
   if (is_left && !awake_) turn_bytes >= turn_bytes_max ? wake() : alarm_->set(link_poll);
-}
-
-std::size_t SlabServer::bytes_on_link(Peer to, const Outbox& outbox) const {
-  return outbox.cutting_bytes + platform_.network.queued_on(to, Channel::wind);
 }
 
 void SlabServer::answer_here(Outbox& outbox) {
@@ -343,8 +289,7 @@ void SlabServer::on_tick() {
     if (!request->begun && ++request->ticks >= ticks_to_await_job) refuse(request, std::nullopt);
   for (auto& [to, outbox] : outboxes_)
     if (!outbox.requests.empty() && ++outbox.blocked_ticks > ticks_blocked_max) {
-      for (const auto& [place, request] : std::map(outbox.requests))
-        request->ask.kind == Ask::Kind::by_a_deputy ? refuse(request, std::nullopt) : end(request);  // it sends no probes
+      for (const auto& [place, request] : std::map(outbox.requests)) end(request);
       wake();
     }
   cursors_moved_ |= !early_.empty();

@@ -1,15 +1,12 @@
 // The reader's half of the supply: has the slabs read that it is asked for, and cuts out the parts. It serves
-// whoever asks, whatever its view, as fast as each asker's link takes them. Parts of hot slabs are referred
-// to deputies, and it is itself a deputy for any owner that an asker names.
+// whoever asks, whatever its view, as fast as each asker's link takes them.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "supply/copier.hpp"
-#include "supply/deputies.hpp"
 #include "supply/pacer.hpp"
-#include "supply/relay.hpp"
 #include "supply/slab_loader.hpp"
 
 namespace tidewright::supply {
@@ -28,10 +25,8 @@ class SlabServer {
     virtual void on_short_of_room() = 0;
   };
 
-  SlabServer(platform::Platform platform, const Settings& settings, Asker& asker, Ticket first_ticket);
+  SlabServer(platform::Platform platform, const Settings& settings, Asker& asker);
 
-  void set_view(std::shared_ptr<const membership::View> view) { view_ = std::move(view); }
-  Relay& relay() { return relay_; }
   void set_cache_bytes(std::size_t bytes) { cache_.resize(bytes); }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
@@ -49,8 +44,6 @@ class SlabServer {
     platform::Instant due;
     std::size_t unsent = ask.wants.size();
     std::deque<std::pair<std::uint32_t, field::SharedSlab>> ready;  // by its place among the wants
-    Referral referral;
-    std::size_t referred_unread = 0;
     bool begun = false, ended = false;
     int ticks = 0;
   };
@@ -64,15 +57,12 @@ class SlabServer {
 
   void begin(const SharedRequest& request, const Shelf& shelf);
   bool admit(const SharedRequest& request, const Shelf& shelf);
-  void begin_as_deputy(const SharedRequest& request);
   void admit_early();
   void on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab);
-  void answer_waiters(const SlabId& id, const field::SharedSlab& slab, const std::optional<Error>& error);
   void make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab);
   void refuse(const SharedRequest& request, std::optional<Error> error);
   void end(const SharedRequest& request);
   void work();
-  std::size_t bytes_on_link(platform::Peer to, const Outbox& outbox) const;
   void answer_here(Outbox& outbox);
   std::size_t send_frame(platform::Peer to, Outbox& outbox);
   void on_tick();
@@ -84,11 +74,8 @@ class SlabServer {
   SlabCache cache_;
   Pacer pacer_;
   SlabLoader loader_;
-  Relay relay_;
   Copier copier_;
-  std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   std::map<JobId, std::shared_ptr<Shelf>> jobs_;
-  std::map<JobId, Deputies> deputies_;
   std::map<std::pair<platform::Peer, Ticket>, SharedRequest> requests_;
   std::size_t wants_held_ = 0;
   // Requests that the pacer holds back, by job, member, and snapshot in the order traced.

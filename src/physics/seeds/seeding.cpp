@@ -88,10 +88,10 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   if (bunch.time[0] != last_release_.time) {
     const std::optional<Step> release = job_.timeline.release_step(bunch.time[0]);
     if (!release) {
-      return tl::unexpected(
-        runner_.blame(bunch, 0, Function::seed,
-                      fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
-                                  job_.timeline.start, job_.timeline.time_at(job_.timeline.steps))));
+      return tl::unexpected(runner_.blame(
+          bunch, 0, Function::seed,
+          fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
+                      job_.timeline.start, job_.timeline.time_at(job_.timeline.steps))));
     }
     last_release_ = {bunch.time[0], *release};
   }

@@ -79,7 +79,7 @@ class SupplyTest : public testing::Test {
   // Holds what is wanted as far as there is room, and checks what has come. True once all has.
   bool advance() {
     std::erase_if(wanted_, [&](Wanted& wanted) {
-      if (!wanted.lease) wanted.lease = wanted.wind->hold(wanted.key, windows_ahead_);
+      if (!wanted.lease) wanted.lease = wanted.wind->hold(wanted.key, 0);
       if (!wanted.lease || !wanted.lease->ready()) return false;
       const auto values = wanted.wind->provider().get(wanted.key);
       EXPECT_TRUE(values && WindFiles::is_right(*bricks_, wanted.key, values->get()));
@@ -129,7 +129,6 @@ class SupplyTest : public testing::Test {
     return false;
   };
   bool tasks_can_wait_ = false;
-  unsigned windows_ahead_ = 0;
   job::SharedJob job_;
   std::optional<field::Bricks> bricks_;
   membership::View view_;
