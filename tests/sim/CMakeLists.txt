@@ -32,13 +32,14 @@ add_executable(sim_stories stories/blocked_test.cpp stories/garbling_test.cpp st
                            stories/restless_test.cpp stories/minority_test.cpp stories/new_registry_test.cpp
                            stories/departures_test.cpp stories/headway_test.cpp stories/moving_test.cpp
                            stories/regression_test.cpp stories/rereading_test.cpp stories/bystanders_test.cpp stories/restart_test.cpp
-                           stories/cut_off_test.cpp stories/health_test.cpp stories/hot_wind_test.cpp stories/submission_test.cpp
-                           stories/losses_test.cpp stories/rounds_test.cpp stories/sweeping_test.cpp stories/useless_disks_test.cpp)
+                           stories/cut_off_test.cpp stories/health_test.cpp stories/submission_test.cpp
+                           stories/losses_test.cpp stories/pools_test.cpp stories/rounds_test.cpp
+                           stories/sweeping_test.cpp stories/useless_disks_test.cpp)
 target_compile_definitions(sim_stories PRIVATE COUNT_COPIES="${count_copies}" ADD_RECORD="${add_record}")
 target_link_options(sim_stories PRIVATE LINKER:--wrap=${count_copies} LINKER:--wrap=${add_record})
 target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
 # In parts, since all of them take minutes under the sanitizers.
-foreach(part RANGE 7)
+foreach(part RANGE 15)
   add_test(NAME sim_stories_${part} COMMAND sim_stories)
-  set_tests_properties(sim_stories_${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
+  set_tests_properties(sim_stories_${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${part}")
 endforeach()
