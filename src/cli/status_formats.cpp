@@ -4,6 +4,8 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <ranges>
 
 #include "cli/amounts.hpp"
 #include "control/health.hpp"
@@ -44,6 +46,12 @@ void add_shortage(Json& json, const std::optional<control::Shortage>& shortage) 
   json["chunks_under_replicated"] = shortage ? Json(shortage->under_replicated) : Json();
 }
 
+Json json_of(const job::SecondsByUse& time) {
+  Json json;
+  for (std::size_t use = 0; use < job::use_names.size(); ++use) json[job::use_names[use]] = time.seconds[use];
+  return json;
+}
+
 bool is_draining(const membership::Member& member) { return member.service == membership::Service::draining; }
 
 std::vector<NodeId> nodes_shown(const ClusterStatus& cluster) {
@@ -60,6 +68,7 @@ Json json_of(const JobStatus& job) {
             {"share_done", job.share_done},         {"stored_until", job.stored_until}};
   for (const auto& [key, count] : counts_of(job)) json[key] = count;
   for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
+  json["seconds"] = json_of(job.counts.time);
   json["priority"] = job.priority;
   json["share_stepped"] = job.share_stepped_or_done();
   json["seconds_left"] = job.seconds_left ? Json(*job.seconds_left) : Json();
@@ -150,6 +159,19 @@ std::string forecast_text(const JobStatus& job) {
          (job.seconds_left ? ", about " + duration_text(*job.seconds_left) + " left" : "");
 }
 
+// The largest first. Empty if the job has taken no time, or was stored before that was counted.
+std::string time_text(const job::SecondsByUse& time) {
+  const double all = std::accumulate(time.seconds.begin(), time.seconds.end(), 0.0);
+  std::multimap<double, std::string, std::greater<>> uses;
+  for (std::size_t use = 0; use < job::use_names.size(); ++use) {
+    std::string name = job::use_names[use];
+    std::ranges::replace(name, '_', ' ');
+    if (const double share = time.seconds[use] / all; share >= 0.01)
+      uses.emplace(share, percent(share) + " " + name);
+  }
+  return fmt::format("{}", fmt::join(std::views::values(uses), ", "));
+}
+
 std::string table_of_jobs(const ClusterStatus& cluster) {
   if (cluster.jobs.empty()) return cluster.knows_jobs ? "No jobs.\n" : "";
   std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", "STEPPED", ""}};
@@ -228,6 +250,13 @@ std::string as_json(const ClusterStatus& cluster) {
                {"disk_fault", status.disk.fault},
                {"etcd_fault", status.etcd_fault}};
     for (const auto& [name, use] : uses_of_time) entry["seconds"][name] = status.time_spent.*use;
+    const job::Counts& traced = status.time_spent.jobs;
+    entry["traced"] = {{"steps", traced.steps},
+                       {"hops", traced.hops},
+                       {"wire_bytes", traced.wire_bytes},
+                       {"source_bytes_read", traced.source_bytes_read},
+                       {"field_bytes_loaded", traced.field_bytes_loaded},
+                       {"seconds", json_of(traced.time)}};
     json["nodes"].push_back(std::move(entry));
   }
   for (const JobStatus& job : cluster.jobs) json["jobs"].push_back(json_of(job));
@@ -261,6 +290,7 @@ std::string as_text(const JobStatus& job) {
                               bytes_text(static_cast<double>(job.counts.wire_bytes)))},
       {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
+  if (const std::string time = time_text(job.counts.time); !time.empty()) rows.push_back({"time", time});
   if (job.priority != 0) rows.push_back({"priority", std::to_string(job.priority)});
   if (job.share_stepped) rows.push_back({"stepped", forecast_text(job)});
   if (job.digest) rows.push_back({"digest", job.digest->hex()});

@@ -11,6 +11,7 @@
 #include "job/occupancy.hpp"
 #include "job/roll.hpp"
 #include "job/summing.hpp"
+#include "job/time_use.hpp"
 
 namespace tidewright::job {
 
@@ -23,6 +24,7 @@ struct Counts {
   std::uint64_t wire_bytes = 0;
   std::uint64_t field_bytes_loaded = 0;
   std::uint64_t source_bytes_read = 0;  // from files or object stores, as stored
+  SecondsByUse time;
 
   void operator+=(const Counts& more) {
     steps += more.steps;
@@ -33,6 +35,7 @@ struct Counts {
     wire_bytes += more.wire_bytes;
     source_bytes_read += more.source_bytes_read;
     field_bytes_loaded += more.field_bytes_loaded;
+    time += more.time;
   }
   void fields(auto& visit) {
     visit(100, steps);
@@ -43,6 +46,7 @@ struct Counts {
     visit(105, source_bytes_read);
     visit(106, hops_by_cuts);
     visit(107, hops_by_theft);
+    visit(108, time.seconds);
   }
 };
 
@@ -50,10 +54,11 @@ struct Counts {
 struct TimeSpent {
   double stepping = 0, loading = 0, messaging = 0, storing = 0, idle = 0;
   float efficiency = 0;  // as in node::Availability; 0 if it is not known
+  Counts jobs;           // all that it has traced
 
   double busy() const { return stepping + loading + messaging + storing; }
   double all() const { return busy() + idle; }
-  void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle, efficiency); }
+  void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle, efficiency, jobs); }
 };
 
 // By member: the first leg whose results some home has no room for yet.

@@ -95,6 +95,7 @@ void Tracing::start(JobId id, job::SharedJob job) {
   } else {
     run.failure = program.error();
   }
+  note_waits();
   runs_.emplace(id, std::move(run));
   share_out();
   worked_at_ = platform_.clock.now();
@@ -104,6 +105,8 @@ void Tracing::start(JobId id, job::SharedJob job) {
 void Tracing::stop(JobId id) {
   const auto run = runs_.find(id);
   if (run == runs_.end()) return;
+  note_waits();
+  of_stopped_jobs_ += counts_of(run->second);
   runs_.erase(run);
   share_out();
   set_pace();
@@ -179,6 +182,21 @@ std::size_t Tracing::sum(std::size_t (Traversal::*bytes)() const) const {
   return all;
 }
 
+job::Counts Tracing::counts_of(const Run& run) const {
+  job::Counts counts = run.traversal ? run.traversal->counts() : job::Counts();
+  counts.messages = platform_.network.frames_sent() - run.frames_before;
+  counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;
+  counts.time = run.time;
+  return counts;
+}
+
+void Tracing::note_waits() {
+  const platform::Instant now = platform_.clock.now();
+  const double passed_s = platform::seconds(now - std::exchange(waits_noted_at_, now));
+  const std::size_t idle = settings_.threads - std::min<std::size_t>(tasks_out_, settings_.threads);
+  for (auto& [id, run] : runs_) run.time.add(run.wait, passed_s * static_cast<double>(idle));
+}
+
 void Tracing::share_out() {
   std::vector<std::int32_t> priorities;
   priorities.reserve(runs_.size());
@@ -230,6 +248,7 @@ void Tracing::announce_load() {
 
 std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_left_out) {
   if (runs_.empty()) return nullptr;
+  note_waits();
   if (const Duration rest = restraint_.rest_left(platform_.clock.now()); rest > 0s) {
     look_again_->set(rest);
     return nullptr;
@@ -250,7 +269,10 @@ std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_
     run->traversal->prepare(memory_for(*run));
     if (run->traversal->advance_roll()) tell_();
     holding_back |= run->traversal->is_holding_back();
-    if (!(work = run->traversal->next_work())) continue;
+    if (!(work = run->traversal->next_work())) {
+      run->wait = run->traversal->wait();
+      continue;
+    }
     // A job that had nothing to do earns no right to keep the others waiting later.
     for (Run* other : order) other->served = std::max(other->served, run->served - 20ms);
     break;
@@ -284,6 +306,7 @@ Duration Tracing::look_again_after() const {
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   availability_.note_tasks(tasks_out_, platform_.clock.now());
+  note_waits();
   --tasks_out_;
   // A pause of the node is neither the job's turn nor the cost of its steps.
   took = std::min(took, watch_.now() - task->given_at);
@@ -309,6 +332,10 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
     Run& run = runs_.at(work.kit->id);
     run.served += took * run.share.stride;
+    const Duration awaited = work.kit->from_files() ? std::min(work.bricks.time_loading(), took) : 0s;
+    run.time.add(job::Use::waiting_for_wind, platform::seconds(awaited));
+    run.time.add(work.handles_results() ? job::Use::storing : job::Use::stepping,
+                 platform::seconds(took - awaited));
     job->finish(work, took);
     if (std::string printed = work.kit->program->printed(); printed != run.printed) {
       run.printed = std::move(printed);
@@ -327,8 +354,7 @@ std::vector<job::Activity> Tracing::activities() const {
     if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
-    activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;
-    activities.back().counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;
+    activities.back().counts = counts_of(run);
   }
   return activities;
 }
@@ -342,12 +368,15 @@ Duration Tracing::time_worked() const {
 job::TimeSpent Tracing::time_spent() const {
   using platform::seconds;
   const Duration all = (platform_.clock.now() - started_) * settings_.threads;
+  job::Counts jobs = of_stopped_jobs_;
+  for (const auto& [id, run] : runs_) jobs += counts_of(run);
   return {seconds(stepping_),
           seconds(loading_),
           seconds(in_loop_),
           seconds(storing_),
           std::max(seconds(all - stepping_ - loading_ - in_loop_ - storing_), 0.0),
-          shares_core() ? 0 : availability_.efficiency(platform_.clock.now())};
+          shares_core() ? 0 : availability_.efficiency(platform_.clock.now()),
+          jobs};
 }
 
 }  // namespace tidewright::node

@@ -47,6 +47,8 @@ class Tracing final : public control::Tracer {
     platform::Duration served{};  // weighted by its share
     std::string printed;          // by the physics
     platform::Instant printed_at{};
+    job::SecondsByUse time;
+    job::Use wait = job::Use::waiting_for_particles;
   };
   struct Inbox final : exchange::Exchange::Reader {
     Inbox(Tracing& tracing, exchange::Topic letters) : owner(tracing), topic(letters) {}
@@ -60,6 +62,8 @@ class Tracing final : public control::Tracer {
   std::size_t sum(std::size_t (traversal::Traversal::*bytes)() const) const;
   std::size_t memory_for(const Run& run) const;
   std::size_t waiting_room() const;
+  job::Counts counts_of(const Run& run) const;
+  void note_waits();  // before the tasks in hand, or what a job waits for, change
   void share_out();
   void shed();
   void announce_load();
@@ -87,7 +91,8 @@ class Tracing final : public control::Tracer {
   Restraint restraint_;
   Availability availability_{settings_.threads};
   std::unique_ptr<platform::Alarm> look_again_;
-  platform::Instant started_, worked_at_{};
+  platform::Instant started_, worked_at_{}, waits_noted_at_{};
+  job::Counts of_stopped_jobs_;
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};
   platform::Duration in_tasks_{};  // in processor time, unlike those
 };

@@ -80,6 +80,10 @@ void Fetcher::find_sharers() {
 void Fetcher::close(JobId job) {
   for (const auto& [key, fetch] : jobs_.at(job).fetches)
     for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
+  if (const Latencies& answers = jobs_.at(job).answers; answers.count() > 0)
+    platform_.log.info(
+        "job {:016x}: of {} requests for wind, half were met within {:.1f} ms, and 99% within {:.1f} ms", job,
+        answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99));
   jobs_.erase(job);
   server_.close(job);
   find_sharers();
@@ -223,7 +227,7 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
           batch.urgency};
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
-  requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs)});
+  requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs), platform_.clock.now()});
   if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
   jobs_.at(batch.job).asked[batch.member].insert(peer_of(batch.reader));
   if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
@@ -267,7 +271,9 @@ std::optional<Fetcher::Need> Fetcher::take(Ticket ticket, std::optional<std::siz
   Need& need = request.needs[ticket - first];
   if (!need.fetch || bytes.value_or(need.part.bytes()) != need.part.bytes()) return std::nullopt;
   Need taken = std::move(need);
-  if (--request.unmet == 0) requests_.erase(found);
+  if (--request.unmet > 0) return taken;
+  jobs_.at(request.job).answers.add(platform_.clock.now() - request.sent_at);
+  requests_.erase(found);
   return taken;
 }
 

@@ -3,6 +3,7 @@
 // here. That is held against nobody: the next request goes to the first reader again.
 #pragma once
 
+#include "base/latencies.hpp"
 #include "supply/assembler.hpp"
 #include "supply/readers.hpp"
 #include "supply/slab_server.hpp"
@@ -55,6 +56,7 @@ class Fetcher final : private SlabServer::Asker,
     JobId job;
     NodeId reader;
     std::vector<Need> needs;
+    platform::Instant sent_at;
     std::size_t unmet = needs.size();
     int ticks = 0;
   };
@@ -74,6 +76,7 @@ class Fetcher final : private SlabServer::Asker,
     NodeId lost_reader = no_node;  // the last that went while it was being asked
     platform::Instant lost_at{};
     std::optional<platform::Instant> held_at;
+    Latencies answers;
   };
   // Needs that agree in these go in one request.
   struct Batch {

@@ -273,6 +273,10 @@ void Scheduler::survey(platform::Instant now) {
   std::vector<std::tuple<float, std::uint32_t, std::uint32_t, bool, std::ptrdiff_t, QueueKey>> ranked;
   backlog_ns_ = left_ns_ = 0;
   holding_back_ = false;
+  wait_ = job::Use::waiting_for_particles;
+  const auto note_wait = [this](job::Use wait) {
+    if (wait_ == job::Use::waiting_for_particles) wait_ = wait;
+  };
   const QueueKey last_held_before = std::exchange(last_held_, {});
   std::size_t bytes_left = queues_.bytes(), passed = 0;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
@@ -295,7 +299,10 @@ void Scheduler::survey(platform::Instant now) {
     queue.admitted = queue.admitted || admit(key, is_free);
     holding_back_ |= !queue.admitted;
     passed += !queue.admitted || holds_left == 0 ? 1 : 0;
-    if (!queue.admitted) continue;
+    if (!queue.admitted) {
+      note_wait(is_within_limit(key) ? job::Use::waiting_for_nodes : job::Use::waiting_for_storage);
+      continue;
+    }
     backlog_ns_ += ns;
     left_ns_ += ns * (kit_.windows.count() - key.window);
     std::size_t& holds = key.member == passed_over && its_holds_left > 0 ? its_holds_left : holds_left;
@@ -309,8 +316,9 @@ void Scheduler::survey(platform::Instant now) {
     if (hold(key, queue))
       ranked.emplace_back(progress_at(key.member, key.window), key.window, key.member, key != unfinished_,
                           -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key);
-    else if (!awaited)
-      awaited = key.window;
+    else
+      awaited = awaited.value_or(key.window);
+    if (awaited) note_wait(job::Use::waiting_for_wind);
   }
   std::ranges::sort(ranked, std::greater());
   candidates_.clear();

@@ -62,6 +62,7 @@ class Scheduler {
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
+  job::Use wait() const { return wait_; }  // of the oldest queue that cannot be stepped
   // If nothing more can be stepped until another node has caught up.
   std::optional<std::uint32_t> member_held_at_lead() const;
   double round_ns(std::uint32_t member) const;  // to visit each of its waiting particles once
@@ -129,6 +130,7 @@ class Scheduler {
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
   double backlog_ns_ = 0, left_ns_ = 0;
   bool holding_back_ = false;
+  job::Use wait_ = job::Use::waiting_for_particles;
 };
 
 }  // namespace tidewright::traversal

@@ -343,10 +343,24 @@ bool Traversal::is_stepping() const {
   return platform::seconds(around_.platform.clock.now() - visits_began_at_) < seconds_max;
 }
 
-job::Activity Traversal::activity() const {
+job::Use Traversal::wait() const {
+  if (!supply_->has_grid() || supply_->trouble()) return job::Use::waiting_for_wind;
+  if (around_.exchange.crowded()) return job::Use::waiting_for_network;
+  return ledger_.is_swamped() ? job::Use::waiting_for_storage : scheduler_.wait();
+}
+
+job::Counts Traversal::counts() const {
   const supply::JobSupply::Counts supplied = supply_->counts();
+  job::Counts counts = dispatcher_.counts();
+  counts.steps = steps_;
+  counts.field_bytes_loaded = supplied.bytes_loaded;
+  counts.source_bytes_read = supplied.source_bytes_read;
+  return counts;
+}
+
+job::Activity Traversal::activity() const {
   job::Activity activity{.job = kit_->id,
-                         .counts = dispatcher_.counts(),
+                         .counts = counts(),
                          .workload = dispatcher_.workload(),
                          .occupancy = dispatcher_.occupancy(outbox_.sources()),
                          .leg_limits = ledger_.leg_limits(),
@@ -357,9 +371,6 @@ job::Activity Traversal::activity() const {
                          .is_stepping = is_stepping()};
   activity.roll = answerer_.report();
   activity.refused_recounts = recounter_.refused();
-  activity.counts.steps = steps_;
-  activity.counts.field_bytes_loaded = supplied.bytes_loaded;
-  activity.counts.source_bytes_read = supplied.source_bytes_read;
   activity.workload.shares_wind = supply_->shares_wind();
   activity.workload.settled &= released_.empty() && !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure();

@@ -57,9 +57,11 @@ class Traversal {
   bool is_holding_back() const {
     return scheduler_.is_holding_back() || !dispatcher_.is_empty() || answerer_.is_busy();
   }
+  job::Use wait() const;  // if next_work() has none
   bool owns(const Work& work) const { return work.kit == kit_; }
   void finish(Work& work, platform::Duration took);
 
+  job::Counts counts() const;  // without its traffic and time
   job::Activity activity() const;
   // For a node with nothing to step: whether, since the last call, that has changed in a way that others may
   // be waiting for.
