@@ -13,6 +13,11 @@ namespace {
 constexpr std::int64_t earliest = std::numeric_limits<std::int64_t>::min();
 constexpr std::int64_t latest = std::numeric_limits<std::int64_t>::max();
 
+// With no more than this, fresh memory is not worth the risk of fetching a brick twice.
+constexpr std::size_t unfelt_bytes = 64 * MiB;
+// A brick's fresh pages cost about as much as fetching it so many times.
+constexpr std::size_t fetches_per_fresh_brick = 2;
+
 bool in_use(const std::shared_ptr<Slot>& slot) { return slot.use_count() > 1; }
 
 }  // namespace
@@ -67,6 +72,36 @@ void BrickCache::set_oldest(JobId job, std::uint32_t member, std::optional<std::
   opened.ended.erase(member);
   progress.furthest = std::max(progress.furthest, progress.oldest);
   opened.kept_behind = std::max(opened.kept_behind, progress.furthest - progress.oldest);
+  if (!opened.reads_behind) drop_passed(job, member, progress);
+}
+
+void BrickCache::drop_passed(JobId job, std::uint32_t member, Progress& progress) {
+  Opened& opened = jobs_.at(job);
+  const std::int64_t first_kept = std::min(progress.oldest, progress.furthest - opened.earned_behind);
+  std::size_t dropped = 0;
+  const auto end = entries_.lower_bound({job, member, first_kept, 0});
+  for (auto entry = entries_.lower_bound({job, member, earliest, 0});
+       entry != end && used_bytes_ > unfelt_bytes;) {
+    if (in_use(entry->second.slot)) {
+      ++entry;
+      continue;
+    }
+    progress.dropped_before = std::max(progress.dropped_before, entry->first.order + 1);
+    dropped += entry->first.order + 1 == first_kept ? 1 : 0;
+    entry = erase(entry);
+  }
+  progress.snapshot_bricks = std::max(progress.snapshot_bricks, dropped);
+}
+
+// Once misses have cost as much as the room that would have spared them, that room is kept.
+void BrickCache::note_miss(Opened& opened, const Progress& progress, std::int64_t order) {
+  if (order >= progress.dropped_before) return;
+  std::size_t snapshot_bricks = 0;
+  for (const auto& [member, its] : opened.members)
+    snapshot_bricks += its.oldest == latest ? 0 : its.snapshot_bricks;
+  if (++opened.misses < fetches_per_fresh_brick * snapshot_bricks) return;
+  opened.misses = 0;
+  opened.earned_behind = std::max(opened.earned_behind, progress.furthest - order);
 }
 
 std::shared_ptr<Slot> BrickCache::find(JobId job, field::BrickKey key) {
@@ -95,6 +130,7 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   if (auto slot = use(key)) return slot;
 
   if (const auto progress = opened.members.find(brick.member); progress != opened.members.end()) {
+    note_miss(opened, progress->second, key.order);
     const std::int64_t first_kept = progress->second.furthest - opened.kept_behind;
     opened.reads_behind |= key.order < first_kept && progress->second.oldest != latest;
     const auto stale = opened.reads_behind ? entries_.end() : first_stale(job, brick.member, first_kept);

@@ -1,12 +1,14 @@
 // The bricks that a node has, for all its jobs. Safe on any thread.
 //
 // Bricks that the node has left behind are evicted first, oldest first, and then the least recently used.
-// Those far behind go even if there is room: fresh memory is slow to get, and they are seldom wanted again.
+// Those behind go even if there is room: fresh memory is slow to get, and they are seldom wanted again. A
+// small cache keeps them for as far as tracing has been seen to go back, and a large one only if that pays.
 // One that is in use is never evicted: if all are, the cache exceeds its size until they are let go.
 #pragma once
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
 #include <list>
 #include <map>
 #include <mutex>
@@ -81,6 +83,8 @@ class BrickCache {
   };
   struct Progress {
     std::int64_t oldest, furthest;  // that `oldest` has been
+    std::int64_t dropped_before = std::numeric_limits<std::int64_t>::min();
+    std::size_t snapshot_bricks = 0;  // the most that one dropped snapshot had
   };
   struct Opened {
     std::size_t brick_bytes = 0;
@@ -88,9 +92,11 @@ class BrickCache {
     std::shared_ptr<Arena> arena;  // from its first brick on
     bool uses_heap = false;
     std::map<std::uint32_t, Progress> members;
-    std::set<std::uint32_t> ended;  // those that need no more bricks, and may still have some
-    std::int64_t kept_behind = 1;   // snapshots: as far as tracing has been seen to go back
-    bool reads_behind = false;      // its physics looks at earlier times, so only disuse tells what can go
+    std::set<std::uint32_t> ended;   // those that need no more bricks, and may still have some
+    std::int64_t kept_behind = 1;    // snapshots: as far as tracing has been seen to go back
+    std::int64_t earned_behind = 0;  // as far as it has gone back often enough to pay for the room
+    std::size_t misses = 0;          // of dropped bricks, since that last grew
+    bool reads_behind = false;       // its physics looks at earlier times, so only disuse tells what can go
 
     std::int64_t order_of(std::uint32_t snapshot) const {
       return backward ? -std::int64_t{snapshot} : snapshot;
@@ -99,6 +105,8 @@ class BrickCache {
   using Entries = std::map<Key, Entry>;
 
   std::shared_ptr<Slot> use(const Key& key);
+  void drop_passed(JobId job, std::uint32_t member, Progress& progress);
+  static void note_miss(Opened& opened, const Progress& progress, std::int64_t order);
   void make_room(std::size_t bytes);
   void trim_beyond_capacity(const Opened& needy);
   bool may_add_arena(std::size_t bytes) const;

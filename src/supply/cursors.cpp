@@ -23,6 +23,12 @@ Moment Moment::of(const field::Description& field, std::uint32_t member, std::ui
   return {XXH3_64bits_withSeed(path.data(), path.size(), member), field.times[snapshot]};
 }
 
+void Cursors::note_heard(Cursor& cursor, std::uint64_t member) {
+  double& front = fronts_.try_emplace({member, cursor.direction}, -never).first->second;
+  cursor.front_when_heard = front = std::max(front, cursor.oldest);
+  cursor.heard_at = clock_.now();
+}
+
 void Cursors::move(Cursor& cursor, const Place& place, std::uint32_t oldest) const {
   cursor.oldest_snapshot = oldest;
   const double before = std::exchange(cursor.oldest, place.field.times[oldest] * cursor.direction);
@@ -31,7 +37,6 @@ void Cursors::move(Cursor& cursor, const Place& place, std::uint32_t oldest) con
     cursor.awaited_since.reset();
   }
   cursor.newest = std::max(cursor.newest, cursor.oldest);
-  cursor.heard_at = clock_.now();
   cursor.watched_at.reset();
 }
 
@@ -40,7 +45,7 @@ void Cursors::note_ask(const Place& place, std::uint32_t oldest, std::uint32_t w
   const Cursor fresh{place.member, oldest, place.backward ? -1.0 : 1.0, -never, -never};
   Cursor& cursor = members_[moment.member].try_emplace({place.job, place.asker}, fresh).first->second;
   if (cursor.oldest_snapshot != oldest || cursor.oldest == -never) move(cursor, place, oldest);
-  cursor.heard_at = clock_.now();
+  note_heard(cursor, moment.member);
   cursor.newest = std::max(cursor.newest, moment.time * cursor.direction);
 }
 
@@ -49,16 +54,16 @@ void Cursors::note_oldest(const Place& place, std::optional<std::uint32_t> oldes
   if (cursors == members_.end()) return;
   const auto cursor = cursors->second.find({place.job, place.asker});
   if (cursor == cursors->second.end()) return;
-  if (oldest)
-    move(cursor->second, place, *oldest);
-  else
-    cursors->second.erase(cursor);
+  if (!oldest) return void(cursors->second.erase(cursor));
+  move(cursor->second, place, *oldest);
+  note_heard(cursor->second, cursors->first);
 }
 
 void Cursors::forget(JobId job) {
   for (auto& [member, cursors] : members_)
     std::erase_if(cursors, [&](const auto& entry) { return entry.first.first == job; });
   std::erase_if(members_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(fronts_, [this](const auto& entry) { return !members_.contains(entry.first.first); });
 }
 
 void Cursors::forget_asker(platform::Peer asker) {
@@ -77,12 +82,14 @@ double Cursors::distance(Moment moment) const {
   return nearest;
 }
 
-std::pair<double, double> Cursors::times_needed(std::uint64_t member) const {
+std::pair<double, double> Cursors::times_needed(std::uint64_t member, double news_life) const {
   double earliest = never, latest = -never;
   const platform::Instant since = clock_.now() - 2 * active_for;
   if (const auto cursors = members_.find(member); cursors != members_.end())
     for (const auto& [name, cursor] : cursors->second) {
-      if (cursor.heard_at <= since) continue;
+      if (cursor.heard_at <= since ||
+          fronts_.at({member, cursor.direction}) - cursor.front_when_heard > news_life)
+        continue;
       earliest = std::min(earliest, cursor.direction > 0 ? cursor.oldest : -never);
       latest = std::max(latest, cursor.direction > 0 ? never : -cursor.oldest);
     }

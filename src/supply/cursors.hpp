@@ -25,8 +25,9 @@ struct Cursor {
   std::uint32_t member = 0, oldest_snapshot = 0;  // as its job numbers them
   double direction = 1;
   // Times, multiplied by the direction.
-  double oldest = 0;  // that it still needs
-  double newest = 0;  // that it has asked for
+  double oldest = 0;            // that it still needs
+  double newest = 0;            // that it has asked for
+  double front_when_heard = 0;  // the furthest that any asker's `oldest` had been
   platform::Instant heard_at, advanced_at;
   // Since when others have waited for it to get further, if they have; and when it was last asked to tell.
   std::optional<platform::Instant> awaited_since, watched_at;
@@ -56,16 +57,19 @@ class Cursors {
   // Or `never`.
   double distance(Moment moment) const;
   // No recent asker will come to a time outside these, unless it goes back. With none, all times lie within.
-  std::pair<double, double> times_needed(std::uint64_t member) const;
+  // An asker is no longer recent once the foremost has gone `news_life` further, in the field's time.
+  std::pair<double, double> times_needed(std::uint64_t member, double news_life = never) const;
   // Whether anybody has asked for that member just now.
   bool is_active(std::uint64_t member) const;
   OfMember& of(std::uint64_t member) { return members_[member]; }
 
  private:
+  void note_heard(Cursor& cursor, std::uint64_t member);
   void move(Cursor& cursor, const Place& place, std::uint32_t oldest) const;
 
   const platform::Clock& clock_;
-  std::map<std::uint64_t, OfMember> members_;  // by Moment::member
+  std::map<std::uint64_t, OfMember> members_;                  // by Moment::member
+  std::map<std::pair<std::uint64_t, double>, double> fronts_;  // by that, and the direction
 };
 
 }  // namespace tidewright::supply

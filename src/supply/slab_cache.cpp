@@ -3,11 +3,21 @@
 #include <algorithm>
 
 namespace tidewright::supply {
+namespace {
+
+constexpr std::size_t bytes_unfelt = 128 * MiB;  // so a small wind is never read twice
+// Slabs that are kept only in case tracing goes back earn their room, so that its fresh pages are a small
+// part of the cost of reading.
+constexpr std::size_t bytes_read_per_room = 16, room_per_byte_read_again = 4;
+
+}  // namespace
 
 void SlabCache::resize(std::size_t bytes_max) {
   bytes_max_ = bytes_max;
   if (bytes_max > 0) return void(make_room(0));
   dropped_.clear();
+  spared_.clear();
+  earned_bytes_.clear();
   has_read_again_ = false;
   slabs_.clear();
   snapshots_.clear();
@@ -24,6 +34,8 @@ field::SharedSlab SlabCache::use(const SlabId& id) {
 void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
   if (bytes_max_ == 0 || contains(id)) return;
   has_read_again_ |= dropped_.contains(moment);
+  earned_bytes_[moment.member] +=
+      spared_.contains(moment) ? room_per_byte_read_again * slab->bytes : slab->bytes / bytes_read_per_room;
   Snapshot& snapshot = snapshots_[moment];
   snapshot.used_at = ++uses_;
   bytes_ += slab->bytes;
@@ -32,17 +44,31 @@ void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
   slabs_[id] = {std::move(slab), moment};
 }
 
-void SlabCache::drop_passed(std::uint64_t member, double kept_time) {
-  constexpr std::size_t bytes_unfelt = 128 * MiB;  // so a small wind is never read twice
+void SlabCache::drop_passed(std::uint64_t member, double lag_time, double far_time) {
   if (has_read_again_ || bytes_ <= bytes_unfelt) return;
-  const auto [earliest, latest] = cursors_.times_needed(member);
-  std::vector<Moment> passed;
+  const auto distance_behind = [](Moment moment, std::pair<double, double> needed) {
+    return std::max(needed.first - moment.time, moment.time - needed.second);
+  };
+  // Most askers come now and then, and have long moved on from where they last said they were.
+  const auto by_all = cursors_.times_needed(member),
+             by_regulars = cursors_.times_needed(member, 1.5 * lag_time);
+  std::vector<std::pair<double, Moment>> passed;  // by how far
+  std::size_t passed_bytes = 0;
   for (auto next = snapshots_.lower_bound({member, -Cursors::never});
        next != snapshots_.end() && next->first.member == member; ++next)
-    if (next->first.time < earliest - kept_time || next->first.time > latest + kept_time)
-      passed.push_back(next->first);
-  for (const Moment moment : passed)
-    while (evict_from(moment)) dropped_.insert(moment);
+    if (const double behind = distance_behind(next->first, by_regulars); behind > 0) {
+      passed.emplace_back(behind, next->first);
+      passed_bytes += next->second.bytes;
+    }
+  std::ranges::sort(passed, std::greater());
+  for (const auto& [behind, moment] : passed) {
+    const bool is_far = distance_behind(moment, by_all) > far_time;
+    if (!is_far && (behind <= lag_time || passed_bytes <= earned_bytes_[member] || bytes_ <= bytes_unfelt))
+      return;
+    const std::size_t before = bytes_;
+    while (evict_from(moment)) (is_far ? dropped_ : spared_).insert(moment);
+    passed_bytes -= before - bytes_;
+  }
 }
 
 std::int64_t SlabCache::snapshots_that_fit(std::uint64_t member) const {

@@ -39,9 +39,10 @@ class SlabCache {
   field::SharedSlab use(const SlabId& id);
   void add(const SlabId& id, Moment moment, field::SharedSlab slab);
 
-  // Evicts the member's slabs that all askers have passed by more than `kept_time`. Once one of those is read
-  // again, tracing evidently goes further back, and this does nothing until the cache has been emptied.
-  void drop_passed(std::uint64_t member, double kept_time);
+  // Evicts the member's slabs that all askers have passed. Some particles lag by `lag_time`, and lost ones go
+  // back as far as `far_time`. Slabs are kept for the latter only within the room that the member has earned.
+  // Once one from beyond that is read again, this does nothing until the cache has been emptied.
+  void drop_passed(std::uint64_t member, double lag_time, double far_time);
 
   double distance(Moment moment) const { return cursors_.distance(moment); }
   // Of this member, beside as many of the others that are in use, to judge by the slabs that are here.
@@ -77,7 +78,8 @@ class SlabCache {
   std::uint64_t uses_ = 0;
   boost::unordered_flat_map<SlabId, Entry, SlabIdHash> slabs_;
   std::map<Moment, Snapshot> snapshots_;
-  std::set<Moment> dropped_;
+  std::set<Moment> dropped_, spared_;                  // from beyond the far time, and from within it
+  std::map<std::uint64_t, std::size_t> earned_bytes_;  // by member
   bool has_read_again_ = false;
   // Ranking takes a pass over all snapshots and askers, so one serves for a while. The first to go is last.
   std::vector<Victim> victims_;

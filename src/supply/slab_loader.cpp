@@ -27,10 +27,10 @@ constexpr std::int64_t demand_life = 4;
 constexpr platform::Duration tick = std::chrono::seconds(1);
 constexpr int ticks_without_progress = 8, ticks_max = 120;
 
-// Two snapshots, since some particles lag behind those that an asker has told of.
-double margin_of(const field::Description& field) {
+// Between snapshots, on average.
+double interval_of(const field::Description& field) {
   const std::vector<double>& times = field.times;
-  return times.size() < 2 ? 0 : 2 * (times.back() - times.front()) / static_cast<double>(times.size() - 1);
+  return times.size() < 2 ? 0 : (times.back() - times.front()) / static_cast<double>(times.size() - 1);
 }
 
 }  // namespace
@@ -145,8 +145,8 @@ bool SlabLoader::begin_read(Queue& queue) {
   const job::Job& job = *queue.shelf->job;
   const std::pair moment{first.member, first.snapshot};
   if (queues_.size() == 1 && std::exchange(queue.last_read, moment) != moment)
-    cache_.drop_passed(Moment::of(job.field, first.member, first.snapshot).member,
-                       std::abs(job.timeline.dt) * job.plan.leg_steps + margin_of(job.field));
+    cache_.drop_passed(Moment::of(job.field, first.member, first.snapshot).member, interval_of(job.field),
+                       std::abs(job.timeline.dt) * job.plan.leg_steps + 2 * interval_of(job.field));
 
   const auto read = std::make_shared<Read>();
   read->shelf = queue.shelf;

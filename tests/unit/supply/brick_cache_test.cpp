@@ -77,6 +77,23 @@ TEST_F(FourBricks, AMemberThatIsNoLongerNeededGoesFirst) {
   EXPECT_TRUE(holds(0));
 }
 
+TEST(BrickCache, ALargeOneDropsWhatIsPassedUntilMissesHavePaidForItsRoom) {
+  constexpr std::uint32_t bricks = 10;
+  BrickCache cache(4 * GiB);
+  cache.open(1, 8 * MiB, false);
+  std::vector<std::uint32_t> missed_at;
+  for (std::uint32_t snapshot = 0; snapshot < 20; ++snapshot) {
+    for (std::uint32_t brick = 0; brick < 2 * bricks; ++brick)
+      cache.claim(1, {0, snapshot + brick / bricks, brick % bricks});
+    cache.set_oldest(1, 0, snapshot + 1);
+    if (cache.find(1, {0, snapshot, 0})) continue;
+    missed_at.push_back(snapshot);
+    cache.set_oldest(1, 0, snapshot);  // stragglers come
+    for (std::uint32_t brick = 0; brick < bricks / 2; ++brick) cache.claim(1, {0, snapshot, brick});
+  }
+  EXPECT_EQ(missed_at, (std::vector<std::uint32_t>{0, 1, 2, 3}));
+}
+
 TEST(BrickCache, JobsShareNoMemoryAndTogetherKeepToTheCapacity) {
   constexpr std::size_t capacity = 64 * MiB;
   for (const std::size_t brick_bytes : {40 * KiB + 64, 700 * KiB, 3 * MiB}) {

@@ -76,10 +76,11 @@ class PassedSlabs : public testing::TestWithParam<bool> {
     const std::uint32_t snapshot = GetParam() ? last - nth : nth;
     const Moment moment = Moment::of(job_->field, 0, snapshot);
     cursors_.note_ask({1, 0, job_->field, 0, GetParam()}, snapshot, snapshot);
-    cache_.drop_passed(moment.member, 3.5);
+    cache_.drop_passed(moment.member, lag_time_, far_time_);
     cache_.add({nth}, moment, std::make_shared<field::Slab>(field::Slab{.bytes = 64 * MiB}));
   }
 
+  double lag_time_ = 3.5, far_time_ = 3.5;
   const WindFiles files_{1, {}};
   const job::SharedJob job_ = files_.job();
   sim::World world_{1};
@@ -93,6 +94,16 @@ TEST_P(PassedSlabs, GiveUpTheirMemoryUntilOneIsReadAgain) {
   for (std::uint32_t nth = 0; nth <= last; ++nth) EXPECT_EQ(cache_.contains({nth}), nth >= last - 3) << nth;
   for (std::uint32_t nth = 0; nth <= last; ++nth) read(nth);
   for (std::uint32_t nth = 0; nth <= last; ++nth) EXPECT_TRUE(cache_.contains({nth})) << nth;
+}
+
+TEST_P(PassedSlabs, AreKeptForLostParticlesOnlyWithinTheRoomThatReadingHasEarned) {
+  lag_time_ = 1, far_time_ = last;
+  cache_.resize(8 * GiB);
+  for (std::uint32_t nth = 0; nth <= 10; ++nth) read(nth);
+  for (std::uint32_t nth = 0; nth <= 10; ++nth) EXPECT_EQ(cache_.contains({nth}), nth >= 8) << nth;
+  read(7);
+  for (std::uint32_t nth = 11; nth <= 14; ++nth) read(nth);
+  for (std::uint32_t nth = 0; nth <= 14; ++nth) EXPECT_EQ(cache_.contains({nth}), nth >= 10) << nth;
 }
 
 INSTANTIATE_TEST_SUITE_P(BothWays, PassedSlabs, testing::Bool());
