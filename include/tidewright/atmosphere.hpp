@@ -119,17 +119,29 @@ inline double anywhere_between(double ceiling, double top_level, double ground, 
   return top + (ground - top) * random.uniform();
 }
 
+// The same where z is a height. If the air can be weighed, a place is kept with a chance in proportion to its
+// density, which is nowhere 5% above that at the ground.
+inline double anywhere_above(double ground, double top, Vec place, double time, const Field& field,
+                             Random& random) {
+  const double densest = field.has_air() ? 1.05 * field.air_density({place[0], place[1], ground}, time) : 0;
+  for (int tries = 0; tries < 100; ++tries) {
+    place[2] = -anywhere_between(-top, -top, -ground, random);
+    if (!(densest > 0 && densest * random.uniform() >= field.air_density(place, time))) break;
+  }
+  return place[2];
+}
+
 }  // namespace detail
 
 // Gives a particle that is below `height` a new place below it, with every kilogram of air as likely.
-// There is no air above the top level. Where z is a height, every metre is as likely, as Diffusion has it.
+// There is no air above the top level. Unless the field has_air(), every metre is as likely, as in Diffusion.
 inline void mix_below(double height, Vec& position, double time, const Field& field, Random& random) {
   if (!(height > 0)) return;
   const double ceiling = field.z_at_height(position, time, height);
   if (field.pascals_per_unit() == 0) {
     if (!(position[2] <= ceiling)) return;
     const double top = field.top_level(position, time), ground = field.z_at_height(position, time, 0);
-    position[2] = -detail::anywhere_between(-ceiling, -top, -ground, random);
+    position[2] = detail::anywhere_above(ground, fmin(ceiling, top), position, time, field, random);
     return;
   }
   if (!(position[2] >= ceiling)) return;
@@ -156,7 +168,9 @@ inline void mix_below(LaneMask lanes, const Lanes<double>& heights, Vecs& positi
   for (; lanes != 0; lanes &= lanes - 1) {
     const int i = __builtin_ctzll(lanes);
     positions[2][i] =
-        down * detail::anywhere_between(down * ceilings[i], down * tops[i], down * grounds[i], randoms[i]);
+        down > 0 ? detail::anywhere_between(ceilings[i], tops[i], grounds[i], randoms[i])
+                 : detail::anywhere_above(grounds[i], fmin(ceilings[i], tops[i]),
+                                          {positions[0][i], positions[1][i], 0}, times[i], field, randoms[i]);
   }
 }
 
@@ -179,7 +193,11 @@ struct Diffusion {
     if (vertical == 0 || field.shape()[2] == 1) return;
     double& z = position[2];
     if (field.pascals_per_unit() == 0) {
-      z = field.rebounded(position, time, z + sqrt(2 * vertical * abs(dt)) * random.normal());
+      const double to = field.rebounded(position, time, z + sqrt(2 * vertical * abs(dt)) * random.normal());
+      // Metropolis' rule keeps thinning air well mixed.
+      if (!field.has_air() || random.uniform() * field.air_density(position, time) <
+                                  field.air_density({position[0], position[1], to}, time))
+        z = to;
       return;
     }
     if (const double metres = sqrt(2 * vertical * abs(dt)); metres > detail::short_jump_max) {

@@ -141,7 +141,9 @@ class Field {
   virtual double snapshot_time(std::int64_t snapshot) const = 0;
   double radius() const { return radius_; }  // in metres; 0 unless the grid is on a sphere
 
-  // Where z is a pressure. Without a field.temperature in the job, the air is the standard atmosphere.
+  // Where z is a pressure, or the job has field.level_pressures. Without a field.temperature, the air is the
+  // standard atmosphere.
+  virtual bool has_air() const = 0;
   virtual double pascals_per_unit() const = 0;  // of z; 0 unless it is a pressure
   virtual double air_temperature(const Vec& position, double time) const = 0;  // K
   virtual double air_density(const Vec& position, double time) const = 0;      // kg/m3

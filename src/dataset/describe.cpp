@@ -14,6 +14,7 @@
 #include "dataset/mesh/describe.hpp"
 #include "dataset/mesh/files.hpp"
 #include "dataset/pins.hpp"
+#include "dataset/pressures.hpp"
 #include "dataset/second_store.hpp"
 #include "dataset/shared_levels.hpp"
 #include "dataset/snapshots.hpp"
@@ -50,6 +51,11 @@ class Describer {
       for (const std::string& name : vertical->heights.terms) heights.terms.push_back(*add_name(name));
       heights.terrain = add_name(vertical->heights.terrain);
     }
+    if (!request_.level_pressures.empty()) {
+      field::Pressures& pressures = field_.vertical.pressures.emplace();
+      for (const std::string& name : request_.level_pressures) pressures.terms.push_back(*add_name(name));
+      pressures.ground = add_name(request_.ground_pressure);
+    }
     firsts_.resize(names_.size());
     const Result<> added = add_patterns(matches);
     // [field] steady is for variables with one snapshot in all, and not with one in each file.
@@ -69,6 +75,7 @@ class Describer {
       return Describer(objects_, request_, &wider, dated_names_).run(matches);
     }
     TW_TRY(measure_levels(objects_, field_, *first_snapshot));
+    TW_TRY(check_pressures(objects_, field_, *first_snapshot));
     // Without a run no snapshot is needed, so none is a gap.
     const std::optional<bool> calm = field_.calm;
     if (!request_.end && request_.runtime == 0) field_.calm = true;

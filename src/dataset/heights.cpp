@@ -74,52 +74,6 @@ Result<double> metres_per_unit(const Survey& heights) {
                                           : ""));
 }
 
-// The sum of those variables, in metres, on the line through a point along one axis.
-Result<std::vector<double>> read_line(platform::Objects& objects, const field::Description& field,
-                                      std::uint32_t snapshot, const std::vector<std::uint32_t>& variables,
-                                      field::Index point, int axis) {
-  const Dataset dataset({std::shared_ptr<void>(), &field});
-  std::vector<double> metres;
-  for (const std::uint32_t variable : variables) {
-    const field::Slabs slabs(field, {0, snapshot, variable});
-    std::vector<field::SlabKey> keys;
-    for (std::uint32_t slab = 0; slab < slabs.count(); ++slab) {
-      const field::Box box = slabs.box(slab);
-      const auto holds = [&](int a) {
-        return a == axis || (point[a] >= box.first[a] && point[a] < box.first[a] + box.size[a]);
-      };
-      if (holds(0) && holds(1) && holds(2)) keys.push_back({0, snapshot, variable, slab});
-    }
-    Pages pages;
-    const auto read = dataset.read(objects, keys, pages);
-    TW_TRY(read);
-    for (const field::SharedSlab& slab : *read) {
-      field::Box part{point, {1, 1, 1}};
-      const std::size_t first = part.first[axis] = slab->box.first[axis];
-      std::vector<float> values(part.size[axis] = slab->box.size[axis]);
-      slab->cut(part, reinterpret_cast<std::byte*>(values.data()));
-      metres.resize(std::max(metres.size(), first + values.size()));
-      for (std::size_t n = 0; n < values.size(); ++n)
-        metres[first + n] += values[n] * field.variables[variable].to_grid_units;
-    }
-  }
-  return metres;
-}
-
-// A few points along the diagonal of the heights' first level.
-std::vector<field::Index> sample_points(const field::Description& field, std::uint32_t snapshot) {
-  const field::Slabs slabs(field, {0, snapshot, field.vertical.heights->terms[0]});
-  const field::Box last = slabs.box_in_file(slabs.count() - 1);
-  std::vector<field::Index> points;
-  for (const double share : {0.5, 0.25, 0.75, 0.125, 0.875}) {
-    const auto along = [&](int a) {
-      return static_cast<std::int32_t>(share * (last.first[a] + last.size[a]));
-    };
-    points.push_back({along(0), along(1), 0});
-  }
-  return points;
-}
-
 // Heights above the ground need not say so, but where levels follow the ground, they then lie under it.
 Result<> check_lowest_level(platform::Objects& objects, const field::Description& field,
                             std::uint32_t snapshot, std::int32_t lowest) {
@@ -196,6 +150,50 @@ std::optional<bool> put_upright(std::vector<double>& column) {
 
 }  // namespace
 
+Result<std::vector<double>> read_line(platform::Objects& objects, const field::Description& field,
+                                      std::uint32_t snapshot, const std::vector<std::uint32_t>& variables,
+                                      field::Index point, int axis) {
+  const Dataset dataset({std::shared_ptr<void>(), &field});
+  std::vector<double> sums;
+  for (const std::uint32_t variable : variables) {
+    const field::Slabs slabs(field, {0, snapshot, variable});
+    std::vector<field::SlabKey> keys;
+    for (std::uint32_t slab = 0; slab < slabs.count(); ++slab) {
+      const field::Box box = slabs.box(slab);
+      const auto holds = [&](int a) {
+        return a == axis || (point[a] >= box.first[a] && point[a] < box.first[a] + box.size[a]);
+      };
+      if (holds(0) && holds(1) && holds(2)) keys.push_back({0, snapshot, variable, slab});
+    }
+    Pages pages;
+    const auto read = dataset.read(objects, keys, pages);
+    TW_TRY(read);
+    for (const field::SharedSlab& slab : *read) {
+      field::Box part{point, {1, 1, 1}};
+      const std::size_t first = part.first[axis] = slab->box.first[axis];
+      std::vector<float> values(part.size[axis] = slab->box.size[axis]);
+      slab->cut(part, reinterpret_cast<std::byte*>(values.data()));
+      sums.resize(std::max(sums.size(), first + values.size()));
+      for (std::size_t n = 0; n < values.size(); ++n)
+        sums[first + n] += values[n] * field.variables[variable].to_grid_units;
+    }
+  }
+  return sums;
+}
+
+std::vector<field::Index> sample_points(const field::Description& field, std::uint32_t snapshot) {
+  const field::Slabs slabs(field, {0, snapshot, field.vertical.heights->terms[0]});
+  const field::Box last = slabs.box_in_file(slabs.count() - 1);
+  std::vector<field::Index> points;
+  for (const double share : {0.5, 0.25, 0.75, 0.125, 0.875}) {
+    const auto along = [&](int a) {
+      return static_cast<std::int32_t>(share * (last.first[a] + last.size[a]));
+    };
+    points.push_back({along(0), along(1), 0});
+  }
+  return points;
+}
+
 HeightNames name_heights(const Survey& wind, const Request& request, const std::vector<std::string>& seen) {
   HeightNames names{request.level_heights, request.ground_height};
   if (wind.levels_producer == nullptr) return names;
@@ -243,7 +241,7 @@ Result<> stack_levels(const Request& request, std::span<std::optional<Survey>> s
        !request.level_one.empty() || request.z_positive == "down"))
     return wind.refuse(
         "its levels are given by their heights; leave out [field] surface_pressure, levels, half_levels, "
-        "level_one, z_positive and land");
+        "level_one, z_positive and land. Only with level_pressures is surface_pressure of use");
   if (!field.vertical.heights) {
     for (const std::optional<Survey>& other : surveys)
       if (other->needs_heights)

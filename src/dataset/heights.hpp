@@ -28,6 +28,13 @@ Result<> stack_levels(const Request& request, std::span<std::optional<cf::Survey
 // Once the field has its axes: gives each variable the number of points that it has along each.
 void fit_to_axes(field::Description& field);
 
+// A few points along the diagonal of the heights' first level.
+std::vector<field::Index> sample_points(const field::Description& field, std::uint32_t snapshot);
+// The sum of those variables, each times its to_grid_units, on the line through a point along one axis.
+Result<std::vector<double>> read_line(platform::Objects& objects, const field::Description& field,
+                                      std::uint32_t snapshot, const std::vector<std::uint32_t>& variables,
+                                      field::Index point, int axis);
+
 // Reads a column of that snapshot, which shows at which end the ground is, and becomes the axis.
 Result<> measure_levels(platform::Objects& objects, field::Description& field, std::uint32_t snapshot);
 

@@ -155,7 +155,9 @@ std::optional<double> Snapshots::lag_of(std::size_t v, const std::vector<Record>
   const bool may_give_omega =
       request_.wind.size() == 3 && cf::conversion_to_rate(firsts_[2]->units, "m").has_value();
   if (v < request_.wind.size() || v == vertical.surface_pressure ||
-      (v == vertical.temperature && (vertical.has_altitudes() || may_give_omega)) ||
+      (v == vertical.temperature && (vertical.has_altitudes() || vertical.pressures || may_give_omega)) ||
+      (vertical.pressures &&
+       (v == vertical.pressures->ground || std::ranges::count(vertical.pressures->terms, v) > 0)) ||
       (vertical.heights && std::ranges::count(vertical.heights->variables(), v) > 0) ||
       request_.format == field::Format::grib || records.size() != field_.times.size() || records.size() < 2 ||
       firsts_[v]->times.centred.empty() == firsts_[dated_]->times.centred.empty())

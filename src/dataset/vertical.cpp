@@ -9,6 +9,7 @@
 #include "dataset/cf/units.hpp"
 #include "dataset/dataset.hpp"
 #include "dataset/inspection.hpp"
+#include "dataset/pressures.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -127,10 +128,12 @@ Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, f
   if (vertical.surface_pressure) TW_TRY(describe_ground(*surveys[*vertical.surface_pressure], wind, field));
   if (!vertical.temperature) return {};
   const cf::Survey& temperature = *surveys[*vertical.temperature];
-  if (vertical.pascals_per_unit == 0)
-    return wind.refuse("it is not on several levels of pressure; leave out [field] temperature");
+  if (vertical.pressures) TW_TRY(describe_pressures(surveys, field));
+  if (!vertical.has_air())
+    return wind.refuse(fmt::format("it is not on several levels of pressure; leave out [field] temperature{}",
+                                   vertical.heights ? ", or name [field] level_pressures too" : ""));
   if (field.variables[*vertical.temperature].on_surface &&
-      (vertical.has_altitudes() || vertical.w_to_metres_a_second))
+      (vertical.has_altitudes() || vertical.pressures || vertical.w_to_metres_a_second))
     return temperature.refuse(
         "it has no levels; name the air's temperature on the wind's levels in [field] temperature");
   if (cf::is_any_of(temperature.units, {"k", "kelvin", "degk", "deg_k", "degrees_k", "degree_k"})) return {};

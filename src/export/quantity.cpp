@@ -77,6 +77,9 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
         fmt::format("--as: the air in the cells of \"{}\" cannot be weighed, since they have no layers; give "
                     "the grid a z",
                     grid.name));
+  if (job.field.vertical.heights && !job.field.vertical.has_air() && pascals == 0)
+    return bad_input(fmt::format("--as: the air in the cells of \"{}\" cannot be weighed; {}", grid.name,
+                                 job::how_to_weigh_air_on_heights));
   if (!is_in_metres(job.field) || (pascals == 0 && !scaling.uses_air_sums)) {
     return bad_input(
         fmt::format("--as: the air in the cells of \"{}\" cannot be weighed; that needs winds on pressure or "

@@ -44,15 +44,35 @@ const AirColumn& Air::column_of(Spot& spot) const {
 
 double Air::ground(const Vec& position, double time) const { return spot_at(position, time).ground; }
 
+double Air::scalar(std::uint32_t variable, const Vec& position, double time) const {
+  const double value = sampler_.try_scalar(variable, position, time);
+  return std::isfinite(value) ? value : sampler_.scalar(variable, position, time);
+}
+
+double Air::ground_pressure(const Vec& position, double time) const {
+  if (!vertical_.pressures) return ground(position, time) * vertical_.pascals_per_unit;
+  const std::uint32_t variable = vertical_.pressures->ground.value();
+  return scalar(variable, position, time) * field_.variables[variable].to_grid_units;
+}
+
+double Air::pressure(const Vec& position, double time) const {
+  if (!vertical_.pressures) return position[2] * vertical_.pascals_per_unit;
+  double sum = 0;
+  for (const std::uint32_t term : vertical_.pressures->terms)
+    sum += scalar(term, position, time) * field_.variables[term].to_grid_units;
+  return sum;
+}
+
 double Air::temperature(const Vec& position, double time) const {
-  if (!vertical_.temperature) return standard::temperature(position[2] * vertical_.pascals_per_unit);
-  time -= field_.variables[*vertical_.temperature].lag.value_or(0);
-  const double value = sampler_.try_scalar(*vertical_.temperature, position, time);
-  return std::isfinite(value) ? value : sampler_.scalar(*vertical_.temperature, position, time);
+  if (!vertical_.temperature) return standard::temperature(pressure(position, time));
+  const double value = scalar(*vertical_.temperature, position,
+                              time - field_.variables[*vertical_.temperature].lag.value_or(0));
+  const std::optional<double> base = vertical_.pressures ? vertical_.pressures->potential_base : std::nullopt;
+  return base ? temperature_of(pressure(position, time), value + *base) : value;
 }
 
 double Air::density(const Vec& position, double time) const {
-  return density_of(position[2] * vertical_.pascals_per_unit, temperature(position, time));
+  return density_of(pressure(position, time), temperature(position, time));
 }
 
 [[gnu::flatten]] double Air::height(const Vec& position, double time) const {

@@ -1,9 +1,9 @@
-// Heights above the ground, and the air's temperature and density, where z is a pressure.
+// Heights above the ground, and the air's temperature and density.
 //
 // With a temperature in the field, a level's altitude follows from the columns around a position
 // (altitudes.hpp), and a height is the altitude of z less that of the ground. Without one, the air is the
 // standard atmosphere (ISO 2533), whose temperature depends on the pressure alone, and is taken as constant
-// above 11 km. Where the field has Heights, only height() and z_at_height() may be asked.
+// above 11 km. Where the field has Heights, ground() may not be asked, and the air needs its Pressures.
 #pragma once
 
 #include "field/air_column.hpp"
@@ -15,10 +15,12 @@ class Air {
  public:
   Air(const Description& field, Sampler& sampler);
 
+  double pressure(const Vec& position, double time) const;     // Pa
   double temperature(const Vec& position, double time) const;  // K
   double density(const Vec& position, double time) const;      // kg/m3
   // These need a ground. Heights are in metres, and negative under it. Each undoes the other.
-  double ground(const Vec& position, double time) const;  // as the Sampler's
+  double ground(const Vec& position, double time) const;           // as the Sampler's
+  double ground_pressure(const Vec& position, double time) const;  // Pa
   double height(const Vec& position, double time) const;
   double z_at_height(const Vec& position, double time, double height) const;
 
@@ -34,6 +36,7 @@ class Air {
     AirColumn::Found last{};
   };
 
+  double scalar(std::uint32_t variable, const Vec& position, double time) const;
   Spot& spot_at(const Vec& position, double time) const;
   const AirColumn& column_of(Spot& spot) const;
 

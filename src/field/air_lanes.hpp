@@ -22,6 +22,11 @@ class AirLanes {
                             Lanes<double>& values) = 0;
   virtual void densities(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                          Lanes<double>& values) = 0;
+  // These two are for a field that has Pressures.
+  virtual void pressures(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                         Lanes<double>& values) = 0;
+  virtual void ground_pressures(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                                Lanes<double>& values) = 0;
   virtual void grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) = 0;
   // As Sampler::walls().
   virtual void walls(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& lows,

@@ -15,7 +15,8 @@ inline LaneMask lanes_beyond(const Lanes<double>& values, double most) {
 class AirInVectors final : public AirLanes {
  public:
   AirInVectors(const Description& field, Sampler& sampler)
-      : vertical_(field.vertical),
+      : variables_(field.variables),
+        vertical_(field.vertical),
         pascals_(vertical_.pascals_per_unit),
         temperature_lag_(vertical_.temperature ? field.variables[*vertical_.temperature].lag.value_or(0) : 0),
         sampler_(sampler),
@@ -24,6 +25,10 @@ class AirInVectors final : public AirLanes {
   void temperatures(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                     Lanes<double>& values) override {
     const int count = std::bit_width(lanes);
+    if (vertical_.pressures && vertical_.pressures->potential_base) {
+      alignas(64) Lanes<double> pascals;
+      return weigh(count, at, times, pascals, values);
+    }
     if (vertical_.temperature) {
       if (temperature_lag_ == 0) return sampler_.try_scalar(*vertical_.temperature, count, at, times, values);
       alignas(64) Lanes<double> earlier;
@@ -37,9 +42,24 @@ class AirInVectors final : public AirLanes {
   }
 
   void densities(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) override {
+    if (vertical_.pressures) {
+      alignas(64) Lanes<double> pascals;
+      weigh(std::bit_width(lanes), at, times, pascals, values);
+      return fill(std::bit_width(lanes), values,
+                  [&](auto i) { return density_of(get(pascals, i), get(values, i) + 0 * get(values, i)); });
+    }
     temperatures(lanes, at, times, values);
     fill(std::bit_width(lanes), values,
          [&](auto i) { return density_of(get(at[2], i) * pascals_, get(values, i) + 0 * get(values, i)); });
+  }
+
+  void pressures(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) override {
+    add_up(vertical_.pressures->terms, std::bit_width(lanes), at, times, values);
+  }
+
+  void ground_pressures(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                        Lanes<double>& values) override {
+    add_up({&vertical_.pressures->ground.value(), 1}, std::bit_width(lanes), at, times, values);
   }
 
   [[gnu::flatten]] void grounds(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
@@ -111,6 +131,27 @@ class AirInVectors final : public AirLanes {
   }
 
  private:
+  // Those variables, each times its to_grid_units.
+  void add_up(std::span<const std::uint32_t> terms, int count, const Vecs& at, const Lanes<double>& times,
+              Lanes<double>& sums) {
+    alignas(64) Lanes<double> values{};
+    sums.fill(0);
+    for (const std::uint32_t term : terms) {
+      sampler_.try_scalar(term, count, at, times, values);
+      fill(count, sums,
+           [&](auto i) { return get(sums, i) + get(values, i) * variables_[term].to_grid_units; });
+    }
+  }
+
+  // Where the field has Pressures.
+  void weigh(int count, const Vecs& at, const Lanes<double>& times, Lanes<double>& pascals,
+             Lanes<double>& kelvins) {
+    add_up(vertical_.pressures->terms, count, at, times, pascals);
+    sampler_.try_scalar(*vertical_.temperature, count, at, times, kelvins);
+    if (const std::optional<double> base = vertical_.pressures->potential_base)
+      fill(count, kelvins, [&](auto i) { return temperature_of(get(pascals, i), get(kelvins, i) + *base); });
+  }
+
   static constexpr std::uint64_t nowhere = ~std::uint64_t{0};
 
   using Pairs = std::array<float, 2 * std::size_t{lanes_max}>;  // for each lane, along x
@@ -341,6 +382,7 @@ class AirInVectors final : public AirLanes {
     each_with(live_, [&](auto i) { put(zs, i, get(lowest_, i) * detail::exp(if_live(i, get(zs, i)))); });
   }
 
+  const std::vector<Variable>& variables_;
   const Vertical& vertical_;
   const double pascals_, temperature_lag_;
   Sampler& sampler_;

@@ -64,7 +64,7 @@ struct Variable {
   std::string units;  // as the files give them
   // A brick holds unpacked values in the files' units. For the wind, this factor makes them axis
   // units a second, or m/s along the surface of a sphere.
-  double to_grid_units = 1;  // for the surface pressure and for heights, it gives z's units
+  double to_grid_units = 1;  // for the surface pressure and heights, it gives z's units; for Pressures, Pa
   bool on_surface = false;   // it has no levels
   bool logarithmic = false;  // the files hold its logarithm, and bricks hold the value
   bool steady = false;       // it has no time, and is the same in every snapshot
@@ -75,6 +75,9 @@ struct Variable {
   std::optional<std::uint8_t> on_faces_across;
   std::optional<Datum> datum;  // if it is a height, and its file says
   std::optional<double> lag;   // of a scalar: how many seconds after the field's times its snapshots hold
+  // Of a flux through the ground, where its file or the job says: see dataset/cf/surface_flux.hpp.
+  std::optional<bool> counts_upward;
+  std::optional<std::vector<double>> periods;  // in seconds, that end at each snapshot; or one for all
 
   void fields(auto& visit) {
     visit(1, name);
@@ -88,6 +91,8 @@ struct Variable {
     visit(9, on_faces_across);
     visit(10, lag);
     visit(105, datum);
+    visit(120, counts_upward);
+    visit(121, periods);
   }
 };
 
@@ -117,6 +122,20 @@ struct Heights {
   }
 };
 
+// The air's pressure, where there are Heights. With the temperature, it gives the air's density.
+struct Pressures {
+  std::vector<std::uint32_t> terms;     // the variables whose sum it is, at the layers' middles
+  std::optional<std::uint32_t> ground;  // a variable
+  // If set, the temperature's variable holds a potential temperature, less so many K.
+  std::optional<double> potential_base;
+
+  void fields(auto& visit) {
+    visit(1, terms);
+    visit(2, ground);
+    visit(3, potential_base);
+  }
+};
+
 // What z means, beyond its axis.
 struct Vertical {
   static constexpr double standard_surface_pressure = 101'325;  // Pa
@@ -131,11 +150,13 @@ struct Vertical {
   // The wind has a single height, and the files have it at this one too, under another name such as "10u".
   std::optional<double> height_apart;
   std::optional<Heights> heights;
+  std::optional<Pressures> pressures;  // then there is a temperature too
   // If the files' third wind is a speed, though z is a pressure. Bricks hold it in Pa/s: see omega.hpp.
   std::optional<double> w_to_metres_a_second;
   std::optional<Datum> datum_of_labels;  // if the levels are labelled with heights, and their file says
 
   std::optional<Datum> datum() const { return heights ? Datum::sea : datum_of_labels; }
+  bool has_air() const { return pascals_per_unit > 0 || pressures; }     // which can be weighed
   bool has_uneven_walls() const { return surface_pressure || heights; }  // Sampler::walls() gives them
   bool has_ground() const {
     return surface_pressure || (heights && (heights->terrain || heights->are_of_faces));
@@ -159,6 +180,7 @@ struct Vertical {
     visit(8, w_to_metres_a_second);
     visit(100, height_apart);
     visit(105, datum_of_labels);
+    visit(110, pressures);
   }
 };
 

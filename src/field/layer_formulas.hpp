@@ -10,6 +10,11 @@
   return pascals / (dry_air_constant * temperature);
 }
 
+// Of dry air, from its potential temperature.
+[[gnu::always_inline]] inline Real temperature_of(Real pascals, Real potential) {
+  return potential * detail::exp(2.0 / 7 * detail::log(pascals / 100'000));
+}
+
 // The air from one level to the next above. In it the temperature is linear in the ascent (Levels::ascent).
 struct Layer {
   Real from, span;    // the ascent of its base, and from there to its top

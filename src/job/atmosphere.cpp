@@ -29,8 +29,9 @@ bool are_joules_a_kilogram(const std::string& units) {
 }  // namespace
 
 std::string why_not_cape(const field::Variable& variable, const field::Description& field) {
-  if (field.vertical.heights)
-    return "convection needs the air's mass, so it is not supported where z is a height; remove it";
+  if (field.vertical.heights && !field.vertical.has_air())
+    return "convection needs the air's mass, so where z is a height it is not supported without "
+           "field.level_pressures and field.temperature; name those, or remove it";
   if (variable.units.empty() || are_joules_a_kilogram(variable.units)) return {};
   return fmt::format(
       "\"{:.200}\" is in {:.200}, but must be in J/kg; convert it, or if it is "

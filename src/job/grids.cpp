@@ -140,7 +140,7 @@ Result<> complete(Grid& grid, const Job& job) {
     grid.vertical_units = job.field.axes[2].units;
   if (grid.vertical == "height" && grid.vertical_units.empty()) grid.vertical_units = std::string("m");
   TW_TRY(check_reach(job, grid));
-  if (vertical.pascals_per_unit == 0 || grid.edges[2].empty()) return {};
+  if (!vertical.has_air() || grid.edges[2].empty()) return {};
   if (metres_in(grid.vertical_units) > 0) grid.air_sum = Grid::AirSum::over_density;
   if (pascals_in(grid.vertical_units) > 0 && vertical.temperature) grid.air_sum = Grid::AirSum::times_density;
   return {};

@@ -6,6 +6,10 @@
 
 namespace tidewright::job {
 
+constexpr std::string_view how_to_weigh_air_on_heights =
+    R"(name its pressure and temperature under [field]: for WRF, level_pressures = ["P", "PB"] and )"
+    R"(temperature = "T"; for ICON, level_pressures = "pres" and temperature = "temp")";
+
 // The job has its field, timeline and seeding.
 void read_grids(const Section& root, Job& job);
 // These two are for samples too.

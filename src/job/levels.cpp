@@ -77,14 +77,30 @@ std::string one_of(const Section& field, std::string_view key, std::string_view 
   return value;
 }
 
-void read_level_heights(const Section& field, dataset::Request& request) {
-  std::vector<std::string>& names = request.level_heights;
-  names = field.value("level_heights", "").is_array() ? field.texts("level_heights", R"(["PH", "PHB"])")
-                                                      : std::vector{field.text("level_heights", "\"zg\"")};
+// One variable, or two that are added.
+std::vector<std::string> terms_in(const Section& field, std::string_view key, std::string_view one,
+                                  std::string_view two) {
+  const std::vector<std::string> names =
+      field.value(key, "").is_array() ? field.texts(key, two) : std::vector{field.text(key, one)};
   if (names.empty() || names.size() > field::Heights::terms_max || std::ranges::count(names, "") > 0 ||
       std::ranges::adjacent_find(names) != names.end())
-    field.refuse("level_heights",
-                 R"(must name a variable, or two that are added, such as "zg" or ["PH", "PHB"])");
+    field.refuse(key, fmt::format("must name a variable, or two that are added, such as {} or {}", one, two));
+  return names;
+}
+
+void read_level_pressures(const Section& field, dataset::Request& request) {
+  std::vector<std::string> names = request.level_pressures =
+      terms_in(field, "level_pressures", R"("pres")", R"(["P", "PB"])");
+  if (request.temperature.empty())
+    field.refuse("level_pressures", R"(the air is weighed by its temperature too; add temperature = "T")");
+  request.ground_pressure = std::exchange(request.surface_pressure, {});
+  if (!request.ground_pressure.empty()) names.push_back(request.ground_pressure);
+  for (const std::string& name : names)
+    if (std::ranges::count(request.scalars, name) == 0) request.scalars.push_back(name);
+}
+
+void read_level_heights(const Section& field, dataset::Request& request) {
+  request.level_heights = terms_in(field, "level_heights", R"("zg")", R"(["PH", "PHB"])");
   if (field.has("levels"))
     field.refuse("level_heights", "says what the levels are; remove it, or field.levels");
 }
@@ -109,6 +125,7 @@ void read_levels(const Section& field, dataset::Request& request) {
   if (field.has("ground_height")) request.ground_height = field.text("ground_height", "\"orog\"");
   if (field.has("level_heights")) read_level_heights(field, request);
   if (field.has("temperature")) request.temperature = field.text("temperature", "\"t\"");
+  if (field.has("level_pressures")) read_level_pressures(field, request);
 }
 
 }  // namespace tidewright::job

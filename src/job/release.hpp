@@ -29,6 +29,7 @@ struct Release {
   // If set, its particles were drawn from a flux map at submission. Their rows give x, y, the step and the
   // mass.
   std::optional<bool> is_drawn;
+  std::optional<Span> diameter;  // of a lognormal distribution of mass: the median in metres, and its sigma
 
   void fields(auto& visit) {
     visit(1, name);
@@ -40,6 +41,7 @@ struct Release {
     visit(7, mass);
     visit(8, phase);
     visit(9, is_drawn);
+    visit(10, diameter);
   }
 };
 

@@ -48,8 +48,15 @@ Result<> read_ground(const Variable& variable, Survey& found) {
   const std::string words = array.name + " " + array.text("long_name");
   if (array.name == variable.request().temperature &&
       has_any_of(words + " " + array.text("standard_name") + " " + array.text("description"),
-                 {"potential temperature", "potential_temperature"}))
-    return variable.refuse("it is a potential temperature; name the air's own in [field] temperature");
+                 {"potential temperature", "potential_temperature"})) {
+    const bool is_known = std::ranges::any_of(
+        producers_of(variable.container(), array),
+        [&](const Recognised& producer) { return producer->potential_temperature.first == array.name; });
+    if (!is_known || variable.request().level_pressures.empty())
+      return variable.refuse(
+          std::string("it is a potential temperature; name the air's own in [field] temperature") +
+          (is_known ? ", or on the model's levels, name [field] level_pressures too" : ""));
+  }
   found.is_named_as_ground = array.name == variable.request().surface_pressure;
   found.is_above_the_ground = is_above_the_ground(variable);
   found.is_depth =

@@ -108,7 +108,9 @@ std::vector<Producer> make_table() {
                    .of_terrain = {"HGT"},
                    .witnesses = {"ZNU", "ZNW", "COSALPHA"},
                    .are_added = true,
-                   .gravity = 9.81}},
+                   .gravity = 9.81},
+       .pressures = {"P", "PB"},
+       .potential_temperature = {"T", 300}},
 
       {.name = "ECMWF",
        .marks = centre("ecmf", {"European Centre for Medium", "European Center for Medium"},

@@ -52,6 +52,9 @@ struct Producer {
   std::string_view time = {};     // the variable that dates a snapshot
   bool is_always_curved = false;  // so on longitudes and latitudes, it has been regridded
   Heights heights;
+  Names pressures = {};  // whose sum is the air's
+  // The variable that holds a potential temperature, and the K that have been taken from it.
+  std::pair<std::string_view, double> potential_temperature = {};
 
   // What it gets wrong.
   bool labels_level_numbers_as_heights = false;

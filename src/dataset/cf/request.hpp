@@ -43,6 +43,10 @@ struct Request {
   std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
   std::vector<std::string> level_heights;     // variables, whose sum is the height of each point
   std::string ground_height;                  // a variable
+  // Variables, which are among the scalars too: those whose sum is the pressure at each point, and then in
+  // place of `surface_pressure`, that at the ground.
+  std::vector<std::string> level_pressures;
+  std::string ground_pressure;
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;

@@ -66,6 +66,12 @@ Samples samples_in(const Section& section, const std::string& path, const Job& j
     std::ranges::reverse(std::span(samples.kernels).subspan(first, samples.levels.size()));
   if (std::ranges::all_of(samples.rows, &Samples::Row::is_dropped))
     section.refuse("file", fmt::format("{} has no row within the field and the run; add some", path));
+  if (const auto& pressures = job.field.vertical.pressures;
+      pressures && !pressures->ground && std::ranges::any_of(samples.rows, &Samples::Row::is_column))
+    section.refuse("file",
+                   fmt::format("{} has columns, whose air is weighed by the pressure at the ground; name "
+                               R"(that in field.surface_pressure, such as "PSFC" or "pres_sfc")",
+                               path));
   if (!samples.levels.empty() && std::ranges::none_of(samples.rows, &Samples::Row::is_column))
     section.refuse(
         "file",
@@ -83,7 +89,12 @@ void read_samples(const Section& root, const std::filesystem::path& folder, Job&
                         "pressure", "outside", "weight", "class", "classes"});
     if (job.grids.size() == grids_max)
       root.refuse("sample", fmt::format("a job may have {} grids and samples at most", grids_max));
-    if (job.field.radius == 0 || !job.field.vertical.surface_pressure)
+    const field::Vertical& vertical = job.field.vertical;
+    if (vertical.heights && !vertical.has_air())
+      root.refuse("sample", fmt::format("the air must be weighed; {}", how_to_weigh_air_on_heights));
+    if (vertical.heights && !vertical.has_ground())
+      root.refuse("sample", "the field has no ground; name it in field.ground_height");
+    if (job.field.radius == 0 || !vertical.has_ground())
       root.refuse("sample",
                   "the air must be weighed, which needs winds on longitudes and latitudes, and on pressure "
                   "or hybrid levels; name the ground's pressure in field.surface_pressure");

@@ -16,7 +16,7 @@ class Placer {
   // Whether that is not its final place.
   bool needs_ground(std::uint64_t id) const;
   bool needs_temperature(std::uint64_t id) const {
-    return job_.field.vertical.temperature && needs_ground(id) &&
+    return job_.field.vertical.has_altitudes() && needs_ground(id) &&
            (job_.seeding.rows_have_heights || release_of(id).height);
   }
   // Moves it into the air. With a gap in the ground or the temperature, its height cannot be found.

@@ -258,8 +258,11 @@ void FieldView::check_air(OfAir question) const {
   if (question >= OfAir::surface_pressure && !has_ground())
     complaint_.misuse(fmt::format("asked about the ground, but the field has none; name it in {}",
                                   field_.vertical.key_of_ground()));
-  if (pascals_per_unit() == 0 && question <= OfAir::surface_pressure)
-    complaint_.misuse("asked about the air, but z is not a pressure");
+  if (question == OfAir::surface_pressure ? pascals_per_unit() == 0
+                                          : question < OfAir::surface_pressure && !has_air())
+    complaint_.misuse(fmt::format(
+        "asked about the air, but z is not a pressure{}",
+        field_.vertical.heights && !has_air() ? "; name field.level_pressures and field.temperature" : ""));
 }
 
 [[gnu::always_inline]] inline double FieldView::sample_air(OfAir question, const Vec& position, double time,

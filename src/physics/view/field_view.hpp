@@ -63,6 +63,7 @@ class FieldView final : public Field {
   double coordinate(int axis, std::int64_t index) const override;
   int snapshots() const override { return static_cast<int>(field_.times.size()); }
   double snapshot_time(std::int64_t snapshot) const override;
+  bool has_air() const override { return field_.vertical.has_air(); }
   double pascals_per_unit() const override { return field_.vertical.pascals_per_unit; }
   double air_temperature(const Vec& position, double time) const override;
   double air_density(const Vec& position, double time) const override;

@@ -111,6 +111,15 @@
     each_of(done & rising & ~between_walls(up), [&](int i) {
       up[i] = rebound(up[i], {lows[i], highs[i]}, medium.vertical);
     });
+    if (medium.vertical.pressures) {  // Metropolis' rule
+      Lanes<double>&here = east, &there = north;
+      alignas(64) const Vecs ends = {to[0], to[1], up};
+      medium.air.densities(all, to, times, here);
+      medium.air.densities(all, ends, times, there);
+      done &= ~rising | lanes_where(count, [&](auto i) { return is_finite(get(here, i) + get(there, i)); });
+      each_of(done & rising,
+              [&](int i) { up[i] = drawn[i].uniform() * here[i] < there[i] ? up[i] : to[2][i]; });
+    }
     fill(count, to[2], [&](auto i) { return if_in(rising, i, get(up, i), get(to[2], i)); });
   }
 

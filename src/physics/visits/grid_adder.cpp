@@ -156,7 +156,9 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const
     const int lane = std::countr_zero(wrong);
     if (plan.binner.has_cell_for(lane, terms) && !(plan.weights && (*plan.weights)[lane] == 0))
       return refuse(wrong, densities_, "a place with the air's density",
-                    "look for fill values in field.temperature");
+                    job_.field.vertical.pressures
+                        ? "look for fill values in the field's temperature and pressures"
+                        : "look for fill values in field.temperature");
     air_weights_[lane] = 0;
   }
   plan.binner.add(lanes, terms, sums_);

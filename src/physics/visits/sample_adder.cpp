@@ -55,7 +55,7 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
     }
     plans_ = std::move(plans);
   }
-  heights_.known = densities_.known = grounds_.known = 0;
+  heights_.known = densities_.known = pressures_.known = grounds_.known = 0;
   for (Plan& plan : plans_) {
     const job::SampleFinder& finder = *plan.finder;
     const Lanes<double>&lons = bunch.position[0], &lats = bunch.position[1];
@@ -93,16 +93,25 @@ Result<> SampleAdder::read_air(const job::Samples& samples, const Bunch& bunch) 
     return lanes;
   };
   const auto is_station = [&](const Hit& hit) { return !samples.rows[hit.row].is_column(); };
+  const auto is_column = [&](const Hit& hit) { return !is_station(hit); };
+  // Where z is a height, only a gap in the ground leaves a particle without a height above it.
+  const bool is_by_height = job_.field.vertical.heights.has_value();
+  const auto needs_height = [&](const Hit& hit) { return is_by_height || is_station(hit); };
   const auto needs_ground = [&](const Hit& hit) {
-    return !is_station(hit) || std::isnan(heights_[hit.lane]);
+    return !is_by_height && (is_column(hit) || std::isnan(heights_[hit.lane]));
   };
-  TW_TRY(read(bunch, lanes_where(is_station), &AirLanes::heights, &Air::height, heights_));
+  TW_TRY(read(bunch, lanes_where(needs_height), &AirLanes::heights, &Air::height, heights_));
   TW_TRY(read(bunch, lanes_where(needs_ground), &AirLanes::grounds, &Air::ground, grounds_));
   std::erase_if(hits_, [&](const Hit& hit) {
     if (needs_ground(hit)) return std::isnan(grounds_[hit.lane]);
+    if (std::isnan(heights_[hit.lane]) || is_column(hit)) return std::isnan(heights_[hit.lane]);
     const auto [low, high] = samples.layer_of(samples.rows[hit.row]);
     return std::max(heights_[hit.lane], 0.0) < low || heights_[hit.lane] >= high;
   });
+  if (is_by_height) {
+    TW_TRY(read(bunch, lanes_where(is_column), &AirLanes::pressures, &Air::pressure, pressures_));
+    TW_TRY(read(bunch, lanes_where(is_column), &AirLanes::ground_pressures, &Air::ground_pressure, grounds_));
+  }
   return read(bunch, lanes_where(is_station), &AirLanes::densities, &Air::density, densities_);
 }
 
@@ -115,7 +124,9 @@ Result<> SampleAdder::add_hits(Plan& plan, const Bunch& bunch) {
   if (lanes == 0) return {};
   TW_TRY(runner_.pick(bunch, lanes, plan.picks, false));
 
-  const double pascals = job_.field.vertical.pascals_per_unit;
+  const bool is_by_height = job_.field.vertical.heights.has_value();
+  const double pascals = is_by_height ? 1 : job_.field.vertical.pascals_per_unit;
+  const Lanes<double>& pressures = is_by_height ? pressures_.by_lane : bunch.position[2];
   for (const auto [lane, nth] : hits_) {
     const auto refuse = [&, at = lane](const std::string& what, std::string_view rule) {
       return tl::unexpected(
@@ -133,13 +144,14 @@ Result<> SampleAdder::add_hits(Plan& plan, const Bunch& bunch) {
     const job::Samples::Row& row = samples.rows[nth];
     const auto [low, high] = samples.layer_of(row);
     const double ground = grounds_[lane] * pascals;
-    const double per_air =
-        row.is_column()
-            ? samples.kernel_at(nth, bunch.position[2][lane] * pascals, ground) * field::gravity / ground
-        : std::isnan(heights_[lane]) ? NAN
-                                     : 1 / (densities_[lane] * (high - low));
+    const double per_air = std::isnan(row.is_column() ? ground + pressures[lane] : heights_[lane]) ? NAN
+                           : row.is_column() ? samples.kernel_at(nth, pressures[lane] * pascals, ground) *
+                                                   field::gravity / ground
+                                             : 1 / (densities_[lane] * (high - low));
     if (!(std::abs(per_air) <= 1e10))
-      return refuse("a place whose air cannot be weighed", "look for fill values in field.temperature");
+      return refuse("a place whose air cannot be weighed",
+                    is_by_height ? "look for fill values in the field's temperature and pressures"
+                                 : "look for fill values in field.temperature");
     auto& [count, sum] = plan.sums[static_cast<std::uint64_t>(number) * samples.rows.size() + nth];
     ++count;
     sum += sums::Sum::of(mass * per_air);

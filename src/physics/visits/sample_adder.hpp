@@ -54,7 +54,8 @@ class SampleAdder {
   std::uint32_t member_ = 0;
   std::vector<std::uint32_t> rows_;
   std::vector<Hit> hits_;
-  Values heights_, densities_, grounds_;
+  Values heights_, densities_;
+  Values pressures_, grounds_;  // in Pa where z is a height. Otherwise z is the pressure, and gives the units
 };
 
 }  // namespace tidewright::physics
