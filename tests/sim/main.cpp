@@ -72,6 +72,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--pauses", options.pauses, "Machines that pause for 30 s, at random");
   command.add_option("--faults-from-s", options.faults_from_s, "After submission");
   command.add_option("--faults-until-s", options.faults_until_s, "After submission");
+  command.add_option("--churn-s", options.churn_s, "From --faults-from-s on, replace a node this often");
   command.add_option("--turn-s", options.turn_s, "Slow one node after another, each for this long");
   command.add_option("--turn-stopped-share", options.turn_stopped_share, "Of its turn; 1 is a pause")
       ->check(CLI::Range(0.0, 1.0));

@@ -68,12 +68,12 @@ void Meter::print() const {
 void Meter::print_nodes(double elapsed_s) const {
   const auto row = [&](std::string_view what, auto value_of) {
     double sum = 0, most = 0;
-    for (std::size_t node = 0; node < cluster_.size(); ++node) {
+    for (std::size_t node = 0; node < before_.size(); ++node) {
       const double value = value_of(node, read(node), before_[node]);
       sum += value;
       most = std::max(most, value);
     }
-    fmt::print("  {:<40} mean {:>9.2f}   most {:>9.2f}\n", what, sum / cluster_.size(), most);
+    fmt::print("  {:<40} mean {:>9.2f}   most {:>9.2f}\n", what, sum / before_.size(), most);
   };
   for (std::size_t lane = 0; lane < channel_names.size(); ++lane) {
     row(fmt::format("{} frames sent a second", channel_names[lane]),

@@ -73,8 +73,9 @@ Result<std::vector<Cores::Slowness>> read_machines(const std::string& path) {
 
 class LargeRun {
  public:
-  LargeRun(const ScaleOptions& options, Miniature job, const std::vector<Cores::Slowness>& machines)
+  LargeRun(const ScaleOptions& options, Miniature job, std::vector<Cores::Slowness> machines)
       : options_(options),
+        machines_(std::move(machines)),
         job_(std::move(job)),
         world_(options.seed, conditions_of(options, job_)),
         cluster_(world_, costs_of(options, job_)),
@@ -89,7 +90,7 @@ class LargeRun {
       archive_.emplace(world_, job_,
                        ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns,
                                     options.disk_mb_s * 1e6 / options.nodes_per_machine});
-    add_nodes(machines);
+    while (cluster_.size() < options.nodes) add_node();
   }
   ~LargeRun() { world_.end(); }
 
@@ -112,37 +113,34 @@ class LargeRun {
                                           : options_.nodes_per_machine * options_.threads;
   }
 
-  void add_nodes(const std::vector<Cores::Slowness>& machines) {
-    std::shared_ptr<Cores> cores;
-    Dice dice(options_.seed);
+  void add_node() {
+    const auto node = static_cast<std::uint32_t>(cluster_.size());
     const auto draw_slowness = [&](double spread) {
-      return 1 / (1 + spread * (dice.below(2001) / 1000.0 - 1));
+      return 1 / (1 + spread * (speeds_.below(2001) / 1000.0 - 1));
     };
-    for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-      if (node % options_.nodes_per_machine == 0) {
-        Cores::Slowness slowness = machines[node / options_.nodes_per_machine % machines.size()];
-        slowness.link = draw_slowness(options_.network_spread);
-        slowness.disk = draw_slowness(options_.disk_spread);
-        cores = std::make_shared<Cores>(cores_per_machine(), slowness);
-        if (options_.wander > 0 || options_.starved > 0) wander(cores, Dice(options_.seed + node), 1, false);
-      }
-      const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
-      const auto share = [](double mib, double weight) {
-        return static_cast<std::uint64_t>(mib * MiB / weight);
-      };
-      cluster_.add(
-          {.address = fmt::format("{}:{}", host, node),
-           .host = host,
-           .zone =
-               options_.machines_per_zone > 0 ? fmt::format("z{}", node / nodes_that_fail_together()) : "",
-           .threads = options_.threads,
-           .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
-           .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight()),
-           .cache_disk_bytes = static_cast<std::uint64_t>(options_.cache_disk_gib * GiB)},
-          cores);
-      if (archive_) archive_->mount(cluster_.machine(node), options_.cache_disk_gib * GiB);
-      world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
+    if (node % options_.nodes_per_machine == 0) {
+      Cores::Slowness slowness = machines_[node / options_.nodes_per_machine % machines_.size()];
+      slowness.link = draw_slowness(options_.network_spread);
+      slowness.disk = draw_slowness(options_.disk_spread);
+      last_cores_ = std::make_shared<Cores>(cores_per_machine(), slowness);
+      if (options_.wander > 0 || options_.starved > 0)
+        wander(last_cores_, Dice(options_.seed + node), 1, false);
     }
+    const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
+    const auto share = [](double mib, double weight) {
+      return static_cast<std::uint64_t>(mib * MiB / weight);
+    };
+    cluster_.add(
+        {.address = fmt::format("{}:{}", host, node),
+         .host = host,
+         .zone = options_.machines_per_zone > 0 ? fmt::format("z{}", node / nodes_that_fail_together()) : "",
+         .threads = options_.threads,
+         .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
+         .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight()),
+         .cache_disk_bytes = static_cast<std::uint64_t>(options_.cache_disk_gib * GiB)},
+        last_cores_);
+    if (archive_) archive_->mount(cluster_.machine(node), options_.cache_disk_gib * GiB);
+    world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
   }
 
   // A shared host's other guests come and go. A spell of starvation lasts ten seconds, by the mean.
@@ -200,6 +198,8 @@ class LargeRun {
       });
     });
     deal_faults();
+    if (options_.churn_s > 0)
+      world_.after(scaled(1s, options_.faults_from_s), [this, &owner] { replace_another_node(owner); });
     if (options_.turn_s > 0) slow_another_node(owner);
     views_ = reads_ = failed_reads_ = 0;
     cluster_.reset_effort();
@@ -286,6 +286,17 @@ class LargeRun {
     }
   }
 
+  // The client's contacts stay, as the members of etcd do in bench/churn.
+  void replace_another_node(const User& owner) {
+    if (owner.finished()) return;
+    std::vector<std::size_t> running;
+    for (std::size_t node = cluster_.contacts().size(); node < cluster_.size(); ++node)
+      if (cluster_.machine(node).running()) running.push_back(node);
+    if (!running.empty()) cluster_.machine(running[turns_.below(running.size())]).lose_power();
+    add_node();
+    world_.after(scaled(1s, options_.churn_s), [this, &owner] { replace_another_node(owner); });
+  }
+
   void slow_another_node(const User& owner) {
     if (owner.finished()) return;
     const Duration turn = scaled(1s, options_.turn_s);
@@ -339,6 +350,9 @@ class LargeRun {
   }
 
   const ScaleOptions& options_;
+  const std::vector<Cores::Slowness> machines_;
+  Dice speeds_{options_.seed};
+  std::shared_ptr<Cores> last_cores_;
   Miniature job_;
   Weigher weigher_{job_, options_.packed_share};
   World world_;

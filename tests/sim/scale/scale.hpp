@@ -38,6 +38,7 @@ struct ScaleOptions {
 
   std::uint32_t losses = 0, pauses = 0;  // of machines in each job, for good and for 30 s
   double faults_from_s = 1, faults_until_s = 2;
+  double churn_s = 0;  // if not 0, a node is lost this often from `faults_from_s` on, and a new one starts
   // If turn_s is not 0, one node after another is stopped for this share of each tenth of a second.
   double turn_s = 0, turn_stopped_share = 0.9, between_turns_s = 0;
   std::uint32_t readers = 0;  // each reads one trajectory, and rests a second
