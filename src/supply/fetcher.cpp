@@ -22,7 +22,7 @@ constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
 
 // A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
-constexpr platform::Duration losses_within = 5s, held_for = 3s, between_holds = 30s;
+constexpr platform::Duration held_for = 3s, between_holds = 30s;
 
 constexpr NodeId here = no_node;
 
@@ -353,26 +353,28 @@ void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
     if (need.attempt >= attempt_here)
       resting_.push_back({std::move(need.fetch), need.part});
     else
-      queue({std::move(need.fetch), need.part, static_cast<std::uint8_t>(need.attempt + 1)});
+      queue({std::move(need.fetch), need.part, static_cast<std::uint8_t>(need.attempt + 1), 0,
+             need.lost_reader});
   }
 }
 
-// Of the request's reader. After a second one, the job asks nobody for a while.
+// Of the request's reader. If one part has lost two readers, the job asks nobody for a while. Losses that
+// have no part in common are no sign of a bad file.
 void Fetcher::note_loss(Ticket ticket) {
-  const Request& request = requests_.at(ticket);
+  Request& request = requests_.at(ticket);
   Job& job = jobs_.at(request.job);
   const platform::Instant now = platform_.clock.now();
   // A file would soon take a reader of another zone too.
   const auto may_be_one_fault = [this](NodeId one, NodeId other) {
     const std::string& zone = view_->members[one].zone;
-    return zone == view_->members[other].zone && zone != view_->members[self_].zone;
+    return one == other || (zone == view_->members[other].zone && zone != view_->members[self_].zone);
   };
-  if (job.lost_reader != no_node && job.lost_reader != request.reader && now - job.lost_at < losses_within &&
-      !may_be_one_fault(job.lost_reader, request.reader) &&
-      (!job.held_at || now - *job.held_at > between_holds))
-    job.held_at = now;
-  job.lost_reader = request.reader;
-  job.lost_at = now;
+  for (Need& need : request.needs) {
+    const NodeId first = std::exchange(need.lost_reader, request.reader);
+    if (need.fetch && first != no_node && !may_be_one_fault(first, request.reader) &&
+        (!job.held_at || now - *job.held_at > between_holds))
+      job.held_at = now;
+  }
 }
 
 std::vector<Ticket> Fetcher::requests_where(const std::function<bool(const Request&)>& condition) const {

@@ -49,8 +49,9 @@ class Fetcher final : private SlabServer::Asker,
   struct Need {
     std::shared_ptr<Fetch> fetch;  // null once it is met
     field::Part part;
-    std::uint8_t attempt = 0;  // at the first reader, the second, or here
-    std::uint8_t repeats = 0;  // within that attempt
+    std::uint8_t attempt = 0;      // at the first reader, the second, or here
+    std::uint8_t repeats = 0;      // within that attempt
+    NodeId lost_reader = no_node;  // the last that went while it was being asked for this
   };
   struct Request {
     JobId job;
@@ -72,9 +73,7 @@ class Fetcher final : private SlabServer::Asker,
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
     Spans spans;
-    bool shares_wind = false;      // with another job that is open
-    NodeId lost_reader = no_node;  // the last that went while it was being asked
-    platform::Instant lost_at{};
+    bool shares_wind = false;  // with another job that is open
     std::optional<platform::Instant> held_at;
     Latencies answers;
   };

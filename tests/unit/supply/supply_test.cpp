@@ -293,6 +293,23 @@ TEST_F(SupplyTest, AfterTwoReadersHaveDiedNoThirdIsAskedForAWhile) {
   EXPECT_TRUE(run_for(2s));
 }
 
+TEST_F(SupplyTest, ReadersThatDieWithNoPartInCommonHoldNoRequestBack) {
+  const WindFiles files(1, {});
+  start(files, 12, 4);
+  for (std::uint32_t snapshot = 0; snapshot < 2; ++snapshot) {
+    NodeId asked = no_node;
+    is_lost_ = [&](NodeId from, NodeId to, std::size_t bytes) {
+      if (from == 0 && bytes == 0 && asked == no_node) asked = to;
+      return to == asked;
+    };
+    fetch(0, {0, snapshot, 0});
+    ASSERT_FALSE(run_for(20ms));
+    view_.members.at(asked).standing = membership::Standing::absent;
+    publish_view();
+    EXPECT_TRUE(run_for(200ms));
+  }
+}
+
 TEST_F(SupplyTest, TheLossOfAnotherZoneHoldsNoRequestBack) {
   const WindFiles files(1, {});
   start(files, 12, 4);
