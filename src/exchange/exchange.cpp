@@ -138,6 +138,7 @@ void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
     return;
   }
   const NodeId next = envelope.from == self_ ? next_stop(envelope.to) : envelope.to;
+  if (next != envelope.to) relays_until_ = now_ + answer_time_max;
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);
   link.add(lane_of(next, envelope.to), envelope, head, body, now_, now_ + delay);

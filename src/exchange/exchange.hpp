@@ -60,6 +60,8 @@ class Exchange final : private platform::Network::Receiver {
   void press();
   // How long a letter may take from there.
   platform::Duration relay_time() const;
+  // Whether some letter of its own has lately gone to a gateway. Those to its partners never do.
+  bool has_relayed() const { return platform_.clock.now() < relays_until_; }
 
   void set_load(const Load& load);
   const Routes& routes() const { return routes_; }
@@ -122,6 +124,7 @@ class Exchange final : private platform::Network::Receiver {
   platform::Duration batch_delay_{};
   platform::Duration answer_time_{};    // the longest that links have lately taken
   platform::Instant frames_paid_at_{};  // when a quiet node would have sent as many as this one has
+  platform::Instant relays_until_{};
   platform::Instant now_{}, alarm_at_ = platform::Instant::max(), next_patrol_{}, next_news_{};
   std::unique_ptr<platform::Alarm> alarm_;
 };

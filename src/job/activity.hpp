@@ -115,9 +115,9 @@ struct Pulse {
   std::map<std::uint32_t, Summing> summing;  // by member
   // For this long no node has stepped, loaded or stored anything of the job, though it was not paused.
   std::uint32_t still_s = 0;
-  Roll roll;
+  std::vector<Roll> rolls;  // by pool
 
-  void serialize(auto& archive) { archive(pools, occupancy, leg_limits, summing, still_s, roll); }
+  void serialize(auto& archive) { archive(pools, occupancy, leg_limits, summing, still_s, rolls); }
 };
 
 }  // namespace tidewright::job

@@ -1,6 +1,6 @@
-// A roll call finds, in one wave, whatever a fault has taken from a job: particles, letters and results.
-// The coordinator leads it through its stages, and begins each when every living node has finished the one
-// before. A wrong answer costs time, and never a result.
+// A roll call finds, in one wave, whatever a fault has taken from one pool of a job: particles, letters and
+// results. The coordinator leads it through its stages, and begins each when every living node of the pool
+// has finished the one before. A wrong answer costs time, and never a result.
 #pragma once
 
 #include <vector>
@@ -38,7 +38,7 @@ struct Roll {
 struct RollReport {
   std::uint32_t number = 0;
   Roll::Stage finished = Roll::Stage::none;
-  bool wants_another = false;           // it knows of a loss since that one began
+  bool wants_another = false;           // it knows of a loss in its pool since that one began
   std::vector<std::uint32_t> given_up;  // shards, whose particles no roll call has dropped yet
 
   void serialize(auto& archive) { archive(number, finished, wants_another, given_up); }

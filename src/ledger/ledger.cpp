@@ -285,9 +285,9 @@ void Ledger::chase(Survey survey, bool holds_released) {
   }
 }
 
-void Ledger::begin_roll(std::uint32_t number) {
+void Ledger::begin_roll(std::uint32_t number, const std::function<bool(std::uint32_t)>& is_called) {
   for (auto& [index, shard] : shards_) {
-    shard.roll = shard.has_begun || shard.is_away ? number : 0;
+    shard.roll = (shard.has_begun || shard.is_away) && is_called(job_.member_of_shard(index)) ? number : 0;
     shard.roll_batch.reset();
   }
 }

@@ -76,8 +76,9 @@ class Ledger {
   // Nothing is done while the caller `holds_released` particles from before, and that bounds those.
   void chase(Survey survey, bool holds_released);
 
-  // The homes that have begun take part in this roll call. Those that begin later release all that they need.
-  void begin_roll(std::uint32_t number);
+  // The homes that have begun take part in this roll call, if their member is called. Those that begin later
+  // release all that they need.
+  void begin_roll(std::uint32_t number, const std::function<bool(std::uint32_t member)>& is_called);
   // They will release what it has not found, once they have all the results that have come so far.
   void close_roll();
   bool is_closing_roll() const;

@@ -21,7 +21,9 @@ void Answerer::set_view(std::shared_ptr<const membership::View> view) {
   std::vector<NodeId> restarted;
   for (NodeId node = 0; node < std::min(before->members.size(), view_->members.size()); ++node) {
     const membership::Member &was = before->members[node], &is = view_->members[node];
-    wants_another_ |= view_->has_lost(node, *before) || (before->alive(node) && is.absences > was.absences);
+    // A gateway may be of any pool.
+    if (view_->has_lost(node, *before) || (before->alive(node) && is.absences > was.absences))
+      wants_another_ |= node_.dispatcher.pools().of_node(node) == own_pool() || node_.exchange.has_relayed();
     if (node != self_ && is.incarnation != was.incarnation) restarted.push_back(node);
   }
   if (view_->members[self_].absences > before->members[self_].absences) {
@@ -33,7 +35,17 @@ void Answerer::set_view(std::shared_ptr<const membership::View> view) {
   drop_strays([&](NodeId home, std::uint32_t) { return std::ranges::binary_search(restarted, home); });
 }
 
-void Answerer::hear(const job::Roll& roll) {
+bool Answerer::has_missed(std::span<const job::Roll> rolls) const {
+  if (pool_ != own_pool() || pool_ >= rolls.size()) return false;
+  const job::Roll& roll = rolls[pool_];
+  return roll.number != 0 && roll.number != roll_.number &&
+         (roll.stage == Stage::close || roll.stage == Stage::none);
+}
+
+void Answerer::hear(std::span<const job::Roll> rolls) {
+  pool_ = own_pool();
+  if (pool_ >= rolls.size()) return;
+  const job::Roll& roll = rolls[pool_];
   if (roll.number == roll_.number && roll.stage <= roll_.stage) return;
   if (roll.number != roll_.number) {
     const bool is_cut_short = roll_.stage == Stage::note || roll_.stage == Stage::answer;
@@ -60,7 +72,9 @@ void Answerer::begin(Stage stage) {
              std::ranges::binary_search(roll_.former_homes, job::Roll::FormerHome{shard, home});
     });
   if (stage == Stage::note) {
-    node_.ledger.begin_roll(roll_.number);
+    node_.ledger.begin_roll(roll_.number, [this](std::uint32_t member) {
+      return node_.dispatcher.pools().of_member(member) == pool_;
+    });
     return wait_for(Wait::links);
   }
   if (stage == Stage::close) {
@@ -90,7 +104,7 @@ bool Answerer::is_over(Wait wait) {
     case Wait::outbox: return !node_.outbox.has_hurried();
     case Wait::links: return node_.exchange.delivered_until() > waits_since_;
     case Wait::gateways:
-      return !node_.exchange.routes().uses_gateways() ||
+      return !node_.exchange.has_relayed() ||
              node_.platform.clock.now() - waits_since_ >= node_.exchange.relay_time();
     case Wait::homes: return !node_.ledger.is_closing_roll();
     case Wait::nothing: break;

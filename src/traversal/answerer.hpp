@@ -1,4 +1,4 @@
-// A node's part in one job's roll calls (job/roll.hpp).
+// A node's part in the roll calls of its pool, in one job (job/roll.hpp).
 //
 // A particle that lives through the stages `note` and `answer` is in some node's answer: that node holds it
 // when it hears `answer`, or has sent it on since it heard `note`. Those that were sent earlier have come by
@@ -27,14 +27,12 @@ class Answerer {
 
   Answerer(Parts parts, NodeId self) : node_(parts), self_(self) {}
 
+  // Call it before the dispatcher has the view, in which a lost node may have left the pool.
   void set_view(std::shared_ptr<const membership::View> view);
-  // Before `hear`: whether that call was closed without this node, whose particles have then been replaced.
+  // Before `hear`: whether a call was closed without this node, whose particles have then been replaced.
   // A new coordinator counts no absence against a node that it has never heard, so the view may not tell.
-  bool has_missed(const job::Roll& roll) const {
-    return roll.number != 0 && roll.number != roll_.number &&
-           (roll.stage == Stage::close || roll.stage == Stage::none);
-  }
-  void hear(const job::Roll& roll);
+  bool has_missed(std::span<const job::Roll> rolls) const;
+  void hear(std::span<const job::Roll> rolls);  // by pool
   void ask_for_another() { wants_another_ = true; }
   // Call it often. It returns whether a stage has just been finished.
   bool advance();
@@ -60,6 +58,7 @@ class Answerer {
     auto operator<=>(const Address&) const = default;
   };
 
+  std::uint32_t own_pool() const { return node_.dispatcher.pools().of_node(self_); }
   void begin(Stage stage);
   void wait_for(Wait wait);
   bool is_over(Wait wait);
@@ -70,7 +69,8 @@ class Answerer {
   Parts node_;
   const NodeId self_;
   std::shared_ptr<const membership::View> view_;
-  job::Roll roll_;  // as last heard
+  job::Roll roll_;          // as last heard
+  std::uint32_t pool_ = 0;  // whose that was
   Stage finished_ = Stage::none;
   Wait wait_ = Wait::nothing;
   platform::Instant waits_since_{};

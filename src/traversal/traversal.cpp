@@ -98,13 +98,13 @@ void Traversal::drop_orphans(const job::LegLimits& limits) {
 }
 
 void Traversal::hear(const job::Pulse& pulse) {
-  if (steps_ > 0 && answerer_.has_missed(pulse.roll)) give_up_work();
   scheduler_.set_leg_limits(pulse.leg_limits);
   dispatcher_.hear(pulse);
+  if (steps_ > 0 && answerer_.has_missed(pulse.rolls)) give_up_work();
   sum_homes_.hear(pulse);
   sum_outbox_.hear(pulse);
   recounter_.hear(pulse);
-  answerer_.hear(pulse.roll);
+  answerer_.hear(pulse.rolls);
   answerer_.advance();
   if (std::exchange(survey_, dispatcher_.survey()) == dispatcher_.survey()) return;
   costs_.age();

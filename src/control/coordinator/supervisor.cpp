@@ -146,7 +146,8 @@ bool Supervisor::owes_pulse(const Census& census) {
   if (3 * gap > census.pace.beat() && census.now - walked_at_ < gap / 4) return false;
   walked_at_ = census.now;
   return division_.owes_first_cut(census.view) || owes_limits(census.view) ||
-         (recounts_.awaits_short_wave(census) && is_surveyed(census)) || rolls_.is_due(census);
+         (recounts_.awaits_short_wave(census) && is_surveyed(census)) ||
+         rolls_.is_due(census, division_.pools(census.view));
 }
 
 bool Supervisor::take_stock(const Census& census) {
@@ -539,7 +540,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
   pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);
-  pulse.roll = rolls_.for_pulse(census);
+  pulse.rolls = rolls_.for_pulse(census, division_.pools(census.view));
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);
   return pulse;
 }

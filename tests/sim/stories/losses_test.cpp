@@ -70,7 +70,7 @@ TEST(Losses, AndThoseOfANodeThatIsLostMeanwhile) {
       stage.world.after(4s, [=] { stage.cluster.machine(3).kill(); });
       watch_pulses(stage, [&, stage](const control::Pulse& pulse) {
         for (const control::Traced& traced : pulse.beat.traced)
-          if (traced.pulse.roll.stage == at && !std::exchange(has_struck, true))
+          if (traced.pulse.rolls.front().stage == at && !std::exchange(has_struck, true))
             stage.world.after(0s, [=] { stage.cluster.machine(4).kill(); });
       });
     });

@@ -2,6 +2,7 @@
 #include "control/messages.hpp"
 #include "sim/cluster/throttle.hpp"
 #include "sim/stories/operator.hpp"
+#include "sim/stories/pulses.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::sim {
@@ -58,6 +59,30 @@ TEST(Pools, ALostMachinesWorkAndHomesStayInItsPool) {
   EXPECT_EQ(record.copied, std::set<std::uint32_t>{1});
   EXPECT_EQ(record.new_homes.size(), 3);
   for (const NodeId node : record.new_homes) EXPECT_EQ(node % 3, 1);
+}
+
+TEST(Pools, ARollCallWaitsForNoNodeOfAnotherPool) {
+  std::set<std::uint32_t> called;
+  std::optional<Duration> began_at, closed_at;
+  EXPECT_SOUND(tell(three_pools(), [&](const Stage& stage) {
+    stage.world.after(3s, [stage] { stage.cluster.machine(7).kill(); });
+    watch_pulses(stage, [&, stage](const control::Pulse& pulse) {
+      for (const control::Traced& traced : pulse.beat.traced) {
+        for (std::uint32_t pool = 0; pool < traced.pulse.rolls.size() && !closed_at; ++pool) {
+          const job::Roll::Stage at = traced.pulse.rolls[pool].stage;
+          if (at == job::Roll::Stage::none) continue;
+          called.insert(pool);
+          if (at == job::Roll::Stage::close) closed_at = stage.world.now();
+          if (std::exchange(began_at, began_at.value_or(stage.world.now()))) continue;
+          stage.world.after(0s, [stage] { stage.cluster.machine(11).latest().loop.pause(); });
+          stage.world.after(700ms, [stage] { stage.cluster.machine(11).latest().loop.resume(); });
+        }
+      }
+    });
+  }));
+  EXPECT_EQ(called, std::set<std::uint32_t>{1});
+  ASSERT_TRUE(closed_at);
+  EXPECT_LT(*closed_at - *began_at, 500ms);
 }
 
 TEST(Pools, AMemberWhosePoolIsLostWholeIsTracedByAnother) {

@@ -5,8 +5,11 @@
 namespace tidewright::sim {
 
 void LossWatcher::on_pulse(const job::Pulse& pulse) {
-  is_calling_ = pulse.roll.stage != job::Roll::Stage::none;
-  if (!pulse.roll.former_homes.empty()) note("a former home's particles were dropped");
+  is_calling_ = false;
+  for (const job::Roll& roll : pulse.rolls) {
+    is_calling_ |= roll.stage != job::Roll::Stage::none;
+    if (!roll.former_homes.empty()) note("a former home's particles were dropped");
+  }
   is_recounting_ = false;
   for (const auto& [member, summing] : pulse.summing) {
     if (summing.recount.serial == 0) continue;
