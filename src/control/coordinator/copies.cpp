@@ -21,17 +21,20 @@ std::size_t turn_since(Duration first_ordered_at, const Census& census) {
   return static_cast<std::size_t>((census.now - first_ordered_at) / (other_target_after + census.pace.slack));
 }
 
-// Then the other holder of a chunk may well be the next. Nodes that fall silent together may only be cut off.
-bool are_nodes_lost_in_turn(const Census& census) {
+// When the last was, if nodes are lost in turn: the other holder of a chunk may then well be the next. Nodes
+// that fall silent together may only be cut off.
+std::optional<Duration> last_of_losses_in_turn(const Census& census) {
   constexpr Duration lately = 10s, apart = 1s;
   Duration first = Duration::max(), last{};
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
-    const Duration lost_at = census.nodes[node].steadiness.lost_at();
-    if (census.view.alive(node) || census.now - lost_at > lately) continue;
-    first = std::min(first, lost_at);
-    last = std::max(last, lost_at);
+    const Steadiness& record = census.nodes[node].steadiness;
+    if (census.view.alive(node)) continue;
+    if (record.was_absent_before(census.now)) first = {};
+    if (census.now - record.lost_at() > lately) continue;
+    first = std::min(first, record.lost_at());
+    last = std::max(last, record.lost_at());
   }
-  return last > first && last - first >= apart;
+  return last > first && last - first >= apart ? std::optional(last) : std::nullopt;
 }
 
 // Whether it will have so many copies once its holders have checked their disks, which may take hours. A node
@@ -79,7 +82,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
                   OrdersByNode& orders) {
   const Duration lag = census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
   const Duration untended_grace = hurry ? census.pace.patience() : census.grace() + lag;
-  const bool is_urgent = !catalog.is_done() && catalog.has_single_copies() && are_nodes_lost_in_turn(census);
+  const auto lost_at =
+      !catalog.is_done() && catalog.has_single_copies() ? last_of_losses_in_turn(census) : std::nullopt;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_single;
     if (leg == legs_ && shards_[index].leg == legs_) continue;
@@ -90,7 +94,10 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
     }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
     const Duration grace = homes.is_tended(index, census) ? repair_grace + lag : untended_grace;
-    if (census.now - shard.since < (is_urgent ? std::min(grace, 3 * census.pace.beat()) : grace)) continue;
+    // A copy that has been lacking only since after the loss may be on its way.
+    const Duration urgent_grace =
+        lost_at && shard.since - *lost_at < census.pace.beat() ? 0s : 3 * census.pace.beat();
+    if (census.now - shard.since < (lost_at ? std::min(grace, urgent_grace) : grace)) continue;
 
     shard.ordered_at = census.now;
     const Duration first_ordered_at =

@@ -49,6 +49,7 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
     lines_[node].known_at = watch.now();
     if (known && !inherited.alive(node) && inherited.members[node].is_expected())
       facts_[node].steadiness.inherit_absence(watch.now());
+    if (node == inherited.coordinator && !view().alive(node)) facts_[node].steadiness.note_loss(watch.now());
   }
   recount();
 }
