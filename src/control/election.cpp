@@ -211,7 +211,8 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bo
     return "it was an earlier process at this address";
   // A write that is only late must not hand the lead to a weaker side, which would escape the turns below.
   const bool is_weaker = vigil.is_minority() && led_at_ != 0s && reached_ < vigil.reached;
-  if (now - vigil_since_ > stale_after(vigil) + (is_weaker ? 3s : 0s))
+  // One that has not joined would inherit no view, so every node would seem to have restarted.
+  if (now - vigil_since_ > stale_after(vigil) + (is_weaker ? 3s : place_ ? 0s : 1s))
     return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   if (!vigil.is_minority() || now <= term_ends_at(vigil)) return nullptr;

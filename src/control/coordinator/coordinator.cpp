@@ -283,7 +283,13 @@ void Coordinator::look_around() {
     const bool all_here = nodes_->alive() == census.pace.nodes;
     const bool quiet = census.now - nodes_->last_join_at() > stragglers_within &&
                        (nodes_->alive() * 2 > census.pace.nodes || tenure > stragglers_within);
-    informed_ = (nodes_->all_ready() && (all_here || quiet)) || tenure > informed_within + census.pace.strain;
+    // Newcomers to a cluster that has been running all along are no sign of more to come.
+    std::size_t inherited = 0;
+    for (NodeId node = 0; node < census.nodes.size(); ++node)
+      inherited += census.view.alive(node) && census.nodes[node].joined_at == 0s ? 1 : 0;
+    const bool was_running = 4 * inherited >= 3 * nodes_->alive() && inherited > 2;
+    informed_ = (nodes_->all_ready() && (all_here || quiet || was_running)) ||
+                tenure > informed_within + census.pace.strain;
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.pace.nodes);
   }
   outlook_.forming = !informed_ && tenure < forming_max;

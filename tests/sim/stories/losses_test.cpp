@@ -90,6 +90,28 @@ TEST(Losses, OnlyTheSumsThatWereLostAreCountedAgain) {
   }
 }
 
+// A newcomer finds the lead stale first. Further ones must not pass for a cluster that is still starting.
+TEST(Losses, NewcomersNeitherSucceedTheCoordinatorNorHoldUpItsSuccessor) {
+  Scenario scenario = job_of_legs(false);
+  for (std::size_t node = nodes; node < nodes + 5; ++node) {
+    const std::string host = fmt::format("h{}", node);
+    scenario.nodes.push_back({{.address = host + ":1", .host = host, .field_memory_bytes = MiB},
+                              4s + 1s * static_cast<int>(node - nodes)});
+  }
+  std::optional<Duration> homed_at;
+  cost_of(scenario, [&](const Stage& stage) {
+    stage.world.after(4s, [=] { stage.cluster.machine(0).lose_power(); });
+    stage.world.after(7s, [=] { EXPECT_LT(stage.cluster.index_of(stage.onlooker.lead()), nodes); });
+    watch_pulses(stage, [&, stage](const control::Pulse& pulse) {
+      for (const control::Directive& directive : pulse.directives)
+        if (!homed_at && stage.world.now() > 4s && !directive.orders.trace.empty())
+          homed_at = stage.world.now();
+    });
+  });
+  ASSERT_TRUE(homed_at);
+  EXPECT_LT(*homed_at, 6s);
+}
+
 TEST(Losses, ANodeThatWakesCostsNoMoreThanOneThatIsLost) {
   const Scenario scenario = job_of_legs(false);
   for (const std::size_t victim : {0, 5}) {
