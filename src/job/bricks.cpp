@@ -19,6 +19,9 @@ constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::int32_t read_brick_cells = 128 * 16 * 6, column_rows = 8;
 constexpr std::int32_t read_rows = field::read_brick_rows, read_levels = field::read_brick_levels_max;
 constexpr std::int32_t read_side_min = 16;  // along x
+constexpr std::int32_t crowd_brick_length_max = 64;
+constexpr double crowded_particles_per_cell = 1.0 / 16;  // over the whole field
+constexpr std::uint64_t shedding_nodes_min = 4;
 constexpr std::uint64_t bricks_per_node = 8;
 constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split finely between two nodes
 // More tiles spread a plume's reading, and fewer send less halo.
@@ -94,6 +97,14 @@ field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
   return tile;
 }
 
+// Crowds are shed to nodes that fetch whole bricks, and one brick may go to many. Shorter ones send less that
+// nobody samples. But where particles are sparse they would only add visits and requests.
+bool sheds_crowds(const Job& job, const ClusterShape& cluster) {
+  const double cells = 1.0 * cells_along(job, 0) * cells_along(job, 1) * cells_along(job, 2);
+  return !fills_a_wide_box(job) && cluster.nodes >= shedding_nodes_min &&
+         static_cast<double>(job.seeding.count) >= crowded_particles_per_cell * cells;
+}
+
 field::Index largest_brick(const Job& job, const ClusterShape& cluster) {
   field::Index cells{cells_along(job, 0), cells_along(job, 1), cells_along(job, 2)};
   if (job.field.flow != field::Flow::files) return cells;
@@ -102,6 +113,8 @@ field::Index largest_brick(const Job& job, const ClusterShape& cluster) {
   const field::Index tile = choose_tile(job, cluster);
   for (const int axis : {2, 1})
     if (fills_a_wide_box(job) && tile[axis] % (2 * usual[axis]) == 0) usual[axis] *= 2;
+  if (usual[2] > 2 && usual[0] > crowd_brick_length_max && sheds_crowds(job, cluster))
+    usual[0] = equal_parts(cells[0], crowd_brick_length_max);
   for (int axis = 0; axis < 3; ++axis) {
     // Long steps need a wide halo.
     while (usual[axis] < std::min<double>(4 * reach_along(job, axis), read_rows)) usual[axis] *= 2;
