@@ -123,14 +123,14 @@ bool Exchange::has_credit(NodeId to) const {
 
 bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes_; }
 
-void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
-  TW_CHECK(to != self_ && head.size() + body.size() <= letter_bytes_max);
+void Exchange::send(NodeId to, Topic topic, ByteView head, Body body) {
+  TW_CHECK(to != self_ && head.size() + body.bytes.size() <= letter_bytes_max);
   now_ = platform_.clock.now();
-  if (view_->alive(to)) routes_.count_stream(to, body.size(), topic == Topic::particles);
-  route({static_cast<std::uint32_t>(head.size() + body.size()), self_, to, topic}, head, body);
+  if (view_->alive(to)) routes_.count_stream(to, body.bytes.size(), topic == Topic::particles);
+  route({static_cast<std::uint32_t>(head.size() + body.bytes.size()), self_, to, topic}, head, body);
 }
 
-void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
+void Exchange::route(Envelope envelope, ByteView head, Body body) {
   if (!view_->alive(envelope.to)) return;
   if (waiting_bytes_ >= dropped_when_crowded * crowded_bytes_) {
     if (dropped_.add(1, now_))
@@ -157,8 +157,9 @@ void Exchange::flush(Link& link, bool probe) {
   frames_paid_at_ =
       std::min(std::max(frames_paid_at_, now_) + batch_delay_ / 2, now_ + quiet_memory * batch_delay_);
   waiting_bytes_ -= link.waiting_bytes();
-  for (Bytes& frame : link.flush(self_, load_, probe, now_))
-    if (!platform_.network.send(link.peer(), platform::Channel::exchange, std::move(frame)))
+  for (auto& [head, pieces] : link.flush(self_, load_, probe, now_))
+    if (!platform_.network.send_pieces(link.peer(), platform::Channel::exchange, std::move(head),
+                                       std::move(pieces)))
       link.mark_broken();
   waiting_bytes_ += link.waiting_bytes();
   wake_by(now_ + patrol_period);

@@ -35,7 +35,7 @@ class Exchange final : private platform::Network::Receiver {
   // Whether the way to another node is open and has credit. Senders ask first, and hold back if not.
   bool has_credit(NodeId to) const;
   // The letter is `head` and then `body`. Beyond the bound that credit protects, it is dropped.
-  void send(NodeId to, Topic topic, ByteView head, ByteView body);
+  void send(NodeId to, Topic topic, ByteView head, Body body);
 
   // So much waits to be sent that the node should make no more for now.
   bool crowded() const;
@@ -90,7 +90,7 @@ class Exchange final : private platform::Network::Receiver {
   NodeId next_stop(NodeId to) const;
   static Lane lane_of(NodeId next, NodeId to);
   std::size_t lanes_with_room() const;
-  void route(Envelope envelope, ByteView head, ByteView body);
+  void route(Envelope envelope, ByteView head, Body body);
   void reroute(Link& link);
   void flush(Link& link, bool probe = false);
   void wake_by(platform::Instant due);

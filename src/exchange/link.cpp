@@ -23,18 +23,14 @@ bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
 Link::Link(platform::Peer peer, std::uint32_t origin)
     : peer_(peer), sent_{origin, origin, {origin, origin}}, echoed_(sent_) {}
 
-void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant now, Instant due) {
+void Link::add(Lane lane, const Envelope& envelope, ByteView head, Body body, Instant now, Instant due) {
   Queue& queue = lanes_[static_cast<std::size_t>(lane)];
   const std::size_t size = sizeof envelope + envelope.size;
-  if (queue.batches.empty() || queue.batches.back().size() >= batch_bytes) {
-    queue.batches.emplace_back().reserve(sizeof(FrameHeader) + std::max(size, queue.usual_bytes) + KiB / 2);
-    queue.batches.back().resize(sizeof(FrameHeader));
+  if (queue.batches.empty() || queue.batches.back().letter_bytes() >= batch_bytes) {
+    queue.batches.emplace_back(std::max(body.owner ? 0 : size, queue.usual_bytes) + KiB / 2);
     queue.begun.push_back(now);
   }
-  Bytes& batch = queue.batches.back();
-  append(batch, bytes_of(envelope));
-  append(batch, head);
-  append(batch, body);
+  queue.batches.back().add(envelope, head, body);
   queue.bytes += size;
   urgent_ |= envelope.topic != Topic::results;
   wake_by(due);
@@ -46,48 +42,45 @@ bool Link::has_full_batch() const {
   return false;
 }
 
-std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instant now) {
+std::vector<Frame> Link::flush(NodeId self, const Load& load, bool probe, Instant now) {
   using Reply = FrameHeader::Reply;
-  std::vector<Bytes> frames;
+  std::vector<Frame> frames;
   Instant oldest = Instant::max();
-  const auto stamp = [&](Bytes frame, Reply reply) {
+  const auto stamp = [&](Batch letters, Reply reply) {
     if (reply != Reply::none) {
       if (sent_.frames++ == echoed_.frames) unanswered_since_ = now;
       unechoed_.push_back(std::exchange(oldest, Instant::max()));
       if (unechoed_.size() > unechoed_frames_max) unechoed_.pop_front();
     }
-    const FrameHeader header{self, reply, sent_, seen_, load};
-    std::memcpy(frame.data(), &header, sizeof header);
-    frames.push_back(std::move(frame));
+    frames.push_back(std::move(letters).frame({self, reply, sent_, seen_, load}));
   };
 
   const Reply reply = work_waiting_us_ > 0 ? Reply::soon : Reply::at_leisure;
-  Bytes frame;  // the lanes share one if their batches are small
+  std::optional<Batch> frame;  // the lanes share one if their batches are small
   for (std::size_t lane = 0; lane < lane_count && !broken_; ++lane) {
     Queue& queue = lanes_[lane];
     for (; !queue.batches.empty() && in_flight(lane) < credit_bytes; queue.batches.pop_front()) {
-      Bytes& batch = queue.batches.front();
-      const ByteView letters = ByteView(batch).subspan(sizeof(FrameHeader));
-      if (!frame.empty() && frame.size() + letters.size() > batch_bytes)
-        stamp(std::exchange(frame, {}), reply);
+      Batch& batch = queue.batches.front();
+      if (frame && frame->letter_bytes() + batch.letter_bytes() + sizeof(FrameHeader) > batch_bytes)
+        stamp(*std::exchange(frame, {}), reply);
       oldest = std::min(oldest, queue.begun.front());
       queue.begun.pop_front();
-      queue.bytes -= letters.size();
-      queue.usual_bytes = std::min(std::max(letters.size(), queue.usual_bytes / 4 * 3), batch_bytes);
-      sent_.bytes[lane] += letters.size();
+      queue.bytes -= batch.letter_bytes();
+      queue.usual_bytes = std::min(std::max(batch.copied_bytes(), queue.usual_bytes / 4 * 3), batch_bytes);
+      sent_.bytes[lane] += batch.letter_bytes();
       sent_.work_us += std::exchange(work_waiting_us_, 0);
-      if (frame.empty())
-        frame = std::move(batch);
+      if (frame)
+        frame->add(std::move(batch));
       else
-        append(frame, letters);
+        frame = std::move(batch);
     }
   }
   // Every frame puts off the next probe, so on a link that is in doubt every frame must be one.
   probe |= broken_ || unanswered_for(now) > doubted_after;
-  if (frame.empty())
-    stamp(Bytes(sizeof(FrameHeader)), probe ? Reply::soon : Reply::none);
+  if (frame)
+    stamp(std::move(*frame), reply);
   else
-    stamp(std::move(frame), reply);
+    stamp(Batch(), probe ? Reply::soon : Reply::none);
 
   told_ = seen_;
   backlog_told_us_ = load.backlog_us;
@@ -100,7 +93,7 @@ std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instan
 std::vector<Bytes> Link::withdraw() {
   std::vector<Bytes> batches;
   for (Queue& queue : lanes_) {
-    std::ranges::move(queue.batches, std::back_inserter(batches));
+    for (Batch& batch : queue.batches) batches.push_back(std::move(batch).joined());
     queue.batches.clear();
     queue.begun.clear();
     queue.bytes = 0;

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "exchange/frame.hpp"
+#include "exchange/batch.hpp"
 #include "platform/clock.hpp"
 #include "platform/network.hpp"
 
@@ -19,14 +19,14 @@ class Link {
   platform::Peer peer() const { return peer_; }
 
   // Sending.
-  void add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant now, Instant due);
+  void add(Lane lane, const Envelope& envelope, ByteView head, Body body, Instant now, Instant due);
   void add_work(std::uint32_t work_us) { work_waiting_us_ += work_us; }
   void wake_by(Instant due) { due_ = std::min(due_, due); }
   Instant due() const { return due_; }
   bool has_full_batch() const;
   bool has_urgent_letters() const { return urgent_; }
   // The frames that credit allows; one without letters if there is only an echo, a load or a probe.
-  std::vector<Bytes> flush(NodeId self, const Load& load, bool probe, Instant now);
+  std::vector<Frame> flush(NodeId self, const Load& load, bool probe, Instant now);
   // All that waits, as frames without a valid header.
   std::vector<Bytes> withdraw();
 
@@ -54,10 +54,11 @@ class Link {
 
  private:
   struct Queue {
-    std::deque<Bytes> batches;  // each begins with room for a header
+    std::deque<Batch> batches;
     std::deque<Instant> begun;  // when each of them was
     std::size_t bytes = 0;
-    std::size_t usual_bytes = 0;  // of a large batch, lately: room for that spares the next one growing
+    std::size_t usual_bytes =
+        0;  // copied into a large batch, lately: room for that spares the next one growing
   };
 
   std::uint32_t in_flight(std::size_t lane) const { return sent_.bytes[lane] - echoed_.bytes[lane]; }

@@ -15,7 +15,9 @@ constexpr std::size_t waiting_bytes_min = MiB, waiting_share = 32;
 constexpr std::size_t swamped_at = 4;  // times that
 constexpr std::size_t dropped_bytes_min = 48 * MiB;
 // A smaller letter is copied, since to keep it is to keep its whole frame.
-constexpr std::size_t kept_bytes_min = 16 * KiB;
+constexpr std::size_t kept_bytes_min = 4 * KiB;
+// A busy node with many threads asks for a task far more often than a shard becomes due.
+constexpr std::chrono::milliseconds between_vain_looks{1};
 
 }  // namespace
 
@@ -178,6 +180,7 @@ std::optional<Posting> Ledger::next_posting(bool is_idle) {
   const bool has_room = held_bytes_ < std::max(memory_bytes_ / 4 * 3, held_bytes_unfelt);
   Posting posting{.ahead_max = (has_room ? 2 : 1) * open_legs_, .now = platform_.clock.now()};
   const bool at_once = is_idle || waiting_bytes() > waiting_bytes_wanted();
+  if (!at_once && posting.now < looked_in_vain_at_ + between_vain_looks) return std::nullopt;
   std::size_t bytes = 0;
   for (auto next = postable_.begin(); next != postable_.end() && bytes < posting_bytes;) {
     const auto here = next++;
@@ -192,6 +195,7 @@ std::optional<Posting> Ledger::next_posting(bool is_idle) {
     posting.parts.push_back(lend(shard, chases, closes));
     if (!shard.survey && (closes || !shard.roll_batch)) postable_.erase(here);
   }
+  if (posting.parts.empty()) looked_in_vain_at_ = posting.now;
   return posting.parts.empty() ? std::nullopt : std::optional(std::move(posting));
 }
 

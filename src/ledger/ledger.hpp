@@ -142,7 +142,8 @@ class Ledger {
   bool warned_of_room_ = false;
   Inbox inbox_{job_};
   std::set<std::uint32_t> postable_;  // shards that may have something for a posting
-  std::size_t mail_bytes_ = 0;        // the shards', and what is away with postings
+  platform::Instant looked_in_vain_at_ = platform::Instant::min();  // through those
+  std::size_t mail_bytes_ = 0;  // the shards', and what is away with postings
   std::optional<Error> failure_;
 };
 

@@ -43,8 +43,9 @@ class LetterWriter {
       if (i + 1 == count || pieces[i + 1].head.order() != pieces[i].head.order()) enclose_joined(pieces[i]);
     }
     pieces = pieces.subspan(count);
-    return {
-        home, {.kind = ResultKind::several, .unpacked_bytes = static_cast<std::uint16_t>(bytes)}, letter_};
+    return {home,
+            {.kind = ResultKind::several, .unpacked_bytes = static_cast<std::uint16_t>(bytes)},
+            SharedView(letter_)};
   }
 
  private:

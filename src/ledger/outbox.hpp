@@ -22,7 +22,7 @@ struct Gathering {
   struct Letter {
     NodeId home = no_node;
     BundleHead head{.kind = ResultKind::several};
-    Bytes bundles;
+    SharedView bundles;
   };
   struct Source {
     std::uint32_t member = 0, window = 0;

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t first_room_bytes = KiB / 2;
 constexpr std::size_t full_room_bytes = 32 * KiB;  // growing copies a bin, so beyond this another is opened
 constexpr std::size_t page_bytes = 128 * KiB;
+constexpr std::size_t detached_bytes_min = 384;
 constexpr std::size_t spare_pages_max = 2;
 constexpr std::size_t spare_buffers_max = 40;  // enough for a task's departures
 
@@ -72,6 +73,15 @@ std::byte* Bins::allocate(std::size_t size) {
   std::byte* place = unused_.data();
   unused_ = unused_.subspan(size);
   return place;
+}
+
+void Bins::detach() {
+  for (Bin& bin : bins_) {
+    if (bin.used < detached_bytes_min || bin.is_worth_taking()) continue;
+    recycle(std::exchange(bin.buffer, Bytes(bin.place, bin.place + bin.used)));
+    bin.place = bin.buffer.data();
+    bin.room = bin.used;
+  }
 }
 
 void Bins::recycle(Bytes buffer) {

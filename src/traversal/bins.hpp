@@ -16,8 +16,7 @@ class Bins {
     std::uint64_t key = 0;
     std::byte* place = nullptr;
     std::size_t used = 0, room = 0;
-    Bytes buffer;                      // if it has its own
-    std::uint16_t unpacked_bytes = 0;  // if its contents have been packed in place
+    Bytes buffer;  // if it has its own
 
     ByteView contents() const { return {place, used}; }
     // Whether `take` is allowed. It leaves the bin empty.
@@ -41,6 +40,8 @@ class Bins {
     __builtin_prefetch(bin.place + bin.used + 64, 1);
     return bin.place + bin.used - size;
   }
+  // Makes all but the smallest bins worth taking. Nothing may be added until they are cleared.
+  void detach();
   void clear();
   // Keeps the buffer for a later bin, if it is of that size and few are spare.
   void recycle(Bytes buffer);

@@ -141,7 +141,7 @@ void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   unconfirmed_.add(to, key, particles, clock_.now());
 }
 
-void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, ByteView items) {
+void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, exchange::Body items) {
   exchange_.send(home, exchange::Topic::results, bytes_of(ResultsHead{kit_.id, head}), items);
 }
 

@@ -25,7 +25,7 @@ class Dispatcher {
   void take_steal(NodeId from, ByteView message);
   // Those that a task has stepped, from the visit of `from`, under that version of the cut.
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
-  void send_results(NodeId home, const ledger::BundleHead& head, ByteView items);
+  void send_results(NodeId home, const ledger::BundleHead& head, exchange::Body items);
   // Call it after sending. The window counts as occupied until all that was sent before is delivered.
   void note_sent(Source source) { sent_[source] = clock_.now(); }
 

@@ -1,7 +1,5 @@
 #include "traversal/pile.hpp"
 
-#include <utility>
-
 namespace tidewright::traversal {
 namespace {
 

@@ -1,6 +1,8 @@
 // Particles in a few buffers, so that a long queue grows and shrinks without being copied.
 #pragma once
 
+#include <utility>
+
 #include "base/bytes.hpp"
 
 namespace tidewright::traversal {
@@ -18,7 +20,8 @@ class Pile {
   // The same, but what is in the room is kept.
   ByteView joined_after(Bytes& room) const;
 
-  std::vector<Bytes> buffers() && { return std::move(buffers_); }
+  // Afterwards it only tells how many bytes it had.
+  std::vector<Bytes> spend() { return std::exchange(buffers_, {}); }
   std::size_t bytes() const { return bytes_; }
 
  private:

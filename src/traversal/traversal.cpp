@@ -309,23 +309,18 @@ void Traversal::finish(Work& work, platform::Duration took) {
       (ledger::all_return_after(leg) || leg + 1 == kit_->job->legs()) &&
       scheduler_.are_in_one_stage(from.window, kit_->windows.containing(kit_->job->leg_end(leg) - 1));
   std::uint64_t steps = 0;
-  for (Work::Visit& visit : work.visits) {
-    steps += visit.outcome.steps;
-    for (Bytes& buffer : std::move(visit.particles).buffers()) bench.departures.recycle(std::move(buffer));
-  }
+  for (const Work::Visit& visit : work.visits) steps += visit.outcome.steps;
   // The coordinator takes a count that falls for a node's restart.
   steps_ += steps - std::min(steps, work.audit_steps);
   if (work.counting) sum_outbox_.add(from.member, leg, work.counting->take());
   dispatcher_.take_departures(bench.departures, from, work.cut);
-  for (Bins::Bin& bin : bench.results) {
-    if (bin.used == 0) continue;
-    const ledger::BundleHead head = work.head_of(bin);
-    if (const NodeId home = Bundle::of(bin.key).home; home == self_)
-      ledger_.take({head, bin.release()});
+  for (auto& [home, bundle] : work.bundles) {
+    if (home == self_)
+      ledger_.take(std::move(bundle));
     else
-      dispatcher_.send_results(home, head, bin.contents());
+      dispatcher_.send_results(home, bundle.head, bundle.items);
   }
-  if (bench.results.begin() == bench.results.end()) return;
+  if (work.bundles.empty() && work.addressed.empty()) return;
   for (const Work::Visit& visit : work.visits)
     dispatcher_.note_sent({from.member, visit.queue.window, from.is_copy});
   if (work.addressed.empty()) return;

@@ -43,24 +43,34 @@ Task::Effort Work::run() {
     counting.emplace(*kit, member, kit->leg_of_window(visits.front().queue.window));
   const Result<> advanced =
       counting ? counting->run(planned, std::bind_front(&Work::advance, this)) : advance(planned);
-  if (!advanced) error = advanced.error();
-  address_results();
-  pack_results();
+  if (advanced) {
+    address_results();
+    bundle_results();
+    bench->departures.detach();
+    for (Visit& visit : visits)
+      for (Bytes& buffer : visit.particles.spend()) bench->departures.recycle(std::move(buffer));
+  } else {
+    error = advanced.error();
+  }
   for (const Visit& visit : visits) effort.steps += visit.outcome.steps;
   effort.field_bytes_generated = bricks.bytes_generated();
   return effort;
 }
 
-// Those that will cross a link. Results of one task lie close together, so they differ little.
-void Work::pack_results() {
-  for (Bins::Bin& bin : bench->results) {
+// Those that will cross a link are packed. Results of one task lie close together, so they differ little.
+void Work::bundle_results() {
+  for (const Bins::Bin& bin : bench->results) {
+    if (bin.used == 0) continue;
     const Bundle bundle = Bundle::of(bin.key);
-    if (bundle.home == self || bin.used > std::numeric_limits<decltype(bin.unpacked_bytes)>::max()) continue;
-    const auto packed =
-        pack_deltas(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), bench->packed);
-    if (!packed) continue;
-    std::memcpy(bin.place, packed->data(), packed->size());
-    bin.unpacked_bytes = static_cast<std::uint16_t>(std::exchange(bin.used, packed->size()));
+    ledger::BundleHead head = head_of(bin);
+    std::optional<ByteView> packed;
+    if (bundle.home != self && bin.used <= std::numeric_limits<decltype(head.unpacked_bytes)>::max())
+      packed = pack_deltas(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), bench->packed);
+    if (packed) head.unpacked_bytes = static_cast<std::uint16_t>(bin.used);
+    const ByteView items = packed.value_or(bin.contents());
+    auto copy = std::make_shared_for_overwrite<std::byte[]>(items.size());
+    const ByteView copied(copy.get(), std::copy_n(items.data(), items.size(), copy.get()));
+    bundles.emplace_back(bundle.home, ledger::Bundle(head, SharedView(std::move(copy), copied)));
   }
 }
 
@@ -92,7 +102,7 @@ void Work::address_results() {
 ledger::BundleHead Work::head_of(const Bins::Bin& results) const {
   const QueueKey from = visits.front().queue;
   const Bundle bundle = Bundle::of(results.key);
-  return {from.member, kit->leg_of_window(from.window), bundle.step, bundle.kind, results.unpacked_bytes};
+  return {from.member, kit->leg_of_window(from.window), bundle.step, bundle.kind};
 }
 
 // Returns how many it seeded.

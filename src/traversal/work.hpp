@@ -63,7 +63,6 @@ class Work final : public Task, private physics::Outlet {
 
   Effort run() override;
   bool handles_results() const { return gathering || sorting || posting || sealing; }
-  ledger::BundleHead head_of(const Bins::Bin& results) const;
 
   // What to do. The visits are all of one member and leg, and all or none stay home.
   std::shared_ptr<const Kit> kit;
@@ -83,17 +82,20 @@ class Work final : public Task, private physics::Outlet {
   NodeId self = no_node;
   std::uint32_t cut = 0;  // the version when it began
 
-  // What came of it. After an error the bins mean nothing, and the visits are to be made again.
+  // What came of it. After an error the bins mean nothing, and the visits are to be made again. Otherwise
+  // their piles are spent. Bytes are copied and freed here, so that the event loop only hands buffers on.
   std::optional<Error> error;
   std::uint64_t seeds_left = 0;
-  std::vector<Released> released;    // by the posting
-  std::uint64_t audit_steps = 0;     // among those of the visits
-  Bytes addressed;                   // for the outbox; their bins are left empty
-  std::optional<Counting> counting;  // if the job has grids
+  std::vector<Released> released;                          // by the posting
+  std::uint64_t audit_steps = 0;                           // among those of the visits
+  Bytes addressed;                                         // results for the outbox
+  std::vector<std::pair<NodeId, ledger::Bundle>> bundles;  // the other results, and their homes
+  std::optional<Counting> counting;                        // if the job has grids
 
  private:
   std::uint64_t seed();
-  void pack_results();
+  void bundle_results();
+  ledger::BundleHead head_of(const Bins::Bin& results) const;
   void address_results();
   Result<> advance(std::span<const physics::Visit> planned);
   std::uint64_t steps_of_audits(ByteView particles) const;

@@ -72,13 +72,8 @@ class BatchVisitor final : public Visitor {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
              task.member < job_.field.members && visit.particles.size() % particle_bytes_ == 0);
     visit_ = visit;
-    places_ = {outcomes.particles,
-               outcomes.destinations,
-               bunch_.state(0),
-               particle_bytes_,
-               bunch_.state_size(),
-               outcomes.first,
-               outcomes.particles + outcomes.first * particle_bytes_ == visit.particles.data()};
+    places_ = {outcomes.particles, outcomes.destinations, bunch_.state(0),
+               particle_bytes_,    bunch_.state_size(),   outcomes.first};
     window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = std::min(stage_.windows.end(visit.window), visit.until);
     window_after_ = visit.window + (window_end_ == stage_.windows.end(visit.window) ? 1 : 0);
@@ -116,11 +111,8 @@ class BatchVisitor final : public Visitor {
     std::byte* states;  // of the lanes
     std::size_t particle_bytes, state_bytes;
     std::uint32_t first;  // the number of the visit's first particle
-    bool is_in_place;     // or else they are numbered as they come, which is kinder to the cache
 
-    std::uint32_t number_of_next(const LineUp::Queue& waiting) const {
-      return first + (is_in_place ? waiting.next() : waiting.taken());
-    }
+    std::uint32_t number_of_next(const LineUp::Queue& waiting) const { return first + waiting.taken(); }
   };
   // What all particles share that board at one step.
   struct Start {
@@ -136,7 +128,9 @@ class BatchVisitor final : public Visitor {
     vicinity_.is_known = false;
     if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, leeway_);
     const auto [low, high] = visit_.may_linger ? vicinity_.interior : interior_;
-    waiting_ = line_up_.of(visit_.particles, interior_);
+    const bool is_in_place = places_.particles + places_.first * particle_bytes_ == visit_.particles.data();
+    waiting_ =
+        is_in_place ? line_up_.as_they_lie(visit_.particles) : line_up_.of(visit_.particles, interior_);
     if (task.is_overdue) put_off_those_waiting();
     runner_.expect(waiting_.size());
 

@@ -15,14 +15,28 @@ constexpr int bins = bins_along[0] * bins_along[1];
 
 }  // namespace
 
-LineUp::Queue LineUp::of(ByteView particles, const field::Edges::Interior& brick) {
+// Its order is still to be written.
+LineUp::Queue LineUp::unordered(ByteView particles) {
   const std::size_t count = particles.size() / particle_bytes_;
   const std::span order = room_in(order_, count + prefetched_ahead);
   std::ranges::fill(order.subspan(count), 0);
   Queue queue;
   queue.particles_ = particles.data(), queue.particle_bytes_ = particle_bytes_;
   queue.begin_ = queue.next_ = order.data(), queue.end_ = order.data() + count;
-  if (count < sorted_min) return std::iota(order.data(), order.data() + count, 0), queue;
+  return queue;
+}
+
+LineUp::Queue LineUp::as_they_lie(ByteView particles) {
+  const Queue queue = unordered(particles);
+  std::iota(order_.data(), order_.data() + queue.size(), 0);
+  return queue;
+}
+
+LineUp::Queue LineUp::of(ByteView particles, const field::Edges::Interior& brick) {
+  const std::size_t count = particles.size() / particle_bytes_;
+  if (count < sorted_min) return as_they_lie(particles);
+  const Queue queue = unordered(particles);
+  std::uint32_t* const order = order_.data();
 
   // Along y and z at once.
   const __m128d low = _mm_loadu_pd(&brick.low[1]), sides = {bins_along[0], bins_along[1]},

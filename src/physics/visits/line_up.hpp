@@ -39,8 +39,11 @@ class LineUp {
 
   // It lasts as long as the particles, and until the next call. Any positions will do, even NaN.
   Queue of(ByteView particles, const field::Edges::Interior& brick);
+  Queue as_they_lie(ByteView particles);
 
  private:
+  Queue unordered(ByteView particles);
+
   static constexpr std::size_t prefetched_ahead = 64;  // lanes often change hands all at once
 
   const std::size_t particle_bytes_;

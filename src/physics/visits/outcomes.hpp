@@ -27,7 +27,7 @@ struct Records {
 
 // Each particle has a number of its own, so none can be lost or doubled.
 struct Outcomes {
-  std::byte* particles;  // may be where the visit's own lie, and then each keeps its place
+  std::byte* particles;  // may be where the visit's own lie, if those are lined up already
   Destination* destinations;
   Records& records;
   std::uint32_t first = 0;  // the number of the visit's first particle
@@ -45,7 +45,7 @@ class Delivery {
 
   void make(ByteView particles, std::span<const Destination> destinations, const Records& records,
             Outlet& outlet);
-  // Of one part, whose records the outlet already has. It gets one run for each destination.
+  // Of one part, whose records the outlet already has. It gets a few runs for each destination.
   void send_on(ByteView particles, std::span<const Destination> destinations, Outlet& outlet);
 
  private:
@@ -54,6 +54,8 @@ class Delivery {
     std::size_t end = 0;  // first its size, and then where its next particle goes
   };
   std::uint32_t begin_run(Destination destination);
+  bool find_long_runs(std::span<const Destination> destinations);
+  ByteView sort_into_runs(ByteView particles, std::span<const Destination> destinations);
 
   const std::size_t particle_bytes_;
   std::vector<RecordKey> keys_;

@@ -43,26 +43,10 @@ std::uint64_t Inspection::records_max(const Task& task) const {
   return records;
 }
 
-void Inspection::note_given(std::size_t number, ByteView particles) {
-  constexpr std::size_t from = offsetof(ParticleHeader, trajectory), shared = sizeof(ParticleHeader) - from;
-  static_assert(offsetof(Given, next_record) == shared &&
-                offsetof(Given, flags) + from == offsetof(ParticleHeader, flags));
-  const std::size_t bytes = job_.particle_bytes();
-  Given* given = room_in(given_, number + particles.size() / bytes).data() + number;
-  for (std::size_t at = 0; at < particles.size(); at += bytes, ++given) {
-    std::memcpy(given, &particles[at + from], shared);
-    given->next_record = job::ParticleView(&particles[at]).step();
-  }
-}
-
 bool Inspection::find_keys(std::span<const Records::Place> places, std::size_t particles, RecordKey* keys) {
   Given* const all = given_.data();
   const Step steps = job_.timeline.steps;
-  constexpr std::size_t ahead = 32;  // records come in the order of the lanes, and not of the particles
-  for (std::size_t i = 0; i < places.size(); ++i) {
-    if (i + ahead < places.size())
-      __builtin_prefetch(all + std::min<std::size_t>(places[i + ahead].particle, particles), 1);
-    const auto [particle, step] = places[i];
+  for (const auto [particle, step] : places) {
     if (particle >= particles || step < all[particle].next_record || step > steps) return false;
     Given& given = all[particle];
     given.next_record = step + 1;

@@ -18,7 +18,15 @@ class Inspection {
 
   // A task's outcomes are sound only if all of these succeed, in this order and for all its particles. Each
   // takes any part, so that the caller can use that part while it is in the cache.
-  void note_given(std::size_t number, ByteView particles);  // `number` is the first's, among the task's
+  void expect(std::size_t particles) { room_in(given_, particles); }
+  void note_given(std::size_t number, const std::byte* particle) {  // its number among the task's
+    constexpr std::size_t from = offsetof(job::ParticleHeader, trajectory);
+    static_assert(offsetof(Given, next_record) + from == sizeof(job::ParticleHeader) &&
+                  offsetof(Given, flags) + from == offsetof(job::ParticleHeader, flags));
+    Given& given = given_[number];
+    given.next_record = job::ParticleView(particle).step();
+    std::memcpy(&given, particle + from, offsetof(Given, next_record));
+  }
   bool find_keys(std::span<const Records::Place> places, std::size_t particles, RecordKey* keys);
   // The steps that these particles of a visit took. Nothing, unless these could be their outcomes.
   std::optional<std::uint64_t> steps_of(const Visit& visit, std::size_t number, ByteView particles,

@@ -95,7 +95,6 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
     if (auto* done = std::get_if<Done>(&*answer)) {
       held_.assign(loans_max_, nullptr);
       process_->forget_regions_if_many();
-      if (records && !records({done->records})) return nonsense();
       return std::move(*done);
     }
     Reply reply;

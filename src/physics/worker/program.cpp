@@ -1,6 +1,8 @@
 #include "physics/worker/program.hpp"
 
+#include "base/item_size.hpp"
 #include "job/plan.hpp"
+#include "physics/visits/line_up.hpp"
 #include "physics/worker/inspection.hpp"
 #include "physics/worker/pool.hpp"
 
@@ -17,6 +19,7 @@ class WorkerStepper final : public Stepper {
         stage_(pool.stage()),
         record_bytes_(stage_.job->record_bytes()),
         desk_bytes_(Desk::particle_bytes_max / particle_bytes_ * particle_bytes_),
+        line_up_(particle_bytes_),
         inspection_(stage_),
         delivery_(particle_bytes_) {}
 
@@ -179,25 +182,22 @@ class WorkerStepper final : public Stepper {
     }
     Desk& desk = worker.desk();
     std::size_t particles = 0;
-    for_each_part(task, [&](std::size_t, std::size_t number, ByteView part) {
-      std::copy_n(part.data(), part.size(), &desk.particles[number * particle_bytes_]);
-      inspection_.note_given(number, part);
-      particles += part.size() / particle_bytes_;
-      return true;
-    });
+    for (const Visit& visit : task.visits) particles = lay_out(visit, particles, desk);
 
     records_.clear();
     const auto began = std::chrono::steady_clock::now();
     const std::uint64_t records_max = inspection_.records_max(task);
+    const auto fits = [&](std::size_t count) {
+      return count <= desk.record_places.size() && count * record_bytes_ <= desk.record_values.size() &&
+             records_.places.size() + count <= records_max;
+    };
     const Served<Done> done =
         worker.carry_out(std::move(advance), &bricks, task.member, [&](TakeRecords taken) {
           const std::size_t count = taken.count, sum_bytes = count * sizeof(sums::Entry);
           if (taken.are_sums)
             return sum_bytes <= desk.record_values.size() &&
                    take_sums(task, std::span(desk.record_values).first(sum_bytes));
-          if (count > desk.record_places.size() || count * record_bytes_ > desk.record_values.size() ||
-              records_.places.size() + count > records_max)
-            return false;
+          if (!fits(count)) return false;
           records_.places.insert(records_.places.end(), desk.record_places.data(),
                                  desk.record_places.data() + count);
           append(records_.values, std::span(desk.record_values).first(count * record_bytes_));
@@ -205,14 +205,36 @@ class WorkerStepper final : public Stepper {
         });
     TW_TRY(done);
     const std::uint64_t took_ns = std::chrono::nanoseconds(std::chrono::steady_clock::now() - began).count();
-    if (!take_sums(task, done->sums) || done->visited.size() != task.visits.size() ||
-        !deliver_records(particles, outlet) || !deliver_particles(task, desk, outlet, visited))
+    if (!take_sums(task, done->sums) || done->visited.size() != task.visits.size() || !fits(done->records) ||
+        !deliver_records(records_.places, records_.values, particles, outlet) ||
+        !deliver_records(std::span(desk.record_places).first(done->records), desk.record_values, particles,
+                         outlet))
       return nonsense();
+    if (!records_.sums.empty()) outlet.add(records_.sums);
+    if (!deliver_particles(task, desk, outlet, visited)) return nonsense();
     for (std::size_t i = 0; i < task.visits.size(); ++i) {
       visited[i].strayed |= done->visited[i].strayed;
       visited[i].worker_ns += std::min(done->visited[i].worker_ns, took_ns);
     }
     return {};
+  }
+
+  // In the order in which they will take their lanes, so that every later pass is through consecutive bytes.
+  // `number` is the first's on the desk, and the next visit's is returned.
+  std::size_t lay_out(const Visit& visit, std::size_t number, Desk& desk) {
+    const LineUp::Queue waiting = stage_.manner.pace == Pace::plain
+                                      ? line_up_.as_they_lie(visit.particles)
+                                      : line_up_.of(visit.particles, stage_.edges.interior(visit.brick));
+    inspection_.expect(number + waiting.size());
+    with_item_size<sizeof(job::ParticleHeader), 96>(particle_bytes_, [&](auto size) {
+      for (LineUp::Queue rest = waiting; !rest.empty();) {
+        const std::size_t place = number + rest.taken();
+        const std::byte* const particle = rest.particle(rest.take());
+        copy_item(particle, size, &desk.particles[place * size]);
+        inspection_.note_given(place, particle);
+      }
+    });
+    return number + waiting.size();
   }
 
   // Calls take(the visit's number, its first particle's number in the task, particles), until that fails.
@@ -230,15 +252,16 @@ class WorkerStepper final : public Stepper {
     return true;
   }
 
-  bool deliver_records(std::size_t particles, Outlet& outlet) {
-    const std::span<const Records::Place> all = records_.places;
-    for (std::size_t first = 0; first < all.size(); first += keys_.size()) {
-      const std::size_t count = std::min(keys_.size(), all.size() - first);
-      if (!inspection_.find_keys(all.subspan(first, count), particles, keys_.data())) return false;
+  // These may lie on the desk. Places are copied before they are inspected, and any values will do.
+  bool deliver_records(std::span<const Records::Place> places, ByteView values, std::size_t particles,
+                       Outlet& outlet) {
+    for (std::size_t first = 0; first < places.size(); first += keys_.size()) {
+      const std::size_t count = std::min(keys_.size(), places.size() - first);
+      std::copy_n(&places[first], count, places_.data());
+      if (!inspection_.find_keys(std::span(places_).first(count), particles, keys_.data())) return false;
       outlet.record(std::span(keys_).first(count),
-                    ByteView(records_.values).subspan(first * record_bytes_, count * record_bytes_));
+                    values.subspan(first * record_bytes_, count * record_bytes_));
     }
-    if (!records_.sums.empty()) outlet.add(records_.sums);
     return true;
   }
 
@@ -270,7 +293,9 @@ class WorkerStepper final : public Stepper {
   Bytes particles_;
   std::vector<Destination> destinations_;
   Records records_;
+  std::array<Records::Place, 512> places_;
   std::array<RecordKey, 512> keys_;
+  LineUp line_up_;
   Inspection inspection_;
   Delivery delivery_;
   double seeding_s_ = 0;

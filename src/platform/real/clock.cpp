@@ -1,3 +1,4 @@
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "platform/real/loop_core.hpp"
@@ -13,14 +14,17 @@ class TimerAlarm final : public Alarm {
 
   void set(Duration from_now) override {
     state_->is_set = true;
-    timer_.expires_after(from_now);
     // A timer that has expired cannot be cancelled, so each setting is numbered.
-    timer_.async_wait([weak = std::weak_ptr(state_), setting = ++state_->setting](boost::system::error_code) {
+    auto ring = [weak = std::weak_ptr(state_), setting = ++state_->setting](auto...) {
       const auto state = weak.lock();
       if (!state || state->setting != setting) return;
       state->is_set = false;
       state->ring();
-    });
+    };
+    timer_.expires_after(from_now);
+    // To wait for no time would take three system calls.
+    if (from_now > Duration::zero()) return timer_.async_wait(std::move(ring));
+    boost::asio::post(timer_.get_executor(), std::move(ring));
   }
 
   void cancel() override {

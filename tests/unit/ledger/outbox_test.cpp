@@ -85,8 +85,9 @@ TEST_F(Gathered, ALetterThatIsCutShortOrNamesNoLegYieldsOnlyWholeBundles) {
   gathering.run();
   Gathering::Letter letter = gathering.letters.at(0);
   EXPECT_EQ(receive(letter), sent);
-  while (!letter.bundles.empty()) {
-    letter.bundles.pop_back();
+  while (letter.bundles.size() > 0) {
+    const ByteView shorter = letter.bundles.view().first(letter.bundles.size() - 1);
+    letter.bundles = SharedView(Bytes(shorter.begin(), shorter.end()));
     const auto received = receive(letter);
     EXPECT_TRUE(std::ranges::includes(sent, received) && received.size() % 20 == 0);
   }

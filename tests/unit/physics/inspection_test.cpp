@@ -28,7 +28,9 @@ TEST(Inspection, RefusesWhatCouldNotHaveHappened) {
     Answer answer;
     damage(answer);
     worker::Inspection inspection(stage);
-    inspection.note_given(0, visit.particles);
+    inspection.expect(given.size());
+    for (std::size_t i = 0; i < given.size(); ++i)
+      inspection.note_given(i, &visit.particles[i * visit.particles.size() / given.size()]);
     std::array<RecordKey, 2> keys;
     if (!inspection.find_keys(answer.records.places, given.size(), keys.data()))
       return std::optional<std::uint64_t>();

@@ -22,6 +22,7 @@ TEST(Bins, KeepEachKeysItemsWholeAndInOrder) {
       bins.add(key, item);
       append(added[key], item);
     }
+    if (item_bytes % 2 == 0) bins.detach();
     for (Bins::Bin& bin : bins) {
       EXPECT_EQ(bin.contents().size() % item_bytes, 0U);
       if (!bin.is_worth_taking() || random() % 2 == 0) {
