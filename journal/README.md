@@ -46,6 +46,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A step is bound by its instructions, and not by its chains](fewer-instructions-a-step.md), and [has little left to give](what-is-left-in-a-step.md)
 - [On busy cores RK4 is near its limit, and the rest is a long tail](a-step-on-busy-cores.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
+- [Turbulence, settling and deposition are one step, in vectors](turbulence.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
 - [A job's start and end do things at once, and once](start-and-end-of-a-job.md)
 - [On one machine, fresh memory cost more than the steps](fresh-memory.md)

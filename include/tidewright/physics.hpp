@@ -54,6 +54,7 @@ class Parameters {
   virtual std::span<const double> numbers(std::string_view name) const = 0;
   virtual bool flag(std::string_view name) const = 0;
   virtual std::string_view text(std::string_view name) const = 0;
+  virtual bool is_text(std::string_view name) const = 0;
   double number(std::string_view name, double otherwise) const {
     return has(name) ? number(name) : otherwise;
   }
@@ -197,6 +198,7 @@ class Field {
                                const Lanes<double>& vertical, Random* randoms) const = 0;
   // Each of these lanes draws a uniform number. It returns those whose number is below the chance.
   virtual LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const = 0;
+  virtual void disperse(const Dispersion&, detail::Parcels&) const = 0;  // see dispersion.hpp
   virtual LaneMask missing() const = 0;  // those for which a read of the batch has met one, in this step
 
   // What rk4() and its like call.

@@ -44,7 +44,7 @@ def _ids(ids: range | None) -> str | None:
     return None if ids is None else f"{ids.start}:{ids.stop}"
 
 
-def _grid_options(name: str, quantity: str, molar_mass: float | None, **only: int | str | None) -> list[str]:
+def _grid_options(name: str, quantity: str, molar_mass: float | None, **only: float | str | None) -> list[str]:
     return ["--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only)]
 
 
@@ -231,18 +231,20 @@ class Job:
         quantity: str = "sum",
         *,
         molar_mass: float | None = None,
+        exceeds: float | None = None,
         member: int | None = None,
         class_: int | None = None,
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
     ) -> xr.Dataset:
-        """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint.
+        """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio, deposition or footprint.
 
+        With `exceeds`, it also has the share of members over that limit.
         With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
         """
         options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
-        options |= {"class_": class_, "class_is": class_is}
+        options |= {"exceeds": exceeds, "class_": class_, "class_is": class_is}
         return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
 
     def sample(self, name: str, *, molar_mass: float | None = None, member: int | None = None) -> xr.Dataset:
@@ -256,6 +258,7 @@ class Job:
         quantity: str = "sum",
         *,
         molar_mass: float | None = None,
+        exceeds: float | None = None,
         member: int | None = None,
         class_: int | None = None,
         weight_is: str | None = None,
@@ -265,7 +268,7 @@ class Job:
     ) -> Path:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
         options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
-        options += _options(class_=class_)
+        options += _options(class_=class_, exceeds=exceeds)
         with tempfile.TemporaryDirectory() as folder:
             if from_records is not None:
                 keys = changed(from_records, {"name": name})
@@ -344,9 +347,10 @@ def reference_grid(
     *,
     changes: Mapping[str, Any] | None = None,
     molar_mass: float | None = None,
+    exceeds: float | None = None,
     member: int | None = None,
 ) -> xr.Dataset:
     """Job.grid() of the single-machine run."""
-    options = _grid_options(name, quantity, molar_mass, member=member)
+    options = _grid_options(name, quantity, molar_mass, member=member, exceeds=exceeds)
     with job_file(job, changes, None, None) as path:
         return _loaded(lambda out: run("reference", path, "-o", out, *options))

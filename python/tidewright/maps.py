@@ -1,5 +1,6 @@
 """Maps of grids."""
 
+import textwrap
 from collections.abc import Sequence
 from typing import Any
 
@@ -22,13 +23,15 @@ def plot_grid(
 
     `time` and `layer` are places along those axes. Without them, plain sums are added up over both. Of anything
     else, the layer nearest the ground is drawn: a footprint over all times, and the rest at the last time.
-    A grid of one column, such as a zonal mean, is drawn from the side, unless a layer is given.
+    A grid that has the share of members over a limit is drawn as that. A grid of one column, such as a zonal mean, is drawn from the side, unless a layer is given.
     """
     name = grid.attrs["tidewright_variable"]
+    if (shares := f"{name}_exceedance") in grid:
+        grid = grid.drop_dims("member", errors="ignore").rename({shares: name})
     has_members = name in grid  # a summary's spreads cannot be added up
     described = grid[name if has_members else f"{name}_mean"].attrs  # names say nothing: a user chooses the grid's
     grid = _with_all_axes(grid, [name] if has_members else [f"{name}_mean", f"{name}_spread"])
-    adds_over_time = described.get("cell_methods") == "time: sum"
+    adds_over_time = described.get("cell_methods") == "time: sum" and not described["long_name"].endswith("so far")
     is_sum = adds_over_time and name == grid.attrs["tidewright_grid"] and described["long_name"] != "footprint"
     if time is None and not (has_members and adds_over_time):
         time = -1
@@ -53,6 +56,8 @@ def plot_grid(
         mean, spread = _added_up(part[f"{name}_mean"], axes), _added_up(part[f"{name}_spread"], axes)
     count = 1 if has_members and len(maps) == 1 else int(grid.attrs["tidewright_members"])
     panels = {"": mean} if count == 1 else {f"mean of {count} members": mean, "spread (standard deviation)": spread}
+    if "deposition so far" in described["long_name"]:  # it lies on the ground, and in no layer
+        part = part.assign(z_bounds=0 * part["z_bounds"])
     return _draw(part, panels, part[name if has_members else f"{name}_mean"], axes)
 
 
@@ -150,7 +155,7 @@ def _draw(grid: xr.Dataset, maps: dict[str, Array], variable: xr.DataArray, axes
         if sphere:
             draw_coasts(panel, fill=False)
     panels[-1].set_xlabel(_label(grid, axes[0]))
-    label = variable.attrs["long_name"].removeprefix("ensemble mean of the ")
+    label = textwrap.fill(variable.attrs["long_name"].removeprefix("ensemble mean of the "), 50)
     units = "" if variable.attrs["units"] == "1" else f" ({variable.attrs['units']})"
     figure.colorbar(mesh, ax=list(panels), label=label + units, aspect=30, extend="min" if isinstance(mesh.norm, LogNorm) else "neither")
     figure.suptitle(_title(grid) + _losses(grid) + "; grey is unknown" * bool(unknown.any()))

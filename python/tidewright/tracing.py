@@ -31,8 +31,7 @@ from .seeds import ALIASES, Columns, columns_of, first_release, floats_in, with_
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature", "ground_height"]
-_ATMOSPHERES_VARIABLES = ("boundary_layer", "cape", "cloud_top")  # the parameters that name what it reads
-_GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
+_GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass", "exceeds": "--exceeds"}
 _ONE_GRID = "grid: give one dict, since the result is that grid; for several, use Cluster.submit and Job.grid"
 _LOADED_BYTES_MAX = 2 << 30
 _SUBMIT_GRACE_S = 10
@@ -123,7 +122,7 @@ def trace(
         whole = _without_printing(python, parameters or {}) if plain and python else program
         read = variables_in(whole) if whole else []
         if str(given["physics"].get("name")) == "atmosphere":
-            read = [each for key in _ATMOSPHERES_VARIABLES if isinstance(each := (parameters or {}).get(key), str)]
+            read = [each for each in (parameters or {}).values() if isinstance(each, str)]  # its texts are variables
         earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
         options = sections["field"] | given.get("field", {})
         if holds_datasets(field):  # its times are written by their units

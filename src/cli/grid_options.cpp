@@ -43,7 +43,8 @@ const std::map<std::string, exports::Quantity>& quantities_by_name() {
   static const std::map<std::string, exports::Quantity> quantities = {{"sum", sum},
                                                                       {"concentration", concentration},
                                                                       {"mixing-ratio", mixing_ratio},
-                                                                      {"footprint", footprint}};
+                                                                      {"footprint", footprint},
+                                                                      {"deposition", deposition}};
   return quantities;
 }
 
@@ -57,6 +58,10 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
           "--as", [&](const std::string& name) { request.quantity = quantities_by_name().at(name); },
           "What to make of the grid's sums")
       ->check(CLI::IsMember(quantities_by_name()))
+      ->needs(grid);
+  command
+      .add_option("--exceeds", request.exceeds,
+                  "Add the share of members over this limit, in the grid's units")
       ->needs(grid);
   command.add_option("--molar-mass", request.molar_mass, "In g/mol, for a mixing ratio in ppm")
       ->check(CLI::PositiveNumber)

@@ -19,9 +19,10 @@ Result<> choose_quantity(const std::string& choice, std::vector<exports::GridReq
   boost::split(values, parts.back(), boost::is_any_of(","));
   const auto request = std::ranges::find(requests, parts.front(), &exports::GridRequest::grid);
   if (parts.size() != 2 || values.size() > 2 || !quantities_by_name().contains(values.front())) {
-    return bad_input(fmt::format(
-        "--grid-as {}: give NAME=sum, NAME=concentration, NAME=footprint or NAME=mixing-ratio[,MOLAR_MASS]",
-        choice));
+    return bad_input(
+        fmt::format("--grid-as {}: give NAME=sum, NAME=concentration, NAME=deposition, NAME=footprint or "
+                    "NAME=mixing-ratio[,MOLAR_MASS]",
+                    choice));
   }
   if (request == requests.end())
     return bad_input(

@@ -54,7 +54,8 @@ Result<> Admission::add_file(const Contents& contents, Pairing& pairing, std::ve
       for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
         records[v][members->empty() ? std::nullopt : std::optional((*members)[m])].push_back(
             {found.times.seconds[i], file, *layout, i, m,
-             found.times.means.empty() ? found.times.seconds[i] : found.times.means[i].middle()});
+             found.times.means.empty() ? found.times.seconds[i] : found.times.means[i].middle(),
+             found.flux.periods.empty() ? 0 : found.flux.periods[i]});
   }
   return {};
 }
@@ -86,6 +87,7 @@ Result<std::uint32_t> Admission::admit(std::size_t v, const Survey& found, field
     TW_TRY(check_above_the_sea(found));
   if (v == 0 && found.height_apart) field_.vertical.height_apart = found.height_apart;
   if (!firsts_[v]) firsts_[v] = found;
+  if (firsts_[v]->flux.counts_upward != found.flux.counts_upward) firsts_[v]->flux.counts_upward.reset();
   if (!first_ && !found.steady) first_ = found;
   // In a file with a single time, a scalar with none passes for a snapshot.
   const bool is_timeless =

@@ -172,7 +172,12 @@ class Describer {
                                                 firsts_[v]->axes[2].points.size() == 1 &&
                                                 firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
                                   .steady = firsts_[v]->steady,
-                                  .datum = firsts_[v]->datum});
+                                  .datum = firsts_[v]->datum,
+                                  .counts_upward = firsts_[v]->flux.counts_upward});
+    for (auto& [v, periods] : draft_.periods) {
+      if (std::ranges::count(periods, periods[0]) == std::ssize(periods)) periods.resize(1);
+      field_.variables[v].periods = std::move(periods);
+    }
     TW_TRY(stack_levels(request_, firsts_, field_));
     TW_TRY(needs_mesh(request_, firsts_)
                ? describe_mesh(objects_, request_, firsts_, seen_.directions, field_)

@@ -10,6 +10,7 @@ struct Record {
   double time;
   std::uint32_t file, layout, index, member_in_file;
   double middle = time;  // of its period, if it is a mean
+  double period = 0;     // as in cf::SurfaceFlux
 };
 
 // Of one variable, by member. What has none belongs to all of a pattern's members.
@@ -21,6 +22,8 @@ struct Draft {
   std::vector<std::optional<cf::Survey>> firsts;  // each variable, as its first file has it
   std::optional<cf::Survey> first;                // the first of them with times, which sets the calendar
   field::Description field;
+  std::map<std::size_t, std::vector<double>>
+      periods;  // of the variables that have any, as in field::Variable
 
   field::Calendar calendar() const {
     return first ? first->times.calendar

@@ -23,6 +23,17 @@ void add_stretches(const std::vector<Record>& records, std::vector<field::Stretc
   }
 }
 
+// Where members differ, the period is unknown.
+void add_periods(const std::vector<Record>& records, bool is_first_member, std::size_t v,
+                 std::map<std::size_t, std::vector<double>>& all) {
+  if (!all.contains(v) && std::ranges::all_of(records, [](const Record& each) { return each.period == 0; }))
+    return;
+  std::vector<double>& periods = all[v];
+  periods.resize(records.size());
+  for (std::size_t t = 0; t < records.size(); ++t)
+    periods[t] = is_first_member || periods[t] == records[t].period ? records[t].period : NAN;
+}
+
 }  // namespace
 
 Result<> Snapshots::add_member(const std::string& pattern, const Pairing& pairing,
@@ -54,12 +65,14 @@ Result<> Snapshots::add_member(const std::string& pattern, const Pairing& pairin
       return cf::refusal(draft_.path_of(records.back().file), names_[v],
                          "it has several members, and the wind has none; keep one, or give the wind members");
     if (request_.format == field::Format::grib && !firsts_[dated_]->times.centred.empty())
-      for (Record& record : records) record.time = record.middle;
+      for (Record& record : records)
+        if (std::exchange(record.time, record.middle) != record.middle) record.period = 0;
     std::ranges::stable_sort(records, {}, &Record::time);
     if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
     if (is_ground && v != dated_) keep_those_of_the_wind(records);
     TW_TRY(check_times(v, records, pattern, pairing));
     add_stretches(records, field_.files.members.back()[v]);
+    add_periods(records, field_.files.members.size() == 1, v, draft_.periods);
   }
   return {};
 }

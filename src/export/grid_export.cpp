@@ -8,6 +8,7 @@
 #include "export/footprint.hpp"
 #include "export/grid_layout.hpp"
 #include "export/netcdf_file.hpp"
+#include "export/running_totals.hpp"
 #include "export/sample_export.hpp"
 #include "export/sparse_grid.hpp"
 #include "export/zarr_store.hpp"
@@ -59,11 +60,14 @@ class GridWriter {
     // The squares of legal values may be too large or too small for a double, so each has its own scale.
     std::vector<double> means(layout_.mean ? layers * size : 0), squares(means.size()), values(size);
     std::vector<std::int16_t> scales(means.size());
+    std::vector<double> over(layout_.exceedance ? means.size() : 0);  // how many members are
     for (std::uint32_t nth = 0; nth < members; ++nth) {
       const sums::Sheet sheet{index_, first + nth, bin};
       const Result<sums::Entries> entries = source(sheet);
       TW_TRY(entries);
       for (const sums::Entry& entry : *entries) digest_.add(entry.cell, 0, bytes_of(entry.sum));
+      if (request_.quantity == Quantity::deposition)
+        so_far_ = totals_.add(sheet.member, *entries, cells_.range_of(sheet).first);
       for (std::size_t layer = 0; layer < layers; ++layer) {
         TW_TRY(unpack(*entries, sheet, request_.only_class.value_or(0) * grid_.cells(2) + layer, values));
         for (std::size_t i = 0, at = layer * size; layout_.mean && i < size; ++i, ++at) {
@@ -72,6 +76,8 @@ class GridWriter {
           add_product(excess, values[i] - means[at], squares[at], scales[at]);
         }
         losses_.mark_unknown(sheet.member, bin, layer, values);
+        for (std::size_t i = 0; layout_.exceedance && i < size; ++i)
+          over[layer * size + i] += std::isnan(values[i]) ? NAN : values[i] > *request_.exceeds ? 1 : 0;
         if (layout_.each) TW_TRY(write_layer(*layout_.each, nth, bin, layer, values));
       }
     }
@@ -86,6 +92,9 @@ class GridWriter {
       for (std::size_t i = 0; i < size; ++i) spread[i] = std::isnan(mean[i]) ? NAN : spread[i];
       TW_TRY(write_layer(*layout_.mean, 0, bin, layer, mean));
       TW_TRY(write_layer(*layout_.spread, 0, bin, layer, spread));
+      if (!layout_.exceedance) continue;
+      for (std::size_t i = 0; i < size; ++i) values[i] = over[layer * size + i] / members;
+      TW_TRY(write_layer(*layout_.exceedance, 0, bin, layer, values));
     }
     return {};
   }
@@ -97,11 +106,20 @@ class GridWriter {
         cells_.range_of(sheet).first + (scaling_.uses_air_sums ? grid_.cells() : 0) + layer * values.size();
     const double factor = scaling_.of_layer(sheet.bin, layer);
     std::ranges::fill(values, 0);
-    for (const auto& [cell, sum] : sums::within(entries, {first, first + values.size()})) {
-      values[cell - first] = sum.value() * factor * scaling_.by_column[cell - first];
-      if (!std::isfinite(values[cell - first])) return overflow_of(grid_);
+    bool is_finite = true;
+    const auto put = [&](std::size_t column, double sum) {
+      is_finite &= std::isfinite(values[column] = sum * factor * scaling_.by_column[column]);
+    };
+    if (request_.quantity == Quantity::deposition) {
+      const sums::Cell own = layer * values.size();
+      for (auto total = std::ranges::lower_bound(so_far_, own, {}, &RunningTotals::Total::cell);
+           total != so_far_.end() && total->cell < own + values.size(); ++total)
+        put(total->cell - own, total->value);
+    } else {
+      for (const auto& [cell, sum] : sums::within(entries, {first, first + values.size()}))
+        put(cell - first, sum.value());
     }
-    return {};
+    return is_finite ? Result<>() : overflow_of(grid_);
   }
 
   Result<> write_layer(std::size_t variable, std::size_t member, std::size_t bin, std::size_t layer,
@@ -129,6 +147,8 @@ class GridWriter {
   const GridLayout layout_;
   Writer writer_;
   job::Digest digest_;
+  RunningTotals totals_;
+  std::span<const RunningTotals::Total> so_far_;  // of the member in hand
 };
 
 // The job has a grid of that name.
@@ -177,7 +197,12 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input("--summary is of all members; leave out --member");
   const Result<Format> format = format_of_destination(request.out, job, request.overwrite);
   TW_TRY(format);
+  if (request.exceeds && (grid.samples || request.only_member || format == Format::parquet))
+    return bad_input("--exceeds is of all the members of a grid, in .nc or .zarr");
   if (grid.samples) return check_samples(request, *format);
+  if (request.quantity == Quantity::deposition && (format == Format::parquet || request.is_of_records))
+    return bad_input(
+        "--as: a deposition is a total over every step so far; export the job's own grid, as .nc or .zarr");
   if (format != Format::parquet && !request.only_class && grid.cells() > dense_cells_max)
     return bad_input(fmt::format(
         "the grid \"{}\" is too large to write with its zeros; export it as .parquet, or one --class",

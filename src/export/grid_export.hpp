@@ -20,6 +20,7 @@ struct GridRequest {
   std::string grid;
   Quantity quantity = Quantity::sum;
   double molar_mass = 0;
+  std::optional<double> exceeds;  // a limit, in the quantity's units: the share of members over it is added
   std::optional<job::Grid::WeightKind> weight_is;  // overrules the grid's
   std::optional<job::Grid::ClassKind> class_is;    // likewise
   // Each of these takes a dimension away, which CDO needs.

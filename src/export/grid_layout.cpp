@@ -51,6 +51,7 @@ GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling
                       {{"standard_name", "realization"}, {"long_name", "ensemble member"}, {"units", "1"}})
           : 0;
   Shape along = {add_axis("time", time_edges(job.timeline, grid.every), time_attributes(job.field))};
+  if (request.quantity == Quantity::deposition) date_by_ends(along[0]);
   if (!grid.class_column.empty() && !request.only_class)
     along.push_back(add_count("class", grid.classes, {{"long_name", grid.class_column}, {"units", "1"}}));
   along.push_back(add_axis("z",
@@ -75,6 +76,19 @@ GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling
   if (request.only_member) return;
   mean = add_sums(scaling.name + "_mean", along, attributes("ensemble mean of the "));
   spread = add_sums(scaling.name + "_spread", along, attributes("ensemble standard deviation of the "));
+  if (!request.exceeds) return;
+  const std::string over = fmt::format("share of members with {} over {:g}{}", scaling.long_name,
+                                       *request.exceeds, scaling.units == "1" ? "" : " " + scaling.units);
+  exceedance = add_sums(scaling.name + "_exceedance", along, {{"long_name", over}, {"units", "1"}});
+}
+
+// Each cell of the last axis then reaches from the first's beginning to its own end, which is its coordinate.
+void GridLayout::date_by_ends(std::size_t dimension) {
+  std::byte *const labels = coordinates.end()[-2].data(), *const bounds = coordinates.back().data();
+  for (std::size_t i = 0; i < dimensions[dimension].size; ++i) {
+    std::memmove(bounds + 2 * i * sizeof(double), bounds, sizeof(double));
+    std::memcpy(labels + i * sizeof(double), bounds + (2 * i + 1) * sizeof(double), sizeof(double));
+  }
 }
 
 std::size_t GridLayout::add_axis(const std::string& name, const std::vector<double>& edges,

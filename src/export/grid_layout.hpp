@@ -13,12 +13,13 @@ struct GridLayout : Schema {
              const Losses& losses);
 
   std::size_t add_axis(const std::string& name, const std::vector<double>& edges, Attributes attributes);
+  void date_by_ends(std::size_t dimension);
   std::size_t add_count(const std::string& name, std::uint32_t count, Attributes attributes);
   void add_losses(const job::Job& job, const Losses& losses, const std::string& prefix, Shape along);
   std::size_t add_sums(std::string name, Shape along, Attributes attributes);
 
   std::vector<Bytes> coordinates;  // of the first variables
-  std::optional<std::size_t> each, mean, spread;
+  std::optional<std::size_t> each, mean, spread, exceedance;
 };
 
 Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,

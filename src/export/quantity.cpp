@@ -92,6 +92,21 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
   return {};
 }
 
+// The units of the amount whose rate the grid sums.
+Result<std::string> deposited_units(const job::Job& job, const job::Grid& grid) {
+  const auto refuse = [&](std::string_view why) {
+    return bad_input(fmt::format("--as: the grid \"{}\" gives no deposition, since {}", grid.name, why));
+  };
+  if (job.timeline.dt < 0) return refuse("the job is traced backward");
+  if (!grid.edges[2].empty()) return refuse("it has layers, and rain takes from all; remove its z");
+  if (!is_in_metres(job.field)) return refuse("the field's axes are not lengths");
+  const std::string rate = job::weight_units(job, grid);
+  for (const std::string_view ending : {" s-1", " s**-1", " s^-1", "/s"})
+    if (rate.ends_with(ending)) return rate.substr(0, rate.size() - ending.size());
+  return refuse(
+      R"(its weight is not recorded for each second, as in "kg s-1"; use weight = "deposit", "dry" or "wet")");
+}
+
 }  // namespace
 
 double ppm_per_mixing_ratio(double molar_mass) { return 1e6 * air_molar_mass / (molar_mass / 1000); }
@@ -145,6 +160,15 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
       scaling.long_name = "footprint";
       scaling.units = "ppm umol-1 m2 s";
       break;
+    case Quantity::deposition: {
+      const Result<std::string> amount = deposited_units(job, grid);
+      TW_TRY(amount);
+      scaling.by_column = per_area(job.field, grid);
+      scaling.name = "deposition";
+      scaling.long_name = what == "dry" || what == "wet" ? what + " deposition so far" : "deposition so far";
+      scaling.units = product(*amount, "m-2");
+      break;
+    }
   }
   return scaling;
 }

@@ -5,7 +5,7 @@
 
 namespace tidewright::exports {
 
-enum class Quantity { sum, concentration, mixing_ratio, footprint };
+enum class Quantity { sum, concentration, mixing_ratio, footprint, deposition };
 
 // A cell's value is its sum of weights, or of air weights, times each of its factors.
 struct Scaling {

@@ -7,12 +7,13 @@
 
 #include "dataset/cf/units.hpp"
 #include "job/grids.hpp"
+#include "job/surface_inputs.hpp"
 
 namespace tidewright::job {
 namespace {
 
-const std::string* text_of(const Physics& physics, const char* parameter) {
-  const auto found = physics.parameters.find(parameter);
+const std::string* text_of(const Physics& physics, std::string_view parameter) {
+  const auto found = physics.parameters.find(std::string(parameter));
   return physics.builtin != "atmosphere" || found == physics.parameters.end()
              ? nullptr
              : std::get_if<std::string>(&found->second);
@@ -26,7 +27,36 @@ bool are_joules_a_kilogram(const std::string& units) {
          dataset::cf::conversion(units, "m2 s-2") == 1;
 }
 
+void check_dispersion(const Section& parameters, const Job& job) {
+  const field::Description& field = job.field;
+  if (!field.vertical.has_ground() || field.axes[2].points.size() == 1)
+    throw Mistake{
+        fmt::format("physics.parameters: turbulence, settling and deposition need several levels and a "
+                    "ground; name that in {}",
+                    field.vertical.key_of_ground())};
+  for (const InputKind& kind : input_kinds()) {
+    if (const std::string* name = text_of(job.physics, kind.parameter)) {
+      if (const Result<> fit = check_input(field, job.timeline, kind.parameter, *name); !fit)
+        parameters.refuse(kind.parameter, fit.error().message);
+    } else if (parameters.has(kind.parameter)) {
+      const std::optional<double> number = finite_number(parameters.value(kind.parameter, ""));
+      const std::string why =
+          number ? why_not_a_value_of(kind.parameter, *number) : "must name one variable, or be a number";
+      if (!why.empty()) parameters.refuse(kind.parameter, why);
+    }
+  }
+}
+
 }  // namespace
+
+bool disperses(const Physics& physics) {
+  return physics.builtin == "atmosphere" &&
+         (physics.parameters.contains("density") || physics.parameters.contains("diameter") ||
+          std::ranges::any_of(input_kinds(), [&](const InputKind& kind) {
+            return !kind.parameter.starts_with("boundary_layer") &&
+                   physics.parameters.contains(std::string(kind.parameter));
+          }));
+}
 
 std::string why_not_cape(const field::Variable& variable, const field::Description& field) {
   if (field.vertical.heights && !field.vertical.has_air())
@@ -51,7 +81,7 @@ std::string why_unfit_for_atmosphere(const Job& job, const Seed& seed) {
   for (std::size_t v = 0; v < seed.values.size(); ++v) {
     if (std::isfinite(seed.values[v]) || job.physics.builtin != "atmosphere") continue;
     const std::string& name = job.seeding.columns[v];
-    if (name == "mass" || name == "source" ||
+    if (std::ranges::count(job.physics.keywords, name) > 0 ||
         (name == "age" && job.physics.parameters.contains("max_age_days")))
       return fmt::format(
           "its {} is missing or infinite; give it a number, which may be 0, or remove that seed", name);
@@ -60,7 +90,9 @@ std::string why_unfit_for_atmosphere(const Job& job, const Seed& seed) {
 }
 
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars) {
-  for (const char* parameter : {"boundary_layer", "cape", "cloud_top"})
+  std::vector<std::string_view> parameters = {"boundary_layer", "cape", "cloud_top"};
+  for (const InputKind& kind : input_kinds()) parameters.push_back(kind.parameter);
+  for (const std::string_view parameter : parameters)
     if (const std::string* name = text_of(physics, parameter);
         name && std::ranges::count(scalars, *name) == 0)
       scalars.push_back(*name);
@@ -92,6 +124,7 @@ void check_atmosphere(const Section& physics, const Job& job) {
     const std::string why = variable == field.variables.end() ? "" : why_not_cape(*variable, field);
     if (!why.empty()) parameters.refuse("cape", why);
   }
+  if (disperses(job.physics)) check_dispersion(parameters, job);
   if (parameters.has("max_age_days") &&
       (job.timeline.dt != std::floor(job.timeline.dt) ||
        86400 * parameters.positive("max_age_days", "3") + std::abs(job.timeline.dt) > INT32_MAX))

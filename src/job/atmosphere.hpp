@@ -12,6 +12,8 @@ std::string why_not_above_ground(const field::Variable& variable);
 
 // For any physics but the built-in one, the rest do nothing.
 
+// Whether it has a parameter of turbulence, settling or deposition.
+bool disperses(const Physics& physics);
 // Those that its parameters name.
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars);
 void check_atmosphere(const Section& physics, const Job& job);

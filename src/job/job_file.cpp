@@ -21,6 +21,7 @@
 #include "job/series.hpp"
 #include "job/settings.hpp"
 #include "job/starting_units.hpp"
+#include "job/surface_inputs.hpp"
 #include "job/times.hpp"
 #include "job/toml_text.hpp"
 #include "job/windows.hpp"
@@ -168,6 +169,7 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   request.stays_within_run = !is_outline && !job.physics.builtin.empty();
   dataset::Described described = describe_files(field, format, std::move(request));
   job.field = std::move(described.field);
+  read_flux_keys(field, job.field);
   std::ranges::remove_copy_if(described.passed_over, std::back_inserter(job.inputs), platform::is_url);
   if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
     field.refuse("members",
@@ -258,6 +260,8 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   if (physics.builtin == "atmosphere") {
     physics.keywords = {"mass", "source"};
     physics.keyword_units = {{"mass", "kg"}};
+    if (physics.parameters.contains("density"))
+      physics.keywords.emplace_back("diameter"), physics.keyword_units["diameter"] = "m";
     return physics;
   }
   if (physics.builtin != "rk4" && physics.builtin != "midpoint" && physics.builtin != "euler") {
@@ -367,7 +371,8 @@ std::vector<std::string_view> field_keys() {
           "level_one",        "z_positive",    "shared_levels",
           "healpix_order",    "level_heights", "level_pressures",
           "ground_height",    "fastest",       "calm",
-          "uneven_axes",      "z_above",       "pin"};
+          "uneven_axes",      "z_above",       "pin",
+          "positive",         "periods"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

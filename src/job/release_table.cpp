@@ -122,7 +122,7 @@ class Rows {
 
 void for_each_row(const Section& section, const std::filesystem::path& folder, const Job& job,
                   const std::function<void(const Section&)>& take) try {
-  section.allow_only({"file", "height", "period", "mass", "rate", "count"});
+  section.allow_only({"file", "height", "period", "mass", "rate", "count", "diameter"});
   const std::filesystem::path path = folder / section.text("file", "\"receptors.csv\"");
   Rows rows(path, job);
   std::size_t count = 0;

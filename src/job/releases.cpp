@@ -9,6 +9,7 @@
 #include "job/places.hpp"
 #include "job/release_table.hpp"
 #include "job/release_times.hpp"
+#include "job/surface_inputs.hpp"
 #include "job/toml_text.hpp"
 
 namespace tidewright::job {
@@ -31,8 +32,8 @@ void read_place(const Section& section, const field::Description& field, Region&
 
 // Its mass is 0 if it has none, and so is its count.
 Release release_in(const Section& section, const Job& job) {
-  section.allow_only(
-      {"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count", "file", "flux"});
+  section.allow_only({"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count",
+                      "file", "flux", "diameter"});
   const job::Timeline& timeline = job.timeline;
   const bool has_flux = section.has("flux");
   if (has_flux && !section.value("flux", "").is_table())
@@ -53,6 +54,9 @@ Release release_in(const Section& section, const Job& job) {
   check_on_grid(section, job.field, release.region);
   read_height(section, job.field, release.height);
   read_uniform(section, job.field, release.uniform);
+  release.diameter = diameter_in(section);
+  if (release.diameter && !job.physics.builtin.empty() && !job.physics.parameters.contains("density"))
+    section.refuse("diameter", R"(needs the physics "atmosphere", with a density among its parameters)");
 
   if (section.has("rate") || has_flux) release.period[1] = timeline.time_at(timeline.steps);
   if (section.has("period")) release.period = period_in(section, "period", job);
@@ -133,7 +137,10 @@ void read_releases(const Section& root, const Section& particles, const std::fil
     first += release.count;
   }
   seeding.listed |= !submission.drawn.empty();
-  for (const char* column : {"mass", "source"}) {
+  std::vector columns = {"mass", "source"};
+  if (std::ranges::any_of(seeding.releases, [](const Release& each) { return each.diameter.has_value(); }))
+    columns.push_back("diameter");
+  for (const char* column : columns) {
     if (std::ranges::count(seeding.columns, column) > 0) continue;
     if (seeding.continued > 0)
       particles.refuse(

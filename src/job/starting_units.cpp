@@ -30,21 +30,22 @@ void check_seeds(const Section& particles, Submission& submission) {
   }
 }
 
-void check_releases(const Section& particles, Submission& submission) {
+void check_releases(const Section& particles, const std::string& name, const std::string& units,
+                    Submission& submission) {
   const Physics& physics = submission.job.physics;
-  const std::string taken = declared_units(particles, physics, "mass");
+  const std::string taken = declared_units(particles, physics, name);
   if (!taken.empty()) {
-    if (!are_same_units(taken, "kg"))
-      throw Mistake{"release: " + other_units_text(physics, "mass", "kg", taken)};
+    if (!are_same_units(taken, units))
+      throw Mistake{"release: " + other_units_text(physics, name, units, taken)};
     return;
   }
-  std::string& given = submission.undeclared_units["mass"];  // so far by an earlier job, if by any
-  if (given.empty()) given = std::string("kg");
-  if (physics.builtin.empty() && !are_same_units(given, "kg"))
+  std::string& given = submission.undeclared_units[name];  // so far by an earlier job, if by any
+  if (given.empty()) given = units;
+  if (physics.builtin.empty() && !are_same_units(given, units))
     particles.refuse(
         "from",
-        fmt::format(R"(its 'mass' is in "{}", but a release's is in "kg"; convert it, and set its units)",
-                    given));
+        fmt::format(R"(its '{}' is in "{}", but a release's is in "{}"; convert it, and set its units)", name,
+                    given, units));
 }
 
 }  // namespace
@@ -73,7 +74,9 @@ void check_declared_units(const Section& particles, Submission& submission) {
       stated.refuse(name, "the particles bring no such starting value; remove it");
   }
   if (particles.has("file")) check_seeds(particles, submission);
-  if (!seeding.releases.empty()) check_releases(particles, submission);
+  if (!seeding.releases.empty()) check_releases(particles, "mass", "kg", submission);
+  if (std::ranges::any_of(seeding.releases, [](const Release& each) { return each.diameter.has_value(); }))
+    check_releases(particles, "diameter", "m", submission);
 }
 
 Result<> check_recorded_units(const Submission& submission, const std::vector<std::uint8_t>& asked_for) {

@@ -2,7 +2,7 @@ tidewright_library(physics tw_sums ${CMAKE_DL_LIBS})
 # The arrays of a batch would be copied by `rep movs`, which is slow to start.
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
 # So that a square root is one instruction.
-set_source_files_properties(program/machine.cpp program/functions.cpp visits/grid_adder.cpp view/field_mixing.cpp builtin/atmosphere.cpp PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(program/machine.cpp program/functions.cpp visits/grid_adder.cpp view/field_mixing.cpp builtin/atmosphere.cpp dispersion/step.cpp PROPERTIES COMPILE_OPTIONS
   -fno-math-errno)
 if(TIDEWRIGHT_SANITIZE)
   # In a signal's handler, a sanitizer would open a file, which a worker may not.

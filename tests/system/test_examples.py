@@ -36,3 +36,11 @@ def test_a_footprint_is_greatest_near_its_tower(tmp_path):
     footprint = run("footprint", tmp_path, "footprint").footprint.sum(["member", "time", "z"])
     greatest = footprint.isel(footprint.argmax(...))
     assert (greatest.x.item(), greatest.y.item()) == pytest.approx((4.926, 51.970), abs=0.5)
+
+
+def test_ash_falls_thickest_by_its_volcano(tmp_path):
+    fallout = run("ash", tmp_path, "fallout").deposition_mean.isel(time=-1, z=0)
+    thickest = fallout.isel(fallout.argmax(...))
+    assert (thickest.x.item(), thickest.y.item()) == pytest.approx((-19.62, 63.63), abs=2)
+    shares = xr.open_dataset(tmp_path / "flight.nc").concentration_exceedance
+    assert set(np.unique(shares)) == {0, 0.25, 0.5, 0.75, 1} and (tmp_path / "flight.png").stat().st_size > 20_000

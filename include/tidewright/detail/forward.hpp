@@ -4,6 +4,10 @@
 #include <array>
 #include <cstdint>
 
+namespace tidewright {
+struct Dispersion;
+}
+
 namespace tidewright::detail {
 
 // What may be asked at a position and a time: the wind, or where a scheme takes a particle from there.
@@ -15,6 +19,7 @@ enum class OfAir : std::uint8_t { temperature, density, surface_pressure, top_le
 struct Answers;
 struct Bunch;
 struct Engine;
+struct Parcels;
 
 [[gnu::always_inline]] inline bool same_bits(double a, double b) {
   return __builtin_bit_cast(std::uint64_t, a) == __builtin_bit_cast(std::uint64_t, b);

@@ -5,6 +5,8 @@ it emits an instruction. To add an operation, add a method here and a row in src
 """
 
 import difflib
+import json
+import numbers
 from collections.abc import Iterable
 from typing import Any, Protocol
 
@@ -303,3 +305,21 @@ def convective_energy(p: Particle, field: Field, name: str, time: Any) -> Any:
 def mix_below(p: Particle, time: Any, height: Any) -> None:
     """Gives a particle that is below this height a new place below it, with every kilogram of air as likely."""
     p.z = p._engine.call("mix_below", "fffff>f", p.x, p.y, p.z, time, height)
+
+
+def disperse(p: Particle, time: Any, dt: Any, **parameters: Any) -> None:
+    """A step of tw::Dispersion: src/physics/program/disperse.hpp. A parameter that is None is not given."""
+
+    def constant(name: str, x: Any) -> Any:
+        if isinstance(x, str | numbers.Real):
+            return x if isinstance(x, str) else float(x)
+        if isinstance(x, tuple | list) or getattr(x, "ndim", 0) == 1:
+            return [constant(name, each) for each in x]
+        raise Misuse(f"`{name}` must be a variable's name or a fixed number, the same for all particles")
+
+    text = json.dumps({name: constant(name, x) for name, x in parameters.items() if x is not None})
+    changed = ("x", "y", "z", "eddy_u", "eddy_v", "eddy_w", "mass", "depletion")
+    given = [getattr(p, name) for name in (*changed, "diameter")]
+    results = p._engine.call("disperse", "fffffffffff>ffffffffff", *given, time, dt, text=text)
+    for name, result in zip((*changed, "dry", "wet"), results, strict=True):
+        setattr(p, name, result)

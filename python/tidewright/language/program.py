@@ -247,4 +247,7 @@ def variables_in(program: str) -> list[str]:
     """The names of the field's variables that it reads."""
     parts = json.loads(program)
     code = parts["seed"] + parts["step"] + parts["record"]
-    return list(dict.fromkeys(parts["texts"][each[3]] for each in code if each[0] in ("scalar", "at")))
+    names = [parts["texts"][each[3]] for each in code if each[0] in ("scalar", "at")]
+    for parameters in (json.loads(parts["texts"][each[3]]) for each in code if each[0] == "disperse"):
+        names += [each for each in parameters.values() if isinstance(each, str)]
+    return list(dict.fromkeys(names))

@@ -166,6 +166,7 @@ Result<Survey> survey(Variable variable) {
     found.times.seconds = {date_of_copy(variable)};
   else
     TW_TRY(keep(read_times(variable), found.times));
+  found.flux = read_surface_flux(variable, found.times);
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(keep(read_direction(variable, found), found.direction));
   if (const std::vector<double> apart = array.numbers("GRIB_height_apart"); !apart.empty())

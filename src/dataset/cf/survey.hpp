@@ -6,6 +6,7 @@
 #include "dataset/cf/hybrid.hpp"
 #include "dataset/cf/members.hpp"
 #include "dataset/cf/rings.hpp"
+#include "dataset/cf/surface_flux.hpp"
 #include "dataset/cf/times.hpp"
 #include "field/description.hpp"
 
@@ -48,6 +49,7 @@ struct Survey {
   std::array<std::string, 2> dimension_names;  // of x and y
   bool steady = false;                         // then it has one time, which means nothing
   Times times;
+  SurfaceFlux flux;
   Members members;
   std::array<std::int8_t, 5> dimensions{};  // as in Layout
   field::Decisions decisions;

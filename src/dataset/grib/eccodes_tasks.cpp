@@ -230,6 +230,11 @@ Label label_of(ByteView header) {
     parameter = parameters.emplace(std::move(codes), std::move(named)).first;
   }
   Label label = parameter->second;
+  // ecCodes has no name for GFS's depth of the boundary layer.
+  if (label.name == "unknown" && label.centre == "kwbc" && message.find("discipline") == 0 &&
+      message.find("parameterCategory") == 3 && message.find("parameterNumber") == 196)
+    label = {"hpbl", "Planetary boundary layer height", "atmosphere_boundary_layer_thickness", "m",
+             label.centre};
   label.level_kind = level_kind;
   label.level = message.find("level").value_or(0);
   // ecCodes cuts the fraction off a level of this edition.
@@ -247,6 +252,8 @@ Label label_of(ByteView header) {
   label.statistic = statistic_of([&](const char* key) { return message.codes(key); });
   if (label.statistic.key.empty() && step.length != 0)
     label.mean_s = label.dated == Label::Dated::when_valid ? NAN : step.length;
+  if (label.statistic.key == "typeOfStatisticalProcessing=1" || label.statistic.key == "timeRangeIndicator=4")
+    label.sum_s = label.dated == Label::Dated::when_valid ? NAN : step.length;
   label.member = member_of_large_ensemble(header);
   if (!label.member) label.member = message.find("perturbationNumber");
   if (!label.member) label.member = message.find("number");

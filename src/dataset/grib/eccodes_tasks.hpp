@@ -19,6 +19,7 @@ struct Label {
   double level = 0;
   double step = 0;    // seconds from the reference time to the valid time
   double mean_s = 0;  // the length of a mean that ends then. NaN for a mean over any other period
+  double sum_s = 0;   // likewise of an accumulation
   std::optional<double> member;
   std::uint64_t coefficients_hash = 0;
   std::string name_at_other_heights;  // if it differs, as "u" does from "100u"
@@ -27,7 +28,7 @@ struct Label {
 
   void serialize(auto& archive) {
     archive(name, long_name, standard_name, units, centre, level_kind, level, step, member, coefficients_hash,
-            name_at_other_heights, statistic, dated, mean_s);
+            name_at_other_heights, statistic, dated, mean_s, sum_s);
   }
 };
 

@@ -26,7 +26,7 @@ struct Entry {
   std::vector<Range> ranges;
   double step = 0;                       // of the forecast, which is part of `time`
   const Statistic* statistic = nullptr;  // if it is one
-  double mean_s = 0;                     // as in its Label
+  double mean_s = 0, sum_s = 0;          // as in its Label
 };
 
 // The fields of one parameter on one kind of level.
@@ -102,11 +102,11 @@ std::map<std::string, Attribute> time_attributes(const std::vector<Entry>& entri
   return attributes;
 }
 
-// For each time, the length of the means that end then. NaN if that is not known, or they differ.
-std::vector<double> lengths_of_means(const std::vector<Entry>& entries) {
+// For each time, the length of the means or sums that end then. NaN if that is not known, or they differ.
+std::vector<double> lengths_of(double Entry::*own, const std::vector<Entry>& entries) {
   std::map<double, double> lengths;
   for (const Entry& entry : entries)
-    if (double& length = lengths.try_emplace(entry.time, entry.mean_s).first->second; length != entry.mean_s)
+    if (double& length = lengths.try_emplace(entry.time, entry.*own).first->second; length != entry.*own)
       length = NAN;
   std::vector<double> all;
   for (const auto& [time, length] : lengths) all.push_back(length);
@@ -250,7 +250,7 @@ class Messages final : public Container {
 
   Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) {
     group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
-                             std::move(field.ranges), label.step, nullptr, label.mean_s});
+                             std::move(field.ranges), label.step, nullptr, label.mean_s, label.sum_s});
     if (!label.statistic.key.empty())
       group.entries.back().statistic =
           &statistics_.try_emplace(label.statistic.key, label.statistic).first->second;
@@ -388,7 +388,9 @@ class Messages final : public Container {
     array.attributes = attributes_of(group);
     if (statistic) array.attributes[statistic_key] = Attribute::of(statistic->key);
     if (std::ranges::any_of(group.entries, [](const Entry& entry) { return entry.mean_s != 0; }))
-      array.attributes["GRIB_mean_lengths"] = {{}, lengths_of_means(group.entries), Type::f64};
+      array.attributes["GRIB_mean_lengths"] = {{}, lengths_of(&Entry::mean_s, group.entries), Type::f64};
+    if (std::ranges::any_of(group.entries, [](const Entry& entry) { return entry.sum_s != 0; }))
+      array.attributes["GRIB_sum_lengths"] = {{}, lengths_of(&Entry::sum_s, group.entries), Type::f64};
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
     add_dimension(array, "time", times, time_attributes(group.entries, times), false);

@@ -23,6 +23,9 @@ class JobParameters final : public Parameters {
   }
   bool flag(std::string_view name) const override { return get<bool>(name, "true"); }
   std::string_view text(std::string_view name) const override { return get<std::string>(name, "\"text\""); }
+  bool is_text(std::string_view name) const override {
+    return has(name) && std::holds_alternative<std::string>(given_.at(std::string(name)));
+  }
 
   const std::set<std::string>& asked() const { return asked_; }
 
@@ -66,6 +69,7 @@ class StartingValues final : public Parameters {
   bool flag(std::string_view name) const override { return number(name) != 0; }
   std::span<const double> numbers(std::string_view name) const override { refuse(name); }
   std::string_view text(std::string_view name) const override { refuse(name); }
+  bool is_text(std::string_view) const override { return false; }
 
  private:
   std::size_t place_of(std::string_view name) const {

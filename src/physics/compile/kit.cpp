@@ -7,6 +7,7 @@
 
 EMBED(kit_header, "tidewright/physics.hpp");
 EMBED(kit_atmosphere, "tidewright/atmosphere.hpp");
+EMBED(kit_dispersion, "tidewright/dispersion.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
 EMBED(kit_members, "tidewright/detail/members.hpp");
@@ -24,6 +25,7 @@ namespace tidewright::physics::kit {
 std::span<const File> files() {
   static const File all[] = {{"tidewright/physics.hpp", {kit_header, kit_header_end}},
                              {"tidewright/atmosphere.hpp", {kit_atmosphere, kit_atmosphere_end}},
+                             {"tidewright/dispersion.hpp", {kit_dispersion, kit_dispersion_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
                              {"tidewright/detail/members.hpp", {kit_members, kit_members_end}},

@@ -2,6 +2,7 @@
 
 #include "physics/calls/complaint.hpp"
 #include "physics/program/conversation.hpp"
+#include "physics/program/disperse.hpp"
 #include "physics/program/machine.hpp"
 
 namespace tidewright::physics::program {
@@ -30,7 +31,7 @@ bool may_draw(const Program& program) {
   return std::ranges::any_of(program.code(Routine::step), [&](const Instruction& each) {
     const Function* function =
         each.operation == Operation::call ? program.calls[each.literal].function : nullptr;
-    return function && function->shape.routines == for_changing && function->name != "stop";
+    return function && (function->shape.routines & only(Routine::record)) == 0 && function->name != "stop";
   });
 }
 
@@ -285,6 +286,7 @@ Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, fiel
   Result<Program> program = check(job.physics.program);
   TW_TRY(program);
   TW_TRY(check_variables(*program, job.field, job.physics.converses));
+  TW_TRY(check_dispersions(*program, job));
   program->stop = stop;
   const auto loaded = std::make_shared<Loaded>(Loaded{job, set, std::move(*program)});
   if (!job.grids.empty() && !job.physics.converses) {

@@ -9,6 +9,7 @@
 #include "field/maths.hpp"
 #include "field/maths/randoms.hpp"
 #include "physics/calls/complaint.hpp"
+#include "physics/program/disperse.hpp"
 #include "physics/program/program.hpp"
 #include "physics/view/field_view.hpp"
 
@@ -454,6 +455,7 @@ constexpr Function functions[] = {
     {"air_density", {4, 1, for_particles}, air<detail::OfAir::density, &Field::air_density>, true},
     {"z_at_height", {5, 1, for_particles}, z_at_height, true},
     {"diffuse", {7, 3, for_changing}, diffuse, true, false, work_of_hops},
+    {"disperse", {11, 10, only(Routine::step)}, disperse, true, false, work_of_dispersing},
     {"mix_below", {5, 1, for_changing}, mix, true},
     naming_a_variable({"check_metres", {0, 0, for_particles}, [](Context& context, const Call& call, Register*, LaneMask) {
       context.field->check_metres(context.program->texts[call.text]);

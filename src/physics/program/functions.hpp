@@ -38,7 +38,7 @@ struct Shape {
 
 struct Function;
 struct Call {
-  static constexpr std::size_t operands_max = 8;
+  static constexpr std::size_t operands_max = 11;
   const Function* function = nullptr;
   std::array<std::uint16_t, operands_max> from{}, to{};  // registers
   Word literal = 0;

@@ -4,6 +4,7 @@
 
 #include "job/buried.hpp"
 #include "job/release_times.hpp"
+#include "job/surface_inputs.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -78,6 +79,13 @@ field::Vec Placer::draw_on_grid(const job::Release& release, std::uint64_t id) c
   return draw(release, id, next_on_grid(release, id, 0));
 }
 
+// By Box and Muller, from numbers that no attempt at a place uses.
+double Placer::draw_diameter(job::Span sizes, std::uint64_t id) const {
+  const double normal = std::sqrt(-2 * maths::log(1 - fraction(id, 0, ~std::uint64_t{0}))) *
+                        maths::cos(2 * maths::pi * fraction(id, 1, ~std::uint64_t{0}));
+  return std::clamp(sizes[0] * maths::pow(sizes[1], normal), job::diameter_min, job::diameter_max);
+}
+
 job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
   const job::Seeding& seeding = job_.seeding;
   if (id < seeding.continued) return *row;
@@ -101,8 +109,9 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
     seed.values.push_back(column == "mass"
                               ? (release.is_drawn ? row->values[seed.values.size()]
                                                   : release.mass / static_cast<double>(release.count))
-                          : column == "source" ? static_cast<double>(source)
-                                               : NAN);
+                          : column == "source"                       ? static_cast<double>(source)
+                          : column == "diameter" && release.diameter ? draw_diameter(*release.diameter, id)
+                                                                     : NAN);
   }
   return seed;
 }

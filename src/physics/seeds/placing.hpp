@@ -26,6 +26,7 @@ class Placer {
  private:
   const job::Release& release_of(std::uint64_t id) const;
   double fraction(std::uint64_t id, int axis, std::uint64_t attempt) const;
+  double draw_diameter(job::Span sizes, std::uint64_t id) const;
   field::Vec draw(const job::Release& release, std::uint64_t id, std::uint64_t attempt) const;
   std::uint64_t next_on_grid(const job::Release& release, std::uint64_t id, std::uint64_t attempt) const;
   field::Vec draw_on_grid(const job::Release& release, std::uint64_t id) const;

@@ -5,6 +5,7 @@
 
 #include "field/air.hpp"
 #include "field/air_lanes.hpp"
+#include "job/surface_inputs.hpp"
 #include "physics/calls/complaint.hpp"
 #include "physics/view/lookahead.hpp"
 #include "physics/view/turns.hpp"
@@ -55,6 +56,7 @@ class FieldView final : public Field {
                        const Lanes<double>& horizontal, const Lanes<double>& vertical,
                        Random* randoms) const override;
   LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const override;
+  void disperse(const Dispersion& settings, detail::Parcels& parcels) const override;
   LaneMask missing() const override { return progress_.missing; }
   double scalar(std::string_view name, const Vec& position, double time) const override;
   double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
@@ -117,6 +119,7 @@ class FieldView final : public Field {
   mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
   mutable std::vector<std::string> variables_checked_;  // likewise
   mutable std::vector<std::string> capes_checked_;
+  mutable std::vector<job::Reading> readings_;
   Turns* turns_ = nullptr;
   mutable std::uint64_t lone_reads_ = 0;
   mutable Lookahead lookahead_;

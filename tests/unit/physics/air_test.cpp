@@ -97,6 +97,25 @@ TEST(Heights, AreZeroAtTheGroundAndLeadBackToZ) {
   }
 }
 
+// Every instruction set walks a different number of lanes together, through stable, neutral and unstable air.
+TEST(Bits, OfTurbulenceSettlingAndDeposition) {
+  for (const double heat : {-30.0, 0.0, 200.0}) {
+    Case test = globe(heat > 0 ? Kind::pressure : Kind::hybrid, weather);
+    test.job().seeding.region[2] = {60'000, 101'000};
+    test.job().physics.builtin = "atmosphere";
+    test.job().physics.parameters = {{"boundary_layer_height", 2500.0},
+                                     {"stress_x", 0.2},
+                                     {"stress_y", 0.1},
+                                     {"heat_flux", heat},
+                                     {"density", 2500.0},
+                                     {"diameter", 2e-5},
+                                     {"rain", 0.5},
+                                     {"rain_top", 3000.0},
+                                     {"washout", std::vector{5e-5, 0.8}}};
+    expect_same_bits_however_traced(test);
+  }
+}
+
 TEST(Heights, NeedNoTemperatureUnderTheGround) {
   Case test =
       globe(Kind::pressure, [](const Vec& p, double, double ground) { return p[2] > ground ? NAN : 250; });

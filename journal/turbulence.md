@@ -1,0 +1,1 @@
+# Turbulence, settling and deposition are one step, in vectors

@@ -1,0 +1,85 @@
+#include "dataset/cf/surface_flux.hpp"
+
+#include <boost/algorithm/string.hpp>
+
+#include "dataset/cf/means.hpp"
+#include "dataset/cf/producers.hpp"
+#include "dataset/cf/prose.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+// ecCodes gives the same names to ECMWF's flux, which is downward, and to NCEP's, which is upward. It also
+// calls ECMWF's "surface_upward_sensible_heat_flux", so beside these names that word proves nothing.
+bool has_eccodes_name(const Array& array) {
+  const Words names = {"sshf", "ishf", "msshf", "avg_ishf"};
+  return is_any_of(array.name.substr(0, array.name.find('@')), names) ||
+         is_any_of(array.text("GRIB_shortName"), names) ||
+         has_any_of(array.name, {"surface_sensible_heat_flux"});
+}
+
+std::optional<bool> sign_of_heat(const Variable& variable) {
+  const Array& array = variable.array();
+  std::map<bool, std::string> evidence;  // by whether it says upward
+  const bool is_ambiguous = has_eccodes_name(array);
+  for (const Recognised& one : producers_of(variable.container(), array)) {
+    if (one->name == "ECMWF" && is_ambiguous) evidence.try_emplace(false, one.evidence);
+    if ((one->name == "NCEP" && (is_ambiguous || has_any_of(array.name, {"shtfl"}))) ||
+        (one->name == "WRF" && is_any_of(array.name, {"hfx", "achfx"})))
+      evidence.try_emplace(true, one.evidence);
+  }
+  if (const std::string word = array.text("positive"); is_any_of(word, {"up", "down"}))
+    evidence.try_emplace(is_any_of(word, {"up"}), "its attribute positive");
+  const std::string name =
+      variable.request().format == field::Format::grib ? "" : array.text("standard_name");
+  if (name.starts_with("surface_downward_sensible_heat")) evidence.try_emplace(false, "its standard_name");
+  if (name.starts_with("surface_upward_sensible_heat") && (!evidence.empty() || !is_ambiguous))
+    evidence.try_emplace(true, "its standard_name");
+  if (evidence.size() != 1) return std::nullopt;
+  const auto& [is_upward, reason] = *evidence.begin();
+  for (const auto& [attribute, value] : array.attributes) {
+    const Said said = sign_in(attribute, value.text);
+    if (said == Said::unknown || said == (is_upward ? Said::down : Said::up)) return std::nullopt;
+  }
+  if (!description_with(array, {is_upward ? " downward " : " upward "}).empty()) return std::nullopt;
+  variable.decide({"sign of " + array.name, is_upward ? "upward" : "downward", reason});
+  return is_upward;
+}
+
+std::vector<double> periods_of(const Variable& variable, const Times& times) {
+  const Array& array = variable.array();
+  std::vector<double> unknown(times.seconds.size(), NAN);
+  if (variable.request().format == field::Format::grib) {
+    const std::vector<double> lengths =
+        array.numbers(array.has("GRIB_sum_lengths") ? "GRIB_sum_lengths" : "GRIB_mean_lengths");
+    return lengths.empty() || lengths.size() == unknown.size() ? lengths : unknown;
+  }
+  if (!times.means.empty()) return {};  // they are dated by their middles
+  if (boost::istarts_with(array.text("GRIB_stepType"), "avg") || array.has("Grib_Statistical_Interval_Type"))
+    return unknown;
+  const Array* dates = time_coordinate(variable);
+  const std::string methods = boost::erase_all_copy(array.text("cell_methods"), " ");
+  if (!dates || !(has_any_of(methods, {"time:sum"}) || boost::contains(methods, dates->name + ":sum")))
+    return {};
+  const Result<Times> bounded = read_labels_and_bounds(variable);
+  if (!bounded || bounded->means.size() != unknown.size()) return unknown;
+  std::vector<double> periods;
+  for (std::size_t t = 0; t < unknown.size(); ++t) {
+    const auto [begin, end] = bounded->means[t];
+    periods.push_back(std::abs(end - times.seconds[t]) <= 1 + times.rounding_s ? std::round(end - begin)
+                                                                               : NAN);
+  }
+  return periods;
+}
+
+}  // namespace
+
+SurfaceFlux read_surface_flux(const Variable& variable, const Times& times) {
+  const Array& array = variable.array();
+  if (std::ranges::count(variable.request().scalars, array.name) == 0) return {};
+  const std::string units = variable.units_of(array);
+  const bool may_be_heat = has_any_of(units, {"w", "j"}) && has_any_of(units, {"m"});
+  return {may_be_heat ? sign_of_heat(variable) : std::nullopt, periods_of(variable, times)};
+}
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,97 @@
+#include "physics/program/disperse.hpp"
+
+#include <nlohmann/json.hpp>
+#include <tidewright/dispersion.hpp>
+
+#include "job/surface_inputs.hpp"
+#include "physics/calls/parameters.hpp"
+
+namespace tidewright::physics::program {
+namespace {
+
+// A Dispersion, with the texts that it refers to.
+class Settings {
+ public:
+  explicit Settings(const std::string& text) try : holder_(parameters_in(text)), dispersion_(parameters_) {
+    // Another step may take the boundary layer.
+    for (const auto& [name, value] : holder_.parameters)
+      if (!parameters_.asked().contains(name) && !name.starts_with("boundary_layer"))
+        throw std::invalid_argument(name + " has no use here; remove it");
+  } catch (const std::exception& error) {
+    throw Complaint::Misuse{fmt::format("cannot disperse: {}", error.what())};
+  }
+
+  const Dispersion& dispersion() const { return dispersion_; }
+
+ private:
+  static job::Physics parameters_in(const std::string& text) {
+    job::Physics holder;
+    const auto is_shallow = [](int depth, auto, auto&) {
+      detail::require(depth <= 2, "its parameters are nested");
+      return true;
+    };
+    const auto given = nlohmann::json::parse(text, is_shallow);
+    for (const auto& [name, value] : given.items()) {
+      using Parameter = job::Physics::Parameter;
+      holder.parameters[name] = value.is_string()  ? Parameter(value.get<std::string>())
+                                : value.is_array() ? Parameter(value.get<std::vector<double>>())
+                                                   : Parameter(value.get<double>());
+    }
+    return holder;
+  }
+
+  job::Physics holder_;
+  Complaint complaint_{nullptr};
+  JobParameters parameters_{holder_, complaint_};
+  Dispersion dispersion_;
+};
+
+// It lasts until the next call.
+const Dispersion& dispersion_of(const std::string& text) {
+  constexpr std::size_t known_max = 32;
+  thread_local std::map<std::string, Settings> known;
+  if (known.size() == known_max) known.clear();
+  return known.try_emplace(text, text).first->second.dispersion();
+}
+
+}  // namespace
+
+void disperse(Context& context, const Call& call, Register* registers, LaneMask lanes) {
+  detail::Parcels all{
+      .lanes = lanes, .is_batch = context.is_batch, .randoms = &context.bunch->randoms[context.first]};
+  const std::array arguments = {&all.position[0], &all.position[1], &all.position[2], &all.eddies[0],
+                                &all.eddies[1],   &all.eddies[2],   &all.mass,        &all.depletion,
+                                &all.diameter,    &all.time,        &all.dt};
+  for (std::size_t n = 0; n < arguments.size(); ++n) *arguments[n] = registers[call.from[n]].real;
+  context.field->disperse(dispersion_of(context.program->texts[call.text]), all);
+  for (std::size_t n = 0; n < 8; ++n) registers[call.to[n]].real = *arguments[n];
+  registers[call.to[8]].real = all.dry, registers[call.to[9]].real = all.wet;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int i = std::countr_zero(lanes);
+    if (all.depletion[i] >= detail::depletion_max) context.bunch->stopped[context.first + i] = true;
+  }
+}
+
+// A part of a walk is seldom shorter than a second.
+Word work_of_dispersing(const Context&, const Call& call, const Register* registers, int lane) {
+  return 200 + 10 * static_cast<Word>(std::fmin(std::abs(registers[call.from[10]].real[lane]), 1 << 16));
+}
+
+Result<> check_dispersions(const Program& program, const job::Job& job) {
+  for (const Call& call : program.calls) {
+    if (call.function->run != disperse) continue;
+    try {
+      for (const detail::Input* input : dispersion_of(program.texts[call.text]).inputs()) {
+        if (input->variable.empty()) continue;
+        if (const Result<> fit = job::check_input(job.field, job.timeline, input->parameter, input->variable);
+            !fit)
+          return bad_input(fmt::format("{}: {}", input->parameter, fit.error().message));
+      }
+    } catch (const Complaint::Misuse& misuse) {
+      return bad_input(quotable(misuse.what));
+    }
+  }
+  return {};
+}
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,208 @@
+"""A heat flux's sign and an amount's period come from evidence or a key. Mistakes are refused before tracing."""
+
+import eccodes
+import numpy as np
+import pytest
+from flat_air import STILL, air, layer, result, write_job
+from harness import Reference, shared_path, tidewright
+
+PUFF = {"height": 50, "count": 50}
+TURBULENCE = {"boundary_layer_height": 1000, "friction_velocity": 0.3}
+RAIN = STILL | {"rain_top": 3000, "washout": [1e-4, 1]}
+ECMWF, NCEP = {"GRIB_centre": "ecmf"}, {"GRIB_centre": "kwbc"}
+UPWARD = {"standard_name": "surface_upward_sensible_heat_flux"}
+
+
+def heated(folder, name, variable, **field):
+    return write_job(
+        folder, TURBULENCE | {"heat_flux": name}, PUFF, 3600, 300, air([0, 1], **{name: variable}), field=field
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "variable", "keys"),
+    [
+        ("ishf", (-256, "W m**-2", ECMWF), {}),
+        ("ishf", (256, "W m**-2", NCEP), {}),
+        ("hfss", (256, "W m-2", UPWARD), {}),
+        ("heat", (-256, "W/m2", {"positive": "down"}), {}),
+        ("ishf", (256, "W m-2", ECMWF), {"positive": {"ishf": "up"}}),
+        ("sshf", (-256 * 3600, "J m**-2", ECMWF | UPWARD), {"positive": {"sshf": "down"}, "periods": {"sshf": "1h"}}),
+        ("sshf", (-256, "J m**-2", ECMWF), {"units": {"sshf": "W m-2"}, "periods": {"sshf": "none"}}),
+    ],
+)
+def test_heat_however_it_is_given(tmp_path, name, variable, keys):
+    wanted = result(write_job(tmp_path, TURBULENCE | {"heat_flux": 256}, PUFF, 3600, 300)).height
+    assert result(heated(tmp_path, name, variable, **keys)).height.values == pytest.approx(wanted.values, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("name", "variable", "word"),
+    [
+        ("ishf", (100, "W m-2"), "sign"),
+        ("ishf", (100, "W m-2", UPWARD), "sign"),  # as ERA5 is mislabelled
+        ("ishf", (100, "W m-2", UPWARD | ECMWF), "sign"),
+        ("ishf", (100, "W m-2", ECMWF | {"comment": "multiplied by -1"}), "sign"),
+        ("heat", (100, "W m-2", ECMWF), "sign"),
+        ("sshf", (1e5, "J m-2", ECMWF), "period"),
+        ("msshf", (100, "W m-2", ECMWF | {"GRIB_stepType": "avg"}), "period"),
+        ("heat", (100, "K m s-1", UPWARD), "W m-2"),
+    ],
+)
+def test_heat_in_doubt_is_refused(tmp_path, name, variable, word):
+    assert word in tidewright("reference", heated(tmp_path, name, variable), expect=2).stderr
+
+
+def test_joules_that_pass_for_watts_fail_the_job(tmp_path):
+    assert (
+        "outside -5000 to 5000"
+        in tidewright("reference", heated(tmp_path, "h", (4e5, "W m-2", UPWARD)), expect=1).stderr
+    )
+
+
+def millimetres(job):
+    """In each hour, by what the rain has taken."""
+    return -np.diff(np.log(result(job).mass.values.ravel())) / 0.36
+
+
+def rained(folder, ds, seconds=3 * 3600, **field):
+    return write_job(
+        folder, RAIN | {"rain": "tp"}, PUFF | {"count": 1}, seconds, 600, ds, field=field, time={"record_every": "1h"}
+    )
+
+
+@pytest.mark.parametrize("sense", [1, -1])
+@pytest.mark.parametrize(
+    ("hours", "variable", "period", "wanted"),
+    [
+        ([0, 1, 2, 3], ([0.009, 0, 0.002, 0], "m"), "1h", [0, 2, 0]),
+        ([0, 1, 2, 3], ([5, 5, 7, 8], "kg m-2"), "running", [0, 2, 1]),
+        ([0, 3], ([0, 4], "mm"), "1h", [1, 3, 4]),
+        ([0, 1, 2, 3], ([0, 0, 2, 0], "mm/h"), "none", [0, 1, 1]),
+    ],
+)
+def test_rain_falls_in_its_own_period(tmp_path, hours, variable, period, wanted, sense):
+    job = rained(tmp_path, air(hours, tp=variable), sense * 3 * 3600, periods={"tp": period})
+    assert np.abs(millimetres(job)) == pytest.approx(wanted if sense > 0 else wanted[::-1], abs=1e-5)
+
+
+def test_a_sums_bounds_give_its_period(tmp_path):
+    ds = air([0, 1, 2, 3], tp=([9, 0, 2, 1], "mm", {"cell_methods": "time: sum"}))
+    assert "period" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
+    ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + [-1, 0])
+    assert millimetres(rained(tmp_path, ds)) == pytest.approx([0, 2, 1], abs=1e-5)
+
+
+def test_periods_that_cannot_be_right(tmp_path):
+    ds = air([0, 1, 2, 3], tp=([0, 5, 1, 0], "mm"))
+    assert "overlap" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "3h"}), expect=2).stderr
+    assert "its period" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=1).stderr
+    assert "no scalar" in tidewright("reference", rained(tmp_path, ds, periods={"pt": "1h"}), expect=2).stderr
+
+
+def write_forecast(path, centre, fields):
+    """Calm air for three hours. `fields` are (GRIB 2's category and number, the kind of statistic, (from, until, value)s)."""
+
+    def message(keys, value):
+        handle = eccodes.codes_grib_new_from_samples("regular_ll_pl_grib2")
+        for key, each in ({"centre": centre, "dataDate": 20200101, "dataTime": 0} | keys).items():
+            eccodes.codes_set(handle, key, each)
+        eccodes.codes_set_values(handle, np.full(eccodes.codes_get_size(handle, "values"), float(value)))
+        whole, name = eccodes.codes_get_message(handle), eccodes.codes_get(handle, "shortName")
+        eccodes.codes_release(handle)
+        return whole, name
+
+    messages = []
+    for step in range(4):
+        messages += [message({"shortName": name, "level": level, "step": step}, 280 * (name == "t"))
+                     for name in "uvt" for level in (1000, 500)]  # fmt: skip
+        messages.append(message({"typeOfLevel": "surface", "shortName": "sp", "step": step}, 1e5))
+    for (category, number), statistic, periods in fields:
+        keys = {"typeOfLevel": "surface", "productDefinitionTemplateNumber": 8, "parameterCategory": category}
+        keys |= {"parameterNumber": number, "typeOfStatisticalProcessing": statistic}
+        messages += [message(keys | {"stepRange": f"{begin}-{end}"}, value) for begin, end, value in periods]
+    path.write_bytes(b"".join(whole for whole, _ in messages))
+
+
+def on_grib(folder, parameters, release):
+    field = {"files": ["air.grib"], "wind": ["u", "v"]}
+    return write_job(
+        folder, parameters, release | {"place": [10, 30]}, 3 * 3600, 600, field=field, time={"record_every": "1h"}
+    )
+
+
+def scalar_in(folder):
+    """ecCodes's name for it differs by version."""
+    listed = tidewright("reference", on_grib(folder, RAIN | {"rain": "nothing"}, PUFF), expect=2).stderr
+    (name,) = set(listed.rpartition("one of: ")[2].strip().split(", ")) - {"u", "v", "t", "sp"}
+    return name
+
+
+@pytest.mark.parametrize(
+    ("code", "statistic", "periods"),
+    [
+        ((1, 8), 1, [(0, 0, 0), (0, 1, 1), (0, 2, 4), (2, 3, 2)]),
+        ((1, 7), 0, [(0, 0, 0), (0, 1, 1 / 3600), (0, 2, 2 / 3600), (2, 3, 2 / 3600)]),
+    ],
+    ids=["sums", "means"],
+)
+def test_gribs_periods_may_overlap_as_gfs_s_do(tmp_path, code, statistic, periods):
+    write_forecast(tmp_path / "air.grib", "kwbc", [(code, statistic, periods)])
+    job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
+    assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
+
+
+def test_ecmwf_and_ncep_give_one_code_opposite_signs(tmp_path):
+    digests = set()
+    for centre, value in (("ecmf", -256), ("kwbc", 256)):
+        write_forecast(tmp_path / "air.grib", centre, [((0, 11), 0, [(max(k - 1, 0), k, value) for k in range(4)])])
+        digests.add(Reference(on_grib(tmp_path, TURBULENCE | {"heat_flux": scalar_in(tmp_path)}, PUFF)).digest)
+    assert digests == {Reference(on_grib(tmp_path, TURBULENCE | {"heat_flux": 256}, PUFF)).digest}
+
+
+def test_gfs_needs_no_keys(tmp_path):
+    field = {"files": [str(shared_path("data/dispersion/gfs") / "*.grib2")], "steady": True}
+    listed = tidewright(
+        "reference", write_job(tmp_path, RAIN | {"rain": "nothing"}, PUFF, 600, 600, field=field), expect=2
+    ).stderr
+    names = set(listed.replace(",", "").split())  # they differ by ecCodes's version
+    fluxes = {"stress_x": {"uflx", "avg_utaua"}, "stress_y": {"vflx", "avg_vtaua"}, "heat_flux": {"ishf", "avg_ishf"}}
+    parameters = (
+        RAIN | {"rain": "tp", "boundary_layer": "hpbl"} | {key: min(names & each) for key, each in fluxes.items()}
+    )
+    release = {"region": [[0, 360], [-90, 90]], "height": 10, "count": 1000}
+    ends = result(write_job(tmp_path, parameters, release, 3 * 3600, 600, field=field)).isel(obs=-1)
+    assert 100 < ends.height.mean() < 1000 and 0.8 < ends.mass.sum() < 0.99
+
+
+def test_flex_extracts_rates_are_not_taken_for_sums(tmp_path):
+    field = {"files": [str(shared_path("data/atmosphere/era5_grib_flexpart") / "EA*")], "wind": ["u", "v"]}
+    time = {"start": "2013-08-08T00:00:00"}
+    job = write_job(tmp_path, TURBULENCE | {"heat_flux": "sshf"}, PUFF, 3600, 600, field=field, time=time)
+    assert "period" in tidewright("reference", job, expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("parameters", "release", "word"),
+    [
+        ({"friction_velocity": 0.3, "boundary_layer_height": 500}, {}, "heat_flux"),
+        ({"friction_velocity": 0.3, "heat_flux": 0}, {}, "boundary_layer"),
+        ({"stress_x": 0.1, "heat_flux": 0}, {}, "stress_y"),
+        (layer(500, 0.3) | {"mixing_time_s": 60}, {}, "no use"),
+        (layer(500, 0.3) | {"friction_velocity": "t"}, {}, "levels"),
+        ({"density": 2.5}, {"diameter": 1e-5}, "kg/m3"),
+        ({"density": 2500}, {"diameter": 10}, "metres"),
+        ({"density": 2500}, {"diameter": {"median": 1e-5, "sigma": 0.4}}, "geometric"),
+        ({"density": 2500}, {}, "no diameter"),
+        ({}, {"diameter": 1e-5}, "density"),
+        ({"diameter": 1e-5}, {}, "density"),
+        ({"dry_velocity": -0.01}, {}, "outside"),
+        ({"surface_resistance": 100}, {}, "turbulence"),
+        ({"rain": 1, "rain_top": 3000}, {}, "washout"),
+        ({"rain": 1, "washout": [5e-5, 0.8]}, {}, "rain_top"),
+        (RAIN | {"rain": 1, "washout": [0.8, 5e-5]}, {}, "[A, B]"),
+        (RAIN | {"rain": 1, "rainout": [5e-5, 0.8]}, {}, "cloud_base"),
+    ],
+)
+def test_mistakes(tmp_path, parameters, release, word):
+    assert word in tidewright("reference", write_job(tmp_path, parameters, PUFF | release, 600, 300), expect=2).stderr
