@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
-#include "base/delta_packing.hpp"
 #include "base/item_size.hpp"
+#include "ledger/result_packing.hpp"
 
 namespace tidewright::ledger {
 namespace {
@@ -45,12 +45,13 @@ std::vector<Run> runs_in(const job::Job& job, std::span<const Bundle> bundles) {
       rest = rest.subspan(enclosure.bytes);
     }
   }
-  std::erase_if(runs, [](const Run& run) { return run.head.unpacked_bytes > unpacked_bytes_max(run.items); });
+  std::erase_if(
+      runs, [](const Run& run) { return run.head.unpacked_bytes > packing_ratio_max * run.items.size(); });
   return runs;
 }
 
 // Returns where the items of packed runs now lie.
-std::unique_ptr<std::byte[]> unpack(std::span<Run> runs) {
+std::unique_ptr<std::byte[]> unpack(const job::Job& job, std::span<Run> runs) {
   std::size_t bytes = 0;
   for (const Run& run : runs) bytes += run.head.unpacked_bytes;
   auto room = std::make_unique_for_overwrite<std::byte[]>(bytes);
@@ -59,7 +60,7 @@ std::unique_ptr<std::byte[]> unpack(std::span<Run> runs) {
     if (run.head.unpacked_bytes == 0) continue;
     if (&run != &runs.back()) prefetch_items((&run + 1)->items);
     const std::span items(next, std::size_t{run.head.unpacked_bytes});
-    run.items = unpack_deltas(run.items, items) ? items : ByteView();
+    run.items = unpack_results(job, run.items, items, item_bytes(job, run.head.kind)) ? items : ByteView();
     run.head.unpacked_bytes = 0;
     next += items.size();
   }
@@ -174,7 +175,7 @@ void Mail::add(Mail more) {
 void Sorting::run() {
   const std::vector<Bundle> arrived = std::move(mail.bundles);
   std::vector<Run> bundles = runs_in(*job, arrived);
-  const auto unpacked = unpack(bundles);
+  const auto unpacked = unpack(*job, bundles);
   std::ranges::stable_sort(bundles, {}, order_of);
   Splitter splitter(*job);
   std::map<std::uint32_t, Mail> sorted;

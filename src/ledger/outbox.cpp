@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/delta_packing.hpp"
+#include "ledger/result_packing.hpp"
 
 namespace tidewright::ledger {
 namespace {
@@ -29,6 +29,8 @@ struct Piece {
 // Joins bundles that have one head, and packs them, since a small one would be mostly overhead.
 class LetterWriter {
  public:
+  explicit LetterWriter(const job::Job& job) : packer_(job) {}
+
   // Takes as many pieces as one letter's head can count.
   Gathering::Letter write(NodeId home, std::span<Piece>& pieces) {
     constexpr std::size_t bytes_max = std::numeric_limits<decltype(BundleHead::unpacked_bytes)>::max();
@@ -39,6 +41,7 @@ class LetterWriter {
     letter_.clear();
     for (std::size_t i = 0; i < count; ++i) {
       if (i + 1 < count) prefetch_items(pieces[i + 1].items);
+      breaks_.push_back(joined_.size());
       append(joined_, pieces[i].items);
       if (i + 1 == count || pieces[i + 1].head.order() != pieces[i].head.order()) enclose_joined(pieces[i]);
     }
@@ -50,15 +53,18 @@ class LetterWriter {
 
  private:
   void enclose_joined(Piece last) {
-    const std::optional<ByteView> packed = pack_deltas(joined_, last.item_bytes, packed_);
+    const std::optional<ByteView> packed = packer_.pack(joined_, last.item_bytes, breaks_);
     const ByteView items = packed.value_or(joined_);
     last.head.unpacked_bytes = static_cast<std::uint16_t>(packed ? joined_.size() : 0);
     append(letter_, bytes_of(Enclosure{last.head, static_cast<std::uint16_t>(items.size())}));
     append(letter_, items);
     joined_.clear();
+    breaks_.clear();
   }
 
-  Bytes joined_, packed_, letter_;
+  ResultPacker packer_;
+  Bytes joined_, letter_;
+  std::vector<std::size_t> breaks_;  // where each task's items begin
 };
 
 }  // namespace
@@ -73,7 +79,7 @@ void add_addressed(Bytes& addressed, NodeId home, const BundleHead& head, ByteVi
   append(addressed, items);
 }
 
-void Gathering::run() {
+void Gathering::run(const job::Job& job) {
   std::vector<std::vector<Piece>> by_home;
   for (ByteView rest : addressed) {
     while (!rest.empty()) {
@@ -84,7 +90,7 @@ void Gathering::run() {
       rest = rest.subspan(sizeof address + address.bytes);
     }
   }
-  LetterWriter writer;
+  LetterWriter writer(job);
   for (std::size_t home = 0; home < by_home.size(); ++home) {
     std::ranges::stable_sort(by_home[home], {}, [](const Piece& piece) { return piece.head.order(); });
     for (std::span<Piece> rest = by_home[home]; !rest.empty();)

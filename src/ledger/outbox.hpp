@@ -31,7 +31,7 @@ struct Gathering {
     auto operator<=>(const Source&) const = default;
   };
 
-  void run();  // on any thread
+  void run(const job::Job& job);  // on any thread
 
   std::vector<Bytes> addressed;
   std::set<Source> sources;

@@ -26,7 +26,7 @@ struct [[gnu::packed]] BundleHead {
   std::uint32_t member = 0, leg = 0;
   Step step = 0;
   ResultKind kind = ResultKind::record;
-  std::uint16_t unpacked_bytes = 0;  // unless 0, the items are as a DeltaPacker left them
+  std::uint16_t unpacked_bytes = 0;  // unless 0, the items are as a ResultPacker left them
 
   auto order() const {
     return std::tuple(ResultKind{kind}, std::uint32_t{member}, std::uint32_t{leg}, Step{step});

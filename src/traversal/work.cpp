@@ -1,7 +1,6 @@
 #include "traversal/work.hpp"
 
 #include "base/at_work.hpp"
-#include "base/delta_packing.hpp"
 #include "base/item_size.hpp"
 
 namespace tidewright::traversal {
@@ -12,7 +11,7 @@ using ledger::ResultKind;
 Task::Effort Work::run() {
   const AtWork at_work(kit->id);
   Effort effort{.visits = visits.size()};
-  if (gathering) gathering->run();
+  if (gathering) gathering->run(*kit->job);
   if (sorting) sorting->run();
   if (posting) {
     posting->run();
@@ -57,7 +56,7 @@ Task::Effort Work::run() {
   return effort;
 }
 
-// Those that will cross a link are packed. Results of one task lie close together, so they differ little.
+// Those that will cross a link are packed.
 void Work::bundle_results() {
   for (const Bins::Bin& bin : bench->results) {
     if (bin.used == 0) continue;
@@ -65,7 +64,7 @@ void Work::bundle_results() {
     ledger::BundleHead head = head_of(bin);
     std::optional<ByteView> packed;
     if (bundle.home != self && bin.used <= std::numeric_limits<decltype(head.unpacked_bytes)>::max())
-      packed = pack_deltas(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind), bench->packed);
+      packed = bench->packer.pack(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind));
     if (packed) head.unpacked_bytes = static_cast<std::uint16_t>(bin.used);
     const ByteView items = packed.value_or(bin.contents());
     auto copy = std::make_shared_for_overwrite<std::byte[]>(items.size());

@@ -3,6 +3,7 @@
 
 #include "ledger/ledger.hpp"
 #include "ledger/outbox.hpp"
+#include "ledger/result_packing.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
 #include "traversal/counting.hpp"
@@ -40,12 +41,12 @@ struct Bundle {
 
 // What a task works with. It is handed from task to task, so that stepping seldom takes the heap's lock.
 struct Workbench {
-  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()) {}
+  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()), packer(*kit.job) {}
 
   std::unique_ptr<physics::Stepper> stepper;
   Bytes joined;  // the visits' particles
   Bins departures, results;
-  Bytes packed;
+  ledger::ResultPacker packer;
 };
 
 class Work final : public Task, private physics::Outlet {

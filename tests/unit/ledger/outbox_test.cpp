@@ -59,7 +59,7 @@ TEST_F(Gathered, EveryResultReachesItsHomeAndShardOnceInFewLetters) {
     outbox.add(std::move(addressed), now);
   }
   Gathering gathering = outbox.next_gathering(true, now).value();
-  gathering.run();
+  gathering.run(job);
   std::multiset<Item> received;
   for (const Gathering::Letter& letter : gathering.letters) received.merge(receive(letter));
   EXPECT_EQ(received, sent);
@@ -70,7 +70,7 @@ TEST_F(Gathered, EveryResultReachesItsHomeAndShardOnceInFewLetters) {
 TEST_F(Gathered, ResultsThatWereMadeOneByOneArePackedTogether) {
   Gathering gathering{.addressed = std::vector<Bytes>(600)};
   for (std::size_t task = 0; task < 600; ++task) add(gathering.addressed[task], 1, task % 2 * 10, 1);
-  gathering.run();
+  gathering.run(job);
   ASSERT_EQ(gathering.letters.size(), 1U);
   EXPECT_LT(gathering.letters[0].bundles.size(), 600 * size / 3);
   EXPECT_EQ(receive(gathering.letters[0]), sent);
@@ -82,7 +82,7 @@ TEST_F(Gathered, ALetterThatIsCutShortOrNamesNoLegYieldsOnlyWholeBundles) {
   add_addressed(gathering.addressed[0], 1, {.kind = ResultKind::several}, Bytes(size), size);
   add(gathering.addressed[0], 1, 10, 20);
   add(gathering.addressed[0], 1, 20, 20);
-  gathering.run();
+  gathering.run(job);
   Gathering::Letter letter = gathering.letters.at(0);
   EXPECT_EQ(receive(letter), sent);
   while (letter.bundles.size() > 0) {
