@@ -197,6 +197,23 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   return id;
 }
 
+Result<bool> Client::submit_backed_up(JobId id, const job::Job& job, const JobStatus& done) {
+  const Result<> taken =
+      acceptance_in(enquirer_->ask(ask::Submit{.job = id, .definition = job, .backed_up = done}));
+  if (!taken && taken.error().kind == Error::Kind::bad_input) return false;
+  return taken.map([] { return true; });
+}
+
+Result<> Client::upload(ask::UploadSeeds piece) { return acceptance_in(enquirer_->ask(std::move(piece))); }
+
+Result<control::DiskRoom> Client::room(std::uint32_t copies) {
+  return answer_in<control::DiskRoom>(enquirer_->ask(ask::Room{copies}));
+}
+
+Result<membership::View> Client::view() {
+  return cluster_as_told(~JobId{0}).map(&control::ClusterStatus::view);
+}
+
 Result<JobStatus> Client::status(JobId id) {
   auto outcome = enquirer_->ask(ask::Status{id});
   const bool hearsay = outcome && !outcome->from_coordinator;

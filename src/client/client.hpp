@@ -24,6 +24,13 @@ class Client {
   Result<JobId> submit(job::Submission submission, std::optional<JobId> drawn = {},
                        const std::optional<control::JobKey>& key = {});
 
+  // Begins to restore a job, or goes on with that: see ask::Submit. False if it cannot have this id.
+  Result<bool> submit_backed_up(JobId id, const job::Job& job, const control::JobStatus& done);
+  // Returns once two disks have the piece.
+  Result<> upload(control::ask::UploadSeeds piece);
+  Result<control::DiskRoom> room(std::uint32_t copies);
+  Result<membership::View> view();
+
   // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.
   // An unknown id is bad input.

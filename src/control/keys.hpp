@@ -64,6 +64,7 @@ struct JobRecord {
   DiskSet uncounted;                   // of a cancelled or failed job: see coordinator/uncounted.hpp
   std::optional<JobKey> key;           // it goes when the job is deleted
   std::uint32_t legs_confirmed = 0;    // goes with `uncounted`
+  std::optional<JobStatus> backed_up;  // while it is open: see ask::Submit
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -79,6 +80,7 @@ struct JobRecord {
     visit(112, uncounted);
     visit(113, key);
     visit(114, legs_confirmed);
+    visit(130, backed_up);
   }
 };
 

@@ -53,8 +53,12 @@ struct Submit {
   // coming, and the answer is no_such_job().
   bool is_withdrawn = false;
   std::optional<JobKey> key;
+  // The job was done with this status, perhaps in another cluster. It is not traced: its client brings the
+  // seeds and chunks from a back-up, and the usual rule makes it done. It is Accepted once the registry has
+  // it, and is bad input if the id is that of a deleted job, or of one with other results.
+  std::optional<JobStatus> backed_up;
 
-  void serialize(auto& archive) { archive(job, definition, is_withdrawn, key); }
+  void serialize(auto& archive) { archive(job, definition, is_withdrawn, key, backed_up); }
 };
 // Answer: a JobStatus with only the id of the job that has this key, or Accepted if none has. It is bad input
 // if that job has another fingerprint.

@@ -99,6 +99,11 @@ bool names_all_inputs(const Job& job) {
 }
 
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {
+  if (const std::string& url = path.native(); platform::is_in_bucket(url)) {
+    for (const platform::Object& input : all_inputs_of(job))
+      if ((input.path + "/").starts_with(url + "/")) return input.path;
+    return std::nullopt;
+  }
   std::error_code ignored;
   if (!fs::exists(path, ignored)) return std::nullopt;
   const std::uintmax_t size = fs::file_size(path, ignored);

@@ -437,6 +437,22 @@ std::uint64_t outcome_before(ByteView chunk) {
   return link.magic == Link::signature ? link.before : 0;
 }
 
+Bytes with_job(ByteView chunk, JobId job) {
+  auto header = load<ChunkHeader>(chunk.data());
+  header.key.job = job;
+  Bytes copy(chunk.begin(), chunk.end());
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  for (std::uint32_t i = 0; i < header.slices; ++i) {
+    const std::uint64_t checksum =
+        slice_checksum(header.key, i, chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]));
+    std::memcpy(&copy[offsets[i]], &checksum, sizeof checksum);
+  }
+  header.fingerprint = fingerprint(header, copy, offsets);
+  header.checksum = header_checksum(header);
+  std::memcpy(copy.data(), &header, sizeof header);
+  return copy;
+}
+
 bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice) {
   return slice.size() >= checksum_bytes &&
          load<std::uint64_t>(slice.data()) == slice_checksum(key, number, slice);

@@ -146,6 +146,8 @@ std::optional<ChunkHeader> check_chunk(ByteView chunk);
 std::vector<std::uint32_t> slice_offsets(ByteView chunk);
 // For a checked chunk: the outcome that it was begun from, or 0.
 std::uint64_t outcome_before(ByteView chunk);
+// For a checked chunk: the same results, as those of another job.
+Bytes with_job(ByteView chunk, JobId job);
 bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice);
 
 // Checks a slice, and adds its records and endings to the tracks of all its trajectories.

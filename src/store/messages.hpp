@@ -68,8 +68,9 @@ struct Answer {
 
 struct Fetch {
   ChunkKey key;
+  std::uint64_t id = 0;  // unless 0, a node that is swamped says Busy
 
-  void serialize(auto& archive) { archive(key); }
+  void serialize(auto& archive) { archive(key, id); }
 };
 
 struct Fetched {
@@ -189,7 +190,7 @@ struct Found {
   void serialize(auto& archive) { archive(id, checksum, finding); }
 };
 
-// In answer to ReadSlices, Query or Verify: try again shortly.
+// In answer to Fetch, ReadSlices, Query or Verify: try again shortly.
 struct Busy {
   std::uint64_t id = 0;
   std::int64_t stalled_s = 0;  // to Verify: how long it has waited for one answer of its disk

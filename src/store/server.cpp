@@ -20,7 +20,10 @@ bool Server::swamped(platform::Peer peer) const {
 void Server::serve(platform::Peer from, const Fetch& request) {
   const Entry* entry = shelf_.readable(request.key);
   if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
-  if (swamped(from)) return;  // it will ask again
+  if (swamped(from)) {
+    if (request.id != 0) send(network_, from, Busy{request.id});
+    return;  // it will ask again
+  }
   const std::size_t bytes = entry->bytes;
   reading_bytes_ += bytes;
   shelf_.read(request.key, [this, from, bytes, key = request.key](std::optional<Bytes> chunk) {

@@ -93,6 +93,7 @@ void Desk::on_request(platform::Peer from, Request request) {
 }
 
 void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
+  if (submission.backed_up) return take_backed_up(ticket, submission);
   const JobId id = submission.job;
   const bool repeated = book_.find(id) != nullptr;
   if (!repeated && !outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
@@ -104,6 +105,25 @@ void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
     return reply(ticket, not_now("some of the job's seeds are on no living node: submit it again"));
   book_.submit(submission, nodes_.census(), [this, ticket, id](Result<> written) {
     written ? wait(ticket, ask::Submit{id}) : reply(ticket, written.error());
+  });
+}
+
+// An id is never given to other results, nor taken back from a deletion.
+void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
+  const JobId id = submission.job;
+  const JobRecord* record = book_.find(id);
+  if (deeds_.is_returning(id) || (record == nullptr && outlook_.gathering))
+    return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
+  if (record != nullptr || book_.is_damaged(id) || deeds_.is_stranded(id)) {
+    const JobStatus known = record == nullptr   ? JobStatus()
+                            : record->is_open() ? record->backed_up.value_or(JobStatus())
+                                                : record->status;
+    const bool is_same = known.state == JobState::done && known.results() == submission.backed_up->results();
+    return reply(ticket, is_same ? Answer(Accepted{}) : Error{Error::Kind::bad_input, "the id is taken"});
+  }
+  if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
+  book_.submit(submission, nodes_.census(), [this, ticket](const Result<>& written) {
+    reply(ticket, written ? Answer(Accepted{}) : written.error());
   });
 }
 

@@ -38,6 +38,7 @@ class Desk {
     Duration came_in{};  // the same by the watch, as rounds are
   };
   void submit(const Ticket& ticket, const ask::Submit& submission);
+  void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
   Answer find(const JobKey& key) const;
   void withdraw(const Ticket& ticket, JobId id);
   void cancel(const Ticket& ticket, JobId id);

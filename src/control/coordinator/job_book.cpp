@@ -20,8 +20,8 @@ constexpr Duration reported_within = 3s;
 constexpr Duration upload_given_up_after = 10min;
 constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
 
-Result<> check(const job::Job& job) {
-  if (job.engine != TIDEWRIGHT_VERSION) {
+Result<> check(const job::Job& job, bool is_traced) {
+  if (is_traced && job.engine != TIDEWRIGHT_VERSION) {
     return failure(
         fmt::format("the job was built by Tidewright {}, but the cluster runs {}: submit it with that",
                     job.engine, TIDEWRIGHT_VERSION));
@@ -67,6 +67,7 @@ std::optional<NodeId> short_of(const Census& census, std::uint64_t wanted) {
 JobRecord with_status(JobRecord record, const JobStatus& status) {
   record.status = status;
   record.status.share_stepped = record.status.seconds_left = std::nullopt;
+  if (has_ended(status.state)) record.backed_up.reset();
   return record;
 }
 
@@ -278,7 +279,7 @@ void JobBook::submit(const ask::Submit& submission, const Census& census, Done d
     return done(failure("the job was dropped or deleted while it was being submitted: submit it again"));
   }
   if (!record.uploading) return done({});
-  if (Result<> fit = check(job); !fit) return done(fit);
+  if (Result<> fit = check(job, !submission.backed_up); !fit) return done(fit);
   if (Result<> room = check_count(id); !room) return done(room);
   auto definition = std::make_shared<const Bytes>(encode_definition(job));
   if (definition->size() > definition_bytes_max) {
@@ -299,6 +300,7 @@ void JobBook::submit(const ask::Submit& submission, const Census& census, Done d
                    .priority = job.priority};
   record.place = ++last_place_;
   record.outline = outline_of(job);
+  record.backed_up = submission.backed_up;
   record.key = entries_[id].record.key = submission.key;  // the key is held before the write lands
   write_definition({record}, std::move(definition), 0, std::move(done));
 }

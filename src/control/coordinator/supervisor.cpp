@@ -37,6 +37,7 @@ bool is_any_checking(const Census& census) {
 
 Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& clock, spdlog::logger& log)
     : recorded_(record.status),
+      backed_up_(record.backed_up),
       outline_(record.outline),
       place_(record.place),
       was_restored_(record.restored),
@@ -232,6 +233,12 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
     if (involved && census.view.alive(node) && census.nodes[node].as_of <= *covered_at_) return std::nullopt;
   }
   JobStatus done = end_as(JobState::done, "");
+  if (backed_up_) {
+    if (done.digest != backed_up_->digest || (backed_up_->sums && done.sums != backed_up_->sums))
+      return end_as(JobState::failed, "its results do not have the digest that its back-up gives");
+    done = *backed_up_;
+    done.id = recorded_.id;
+  }
   if (done.finished == done.trajectories) return done;
   return end_as(JobState::failed,
                 fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended", done.finished,

@@ -73,7 +73,7 @@ class Supervisor {
   bool has_unproven_sums() const;
   // It may be traced yet, or again.
   bool may_need_seeds() const;
-  bool wants_tracing() const { return is_open() || recomputing_; }
+  bool wants_tracing() const { return (is_open() && !backed_up_) || recomputing_; }
   // It wants that, and this version of the nodes can do it without crashing.
   bool can_be_traced() const;
   // It has something to step, or had a moment ago and is about to end.
@@ -116,7 +116,7 @@ class Supervisor {
   };
   void note_done();
   // It is open, and so what it lacks would be traced, if only this version could.
-  bool is_stranded() const { return is_open() && outline_.engine != TIDEWRIGHT_VERSION; }
+  bool is_stranded() const { return is_open() && !backed_up_ && outline_.engine != TIDEWRIGHT_VERSION; }
   std::uint64_t legs_in_all() const { return std::uint64_t{outline_.shards()} * outline_.legs(); }
   std::uint64_t legs_recorded() const;
   bool lacks_third_place(const Census& census) const;
@@ -146,6 +146,7 @@ class Supervisor {
   std::optional<std::uint64_t> sums() const;
 
   JobStatus recorded_;
+  const std::optional<JobStatus> backed_up_;  // see ask::Submit
   const job::Job outline_;
   const std::uint64_t place_;
   bool was_restored_;

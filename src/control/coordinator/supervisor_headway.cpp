@@ -43,6 +43,8 @@ Blocker Supervisor::blocker(const Census& census, const std::string& cluster_tro
   if (!cluster_trouble.empty()) return {Kind::cluster, cluster_trouble};
   if (is_open() && census.ring.size() < catalog_.wanted() && catalog_.shortfall()[1] == 0)
     return {Kind::copies, too_few_nodes_for(catalog_.wanted(), census.ring.size())};
+  if (is_open() && backed_up_)
+    return {Kind::engine, "it is being restored from a back-up: if `restore` has stopped, run it again"};
   if (wants_tracing() && crashes_.verdict()) return {Kind::engine, *crashes_.verdict()};
   if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
     return {Kind::engine, fmt::format("it was begun by Tidewright {}, and this is {}: submit it again",

@@ -215,6 +215,12 @@ curl_slist* configure(const HttpRequest& request, bool is_named, Transfer& trans
     if (!value.empty()) body += fmt::format("{}{}={}", body.empty() ? "" : "&", name, percent_encoded(value));
   if (request.put || !body.empty()) set(CURLOPT_COPYPOSTFIELDS, body.c_str());
   if (request.put) set(CURLOPT_CUSTOMREQUEST, "PUT");
+  if (!request.method.empty()) {
+    set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+    set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : reinterpret_cast<const char*>(request.body.data()));
+    set(CURLOPT_UPLOAD_BUFFERSIZE, buffer_bytes);
+  }
 
   curl_slist* headers = nullptr;
   const auto add = [&](const std::string& header) {
@@ -228,7 +234,9 @@ curl_slist* configure(const HttpRequest& request, bool is_named, Transfer& trans
       set(CURLOPT_USERNAME, keys.id.c_str());
       set(CURLOPT_PASSWORD, keys.secret.c_str());
     }
-    if (body.empty()) add(fmt::format("x-amz-content-sha256: {}", empty_body_sha256));
+    if (body.empty())
+      add(fmt::format("x-amz-content-sha256: {}",
+                      request.body.empty() ? empty_body_sha256 : "UNSIGNED-PAYLOAD"));
     if (!keys.session_token.empty()) add("x-amz-security-token: " + keys.session_token);
   }
   set(CURLOPT_HTTPHEADER, headers);

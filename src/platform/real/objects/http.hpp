@@ -31,6 +31,8 @@ struct HttpRequest {
   bool head = false, put = false;           // a PUT has no body
   std::map<std::string, std::string> form;  // makes it a POST, of the values that are not empty
   std::string range;                        // such as "0-99"
+  std::string method;                       // if set, it is sent with `body`, which no signature covers
+  ByteView body;
   // It follows redirects, and gives each host its own cookies and its password from ~/.netrc. It must then
   // have no headers or signing, which would go along.
   bool browses = true;

@@ -49,6 +49,7 @@ class Tries {
   // False if it is time to give up.
   bool rest();
   tl::unexpected<Error> error() const;
+  const std::string& reason() const { return reason_; }
 
  private:
   using Clock = Throttles::Clock;

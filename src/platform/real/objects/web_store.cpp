@@ -265,7 +265,7 @@ Result<HttpRequest> WebStore::request_for(const std::string& path) {
 Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                        Tries& tries) {
   if (!tries.wait_for_turn()) return tries.error();
-  request.silence_max = tries.silence_max();
+  request.silence_max = std::max(request.silence_max, tries.silence_max());
   std::optional<Pace::Turn> turn;
   if (pace_) {
     request.late_after = turn.emplace(*pace_, path, !request.url.starts_with("http:")).late_after();

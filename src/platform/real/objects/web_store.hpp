@@ -28,6 +28,8 @@ class WebStore final : public Objects {
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
 
  private:
+  friend class Buckets;  // which writes by the same credentials, and tries again by the same rules
+
   struct Listing {
     std::vector<Object> objects;
     std::vector<std::string> folders;

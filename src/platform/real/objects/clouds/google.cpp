@@ -55,12 +55,12 @@ std::string base64url(const std::string& bytes) {
   return text;
 }
 
-// A JSON Web Token, by which a service account asks for the right to read.
-Result<std::string> assertion_of(const json& account, const std::string& audience) {
+// A JSON Web Token, by which a service account asks for a right.
+Result<std::string> assertion_of(const json& account, const std::string& audience, const std::string& scope) {
   const std::time_t now = std::time(nullptr);
   const json header{{"alg", "RS256"}, {"typ", "JWT"}, {"kid", text_in(account, "private_key_id")}};
   const json claims{{"iss", text_in(account, "client_email")},
-                    {"scope", "https://www.googleapis.com/auth/devstorage.read_only"},
+                    {"scope", "https://www.googleapis.com/auth/devstorage." + scope},
                     {"aud", audience},
                     {"iat", now},
                     {"exp", now + 3600}};
@@ -101,7 +101,7 @@ Token from_instance(Http& http) {
        .avoids_proxies = true});
 }
 
-Token from_file(Http& http, const std::string& text) {
+Token from_file(Http& http, const std::string& text, const std::string& scope) {
   const json file = json::parse(text, nullptr, false);
   const std::string type = text_in(file, "type");
   if (type.empty())
@@ -113,7 +113,7 @@ Token from_file(Http& http, const std::string& text) {
     for (const char* name : {"client_id", "client_secret", "refresh_token"})
       request.form[name] = text_in(file, name);
   } else if (type == "service_account") {
-    const Result<std::string> assertion = assertion_of(file, request.url);
+    const Result<std::string> assertion = assertion_of(file, request.url, scope);
     TW_TRY(assertion);
     request.form = {{"grant_type", "urn:ietf:params:oauth:grant-type:jwt-bearer"}, {"assertion", *assertion}};
   } else {  // federated identities, and accounts that act for others
@@ -137,7 +137,7 @@ Result<std::string> Google::token() {
     read_at_ = now;
   }
   return token_.get(
-      [&] { return credentials_->empty() ? from_instance(http_) : from_file(http_, *credentials_); });
+      [&] { return credentials_->empty() ? from_instance(http_) : from_file(http_, *credentials_, scope_); });
 }
 
 Result<HttpRequest> Google::request(const std::string& bucket, const std::string& key) {

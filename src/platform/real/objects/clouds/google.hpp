@@ -13,6 +13,8 @@ class Google final : public Cloud {
  public:
   explicit Google(Http& http) : http_(http) {}
 
+  // Before any request. A service account's token is otherwise good only for reading.
+  void ask_to_write() { scope_ = "read_write"; }
   Result<HttpRequest> request(const std::string& bucket, const std::string& key) override;
   bool learn(const std::string& bucket, const HttpRequest& request, const HttpResponse& response) override;
   std::string advice(const HttpRequest& request, const HttpResponse& response) const override;
@@ -21,6 +23,7 @@ class Google final : public Cloud {
   Result<std::string> token();  // empty if this machine has no credentials
 
   Http& http_;
+  std::string scope_ = "read_only";
   std::mutex mutex_;
   std::optional<std::string> credentials_;  // the text of their file
   std::chrono::steady_clock::time_point read_at_;
