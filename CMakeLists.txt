@@ -7,7 +7,7 @@ include(cmake/fixed_maths.cmake)
 
 # A folder may depend only on those before it: `make lint` checks. docs/architecture.md says what each one is.
 foreach(folder IN ITEMS base platform field dataset job sums physics membership exchange placement supply store ledger
-                        traversal control node client export deploy cli)
+                        traversal control node client export deploy backup cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(python)

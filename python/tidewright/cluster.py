@@ -140,6 +140,25 @@ class Cluster:
         job.status()  # an unknown id is reported here and now
         return job
 
+    def backup(self, place: StrPath, jobs: "Job | str | Iterable[Job | str] | None" = None) -> list["Job"]:
+        """Copies done jobs, by default all, to a folder, s3:// or gs://, as far as it lacks them. Returns those jobs."""
+        return list(self._copy("backup", place, jobs).values())
+
+    def restore(self, place: StrPath, jobs: "Job | str | Iterable[Job | str] | None" = None) -> dict[str, "Job"]:
+        """Brings in a back-up's jobs, by default all. Returns them, done, by their ids in the back-up.
+
+        A job that this cluster has deleted comes back under another id.
+        """
+        return self._copy("restore", place, jobs)
+
+    def _copy(self, command: str, place: StrPath, jobs: "Job | str | Iterable[Job | str] | None") -> dict[str, "Job"]:
+        given = [jobs] if isinstance(jobs, Job | str) else jobs
+        ids = [job.id if isinstance(job, Job) else job for job in given or ()]
+        if given is not None and not ids:
+            return {}
+        said = run(command, "--cluster", self.file, "--", os.path.expanduser(place), *ids)
+        return {old: Job(self, new or old) for old, new in re.findall(r"^(\w{16}) .*?(?: as (\w{16}))?$", said, re.M)}
+
 
 @dataclass(frozen=True)
 class Job:
@@ -265,7 +284,7 @@ class Job:
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
         overwrite: bool = False,  # as in export()
-    ) -> Path:
+    ) -> Path | str:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
         options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
         options += _options(class_=class_, exceeds=exceeds)
@@ -289,8 +308,11 @@ class Job:
         partial: bool = False,
         parallel: bool = False,
         overwrite: bool = False,  # off, since `out` may be an input: journal/outputs-and-inputs.md
-    ) -> Path:
-        """Writes .nc, .zarr or .parquet. With `parallel`, the nodes write a Zarr store into a folder that they share."""
+    ) -> Path | str:
+        """Writes .nc, .zarr or .parquet, and returns its path, or its URL if that is of s3:// or gs://.
+
+        With `parallel`, the nodes write a Zarr store into a bucket, or a folder that they share.
+        """
         flags = ["--partial"] * partial + ["--parallel"] * parallel
         with self._selecting(ids, member, time, variables) as selecting:
             return self._export(out, overwrite, *selecting, *flags)
@@ -306,14 +328,14 @@ class Job:
         """Frees the job's storage."""
         run(*self._command("delete"))
 
-    def _export(self, out: StrPath, overwrite: bool, *options: str) -> Path:
+    def _export(self, out: StrPath, overwrite: bool, *options: str) -> Path | str:
         out = os.path.expanduser(out)
         try:
             run(*self._command("export"), "-o", out, *options, *["--overwrite"] * bool(overwrite))
         except BadInput as error:
             message = str(error).replace("give --overwrite", "give overwrite=True")
             raise BadInput(re.sub(r"--class(?![-\w])", "class_=", message)) from None
-        return Path(out)
+        return out if out.startswith(("s3://", "gs://")) else Path(out)
 
     def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:
         def members() -> int:

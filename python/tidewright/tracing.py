@@ -192,7 +192,7 @@ def _earlier(given: StrPath | Job | xr.Dataset | None, cluster: Cluster | None, 
     if not isinstance(given, Job):
         return given, []
     if cluster and cluster.file != given.cluster.file:
-        return given.export(file), []
+        return Path(given.export(file)), []
     return given.id, [f"--cluster={given.cluster.file}"]
 
 

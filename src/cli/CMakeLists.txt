@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tidewright ${sources})
-target_link_libraries(tidewright PRIVATE tw_node tw_client tw_export tw_deploy)
+target_link_libraries(tidewright PRIVATE tw_node tw_client tw_export tw_deploy tw_backup)
 
 # For tools/bundle.
 add_executable(tidewright-launcher launcher/main.cpp)

@@ -102,11 +102,13 @@ Result<> check_output_is_no_argument(const CLI::App& command) {
   const CLI::Option* output = command.get_option_no_throw("--output");
   if (!output || output->results().empty()) return {};
   const std::string& out = output->results().back();
+  if (command.get_name() == "export" && platform::is_in_bucket(out)) return {};
   // Paths drop a second slash, so s3://bucket may arrive as s3:/bucket. The rest may be a secret.
   if (const std::string first = out.substr(0, out.find('/')); first != out && first.ends_with(':')) {
-    return bad_input(fmt::format(
-        "-o {}//...: it is a URL, and only local files can be written; give a path, and upload the result",
-        first));
+    return bad_input(
+        fmt::format("-o {}//...: it is a URL, and only `export` writes to those, if they begin with s3:// or "
+                    "gs://; give a path",
+                    first));
   }
   for (const CLI::Option* option : command.get_options()) {
     for (const std::string& argument : option->results()) {

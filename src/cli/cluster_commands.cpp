@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "backup/errands.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "client/results.hpp"
@@ -82,9 +83,9 @@ Result<> start_log(const std::string& file) {
   return {};
 }
 
-// For `export --parallel`. It reads the job as a client of its own cluster.
+// For `export --parallel`, `backup` and `restore`. It works as a client of its own cluster.
 std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const fs::path& cluster_file) {
-  return std::make_shared<exports::Scribe>(network, [=](JobId id) -> Result<exports::Scribe::Readable> {
+  const auto open = [=](JobId id) -> Result<exports::Scribe::Readable> {
     auto opened = client::Client::open(cluster_file);
     TW_TRY(opened);
     const std::shared_ptr<client::Client> client = std::move(*opened);
@@ -97,7 +98,9 @@ std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const f
       return results->selected(part, {});
     };
     return exports::Scribe::Readable{results->job(), source, selected};
-  });
+  };
+  return std::make_shared<exports::Scribe>(network, open, exports::Scribe::usual_patience,
+                                           backup::errand_runner(cluster_file));
 }
 
 Result<> run_node(NodeOptions options) {

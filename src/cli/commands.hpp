@@ -39,6 +39,8 @@ void add_status(CLI::App& app, Action& action);
 void add_cancel(CLI::App& app, Action& action);
 void add_delete(CLI::App& app, Action& action);
 void add_export(CLI::App& app, Action& action);
+void add_backup(CLI::App& app, Action& action);
+void add_restore(CLI::App& app, Action& action);
 void add_plot(CLI::App& app, Action& action);
 
 }  // namespace tidewright::cli

@@ -28,17 +28,9 @@ Result<job::Digest> by_the_nodes(client::Client& client, const client::Results& 
     return bad_input(
         "this cluster file can only read, so the nodes write nothing for it: leave out --parallel");
   }
-  const Result<control::ClusterStatus> cluster = client.cluster_status();
-  TW_TRY(cluster);
-  client::Connection& connection = client.connection();
-  exports::Scribes scribes{
-      .job = results.status().id,
-      .clock = connection.clock(),
-      .network = connection.network(),
-      .run_for = [&](platform::Duration time) { connection.run_until([] { return false; }, time); }};
-  for (const membership::Member& member : cluster->view.members) {
-    if (member.standing != membership::Standing::absent) scribes.addresses.push_back(member.address);
-  }
+  const Result<membership::View> view = client.view();
+  TW_TRY(view);
+  const auto scribes = exports::Scribes::of(client.connection(), *view, results.status().id);
   return exports::write_in_parallel(results.job(), scribes, request);
 }
 
@@ -113,7 +105,9 @@ void add_export(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand(
       "export", "Write a job's trajectories, or one of its grids, as NetCDF, Zarr or Parquet");
   command.add_option("ID", options->id, "The job")->required();
-  command.add_option("-o,--output", options->out, "OUT.nc, OUT.zarr or OUT.parquet")->required();
+  command
+      .add_option("-o,--output", options->out, "OUT.nc, OUT.zarr or OUT.parquet, also under s3:// or gs://")
+      ->required();
   add_overwrite_option(command, options->overwrite);
   std::vector<CLI::Option*> selecting = add_selection_options(command, options->selection);
   selecting.push_back(add_where_option(command, options->where));
@@ -126,7 +120,8 @@ void add_export(CLI::App& app, Action& action) {
   // the export took 2.2 to 5.5 s and not 4.7 to 10.1. How far it scales was not measured. Off, since it needs
   // a folder that all nodes share, and a job that is done. Turn it on for a store too large for one client.
   // See journal/exports.md.
-  command.add_flag("--parallel", options->parallel, "Let the nodes write the Zarr store, in a shared folder");
+  command.add_flag("--parallel", options->parallel,
+                   "Let the nodes write the Zarr store, in a shared folder or a bucket");
   CLI::Option* grid = add_grid_options(command, options->grid)->excludes("--partial", "--parallel");
   for (CLI::Option* option : selecting) grid->excludes(option);
   command

@@ -42,6 +42,8 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
                                   {"cancel", add_cancel},
                                   {"delete", add_delete},
                                   {"export", add_export},
+                                  {"backup", add_backup},
+                                  {"restore", add_restore},
                                   {"plot", add_plot},
                                   {"share", add_share},
                                   {"drain", add_drain},

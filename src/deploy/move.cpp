@@ -195,7 +195,7 @@ Result<std::set<JobId>> deletions_of_backup(store::IdleFolders folders, const Cl
                                             Verdict verdict) {
   std::set<JobId> deleted;
   for (const store::IdleFolder* folder : folders) {
-    Result<std::set<JobId>> noted = deletions_in(folder->name(), old);
+    Result<std::set<JobId>> noted = deletions_in(folder->name(), old.id(), old.opening);
     TW_TRY(noted);
     deleted.merge(*noted);
   }

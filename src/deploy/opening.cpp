@@ -18,10 +18,14 @@ using platform::ClusterFile;
 // Without it a mark is of 0.13.0 or before, which sealed every note with the id alone.
 constexpr std::string_view sealed_suffix = ".sealed";
 
-std::string mark_prefix(const ClusterFile& cluster) { return fmt::format("opened-{:016x}-", cluster.id()); }
+std::string mark_prefix(store::ClusterId cluster) { return fmt::format("opened-{:016x}-", cluster); }
+
+fs::path sealed_mark(const fs::path& data, store::ClusterId cluster, store::Opening opening) {
+  return data / fmt::format("{}{:016x}{}", mark_prefix(cluster), opening, sealed_suffix);
+}
 
 // Each with its opening.
-Result<std::map<fs::path, store::Opening>> marks_in(const fs::path& data, const ClusterFile& cluster) {
+Result<std::map<fs::path, store::Opening>> marks_in(const fs::path& data, store::ClusterId cluster) {
   const std::string prefix = mark_prefix(cluster);
   std::map<fs::path, store::Opening> marks;
   std::error_code error;
@@ -41,7 +45,7 @@ Result<std::string> notes_in(const fs::path& data) {
 }
 
 Result<> set_mark(const fs::path& data, const ClusterFile& cluster) {
-  auto marks = marks_in(data, cluster);
+  auto marks = marks_in(data, cluster.id());
   TW_TRY(marks);
   if (marks->erase(opening_mark(data, cluster)) == 0 && cluster.opening != 0)
     TW_TRY(platform::write_private(opening_mark(data, cluster), ""));
@@ -53,11 +57,11 @@ Result<> set_mark(const fs::path& data, const ClusterFile& cluster) {
 }  // namespace
 
 fs::path opening_mark(const fs::path& data, const ClusterFile& cluster) {
-  return data / fmt::format("{}{:016x}{}", mark_prefix(cluster), cluster.opening, sealed_suffix);
+  return sealed_mark(data, cluster.id(), cluster.opening);
 }
 
 Result<> check_same_opening(const fs::path& data, const ClusterFile& cluster) {
-  const auto marks = marks_in(data, cluster);
+  const auto marks = marks_in(data, cluster.id());
   TW_TRY(marks);
   const bool has_served = cluster.generation > 0 && fs::exists(generation_folder(data, cluster));
   const bool is_ours = marks->empty() ? cluster.opening == 0 : std::ranges::any_of(*marks, [&](auto& mark) {
@@ -80,27 +84,27 @@ Result<> check_same_opening(const fs::path& data, const ClusterFile& cluster) {
 }
 
 Result<> mark_opening(const fs::path& data, const ClusterFile& cluster) {
-  const auto marks = marks_in(data, cluster);
+  const auto marks = marks_in(data, cluster.id());
   TW_TRY(marks);
   const fs::path mark = opening_mark(data, cluster);
   if (marks->contains(mark) || !marks->contains(fs::path(mark).replace_extension()))
     return set_mark(data, cluster);
-  return deletions_in(data, cluster).and_then(std::bind_front(take_over, data, cluster));
+  return deletions_in(data, cluster.id(), cluster.opening)
+      .and_then(std::bind_front(take_over, data, cluster));
 }
 
-Result<std::set<JobId>> deletions_in(const fs::path& data, const ClusterFile& cluster) {
+Result<std::set<JobId>> deletions_in(const fs::path& data, store::ClusterId cluster, store::Opening own) {
   const auto marks = marks_in(data, cluster);
   TW_TRY(marks);
-  std::set<store::Opening> seals{cluster.opening};
+  std::set<store::Opening> seals{own};
   if (marks->empty()) seals.insert(0);
-  if (!marks->contains(opening_mark(data, cluster)))
+  if (!marks->contains(sealed_mark(data, cluster, own)))
     for (const auto& [mark, opening] : *marks) seals.insert(mark.extension() == sealed_suffix ? opening : 0);
   const Result<std::string> notes = notes_in(data);
   TW_TRY(notes);
   std::set<JobId> jobs;
   for (const store::Opening opening : seals)
-    jobs.merge(
-        store::burials_in(std::as_bytes(std::span(*notes)), store::burial_seal(cluster.id(), opening)));
+    jobs.merge(store::burials_in(std::as_bytes(std::span(*notes)), store::burial_seal(cluster, opening)));
   return jobs;
 }
 

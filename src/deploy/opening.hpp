@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "platform/real/cluster_file.hpp"
+#include "store/paper.hpp"
 
 namespace tidewright::deploy {
 
@@ -20,9 +21,10 @@ Result<> check_same_opening(const std::filesystem::path& data, const platform::C
 // For a folder that has passed that check. It reseals the notes of one that 0.13.0 or before opened.
 Result<> mark_opening(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 
-// The deletions that a folder notes under the seal of its owner, which is `cluster` unless it is marked as
-// another's.
-Result<std::set<JobId>> deletions_in(const std::filesystem::path& data, const platform::ClusterFile& cluster);
+// The deletions that a folder notes under the seal of its owner, which has this opening unless it is marked
+// as another's.
+Result<std::set<JobId>> deletions_in(const std::filesystem::path& data, store::ClusterId cluster,
+                                     store::Opening own);
 
 // Makes `cluster` the folder's owner, and these its only notes. If it is stopped, deletions_in() loses none.
 Result<> take_over(const std::filesystem::path& data, const platform::ClusterFile& cluster,

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/wire.hpp"
+#include "client/connection.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -16,28 +17,20 @@ using platform::Instant;
 constexpr std::size_t writers_max = 256;  // enough to fill a shared file system, and few enough to poll
 constexpr std::uint64_t parts_per_writer = 4, part_bands_max = 64;
 constexpr int failures_max = 3;
-constexpr Duration poll_interval = 50ms, silence_max = 60s, overdue_min = 3s;
+constexpr Duration poll_interval_min = 5ms, poll_interval_each = 200us;
+constexpr Duration silence_max = 60s, overdue_min = 3s;
 
 class Dealer final : private platform::Network::Receiver {
  public:
-  Dealer(const Scribes& scribes, const Layout& layout, const job::Selection* selection,
-         const std::filesystem::path& store)
+  Dealer(const Scribes& scribes, Deal work)
       : scribes_(scribes),
-        layout_(layout),
-        selection_(selection),
-        message_{.job = scribes.job, .range = layout.range, .store = store} {
-    const std::size_t writers = std::min(scribes.addresses.size(), writers_max);
+        work_(std::move(work)),
+        undealt_(std::move(work_.parts)),
+        last_complaint_(fmt::format("no node answers, so none can {}", work_.task)) {
+    const std::size_t writers = writers_among(scribes);
     for (std::size_t i = 0; i < writers; ++i) {
       const std::string& address = scribes.addresses[i * scribes.addresses.size() / writers];
       writers_.push_back({address, scribes.network.peer(address), scribes.clock.now()});
-    }
-    const bool is_long_list =
-        selection != nullptr && selection->trajectories.ranges().size() > layout.band_rows;
-    const std::uint64_t size =
-        std::clamp<std::uint64_t>(layout.bands() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1,
-                                  is_long_list ? 1 : part_bands_max);
-    for (std::uint64_t first = 0; first < layout.bands(); first += size) {
-      undealt_.push_back({first, std::min(first + size, layout.bands())});
     }
     scribes.network.listen(platform::Channel::exports, *this);
   }
@@ -49,11 +42,13 @@ class Dealer final : private platform::Network::Receiver {
       if (std::ranges::none_of(writers_, [&](const Writer& writer) { return is_hopeful(writer); })) {
         return unavailable(last_complaint_);
       }
+      if (work_.check) TW_TRY(work_.check());
       for (Writer& writer : writers_) {
         if (!writer.part && writer.failures < failures_max) deal_to(writer);
         if (writer.part) ask(writer);
       }
-      scribes_.run_for(poll_interval);
+      scribes_.run_for(std::max<Duration>(poll_interval_min, poll_interval_each * writers_.size()));
+      if (final_error_) return tl::unexpected(*final_error_);
     }
     return tally_;
   }
@@ -91,14 +86,10 @@ class Dealer final : private platform::Network::Receiver {
 
   void ask(const Writer& writer) {
     if (scribes_.network.queued_bytes(writer.peer) > 0) return;
-    message_.ticket = writer.ticket;
-    message_.bands = *writer.part;
-    if (selection_ != nullptr) {
-      message_.selection = {
-          selection_->trajectories.at_places(layout_.range_of(writer.part->first, writer.part->end)),
-          selection_->periods, selection_->columns};
-    }
-    scribes_.network.send(writer.peer, platform::Channel::exports, wire::encode(message_));
+    work_.message.ticket = writer.ticket;
+    work_.message.bands = *writer.part;
+    work_.complete(work_.message);
+    scribes_.network.send(writer.peer, platform::Channel::exports, wire::encode(work_.message));
   }
 
   void on_frame(platform::Peer from, ByteView frame) override {
@@ -113,7 +104,9 @@ class Dealer final : private platform::Network::Receiver {
     if (const auto* error = std::get_if<Error>(&outcome->result)) {
       ++writer->failures;
       last_complaint_ =
-          fmt::format("no node can write the export; from {}: {}", writer->address, error->message);
+          fmt::format("no node can {}; from {}: {}", work_.task, writer->address, error->message);
+      if (wanted && error->kind == Error::Kind::bad_input && !work_.message.errand.empty())
+        final_error_ = *error;
       if (wanted) undealt_.push_back(part);
     } else if (wanted) {
       tally_ += std::get<Tally>(outcome->result);
@@ -124,23 +117,50 @@ class Dealer final : private platform::Network::Receiver {
   void on_broken(platform::Peer) override {}
 
   const Scribes& scribes_;
-  const Layout& layout_;
-  const job::Selection* selection_;
-  Part message_;
+  Deal work_;
   std::vector<Writer> writers_;
   std::deque<BandRange> undealt_;
   std::map<BandRange, Instant> last_dealt_;  // the parts that are out
   Duration quickest_ = 0s;
   Tally tally_;
-  std::string last_complaint_ = "no node answers, so none can write the export";
+  std::string last_complaint_;
+  std::optional<Error> final_error_;
   std::mt19937_64 tickets_{std::random_device()()};
 };
 
 }  // namespace
 
+Scribes Scribes::of(client::Connection& connection, const membership::View& view, JobId job) {
+  Scribes scribes{
+      .job = job,
+      .clock = connection.clock(),
+      .network = connection.network(),
+      .run_for = [&connection](Duration time) { connection.run_until([] { return false; }, time); }};
+  for (const membership::Member& member : view.members)
+    if (member.standing != membership::Standing::absent) scribes.addresses.push_back(member.address);
+  return scribes;
+}
+
+std::size_t writers_among(const Scribes& scribes) { return std::min(scribes.addresses.size(), writers_max); }
+
+Result<Tally> deal(const Scribes& scribes, Deal work) { return Dealer(scribes, std::move(work)).run(); }
+
 Result<Tally> deal_bands(const Scribes& scribes, const Layout& layout, const job::Selection* selection,
                          const std::filesystem::path& store) {
-  return Dealer(scribes, layout, selection, store).run();
+  Deal work{.message = {.job = scribes.job, .range = layout.range, .store = store}};
+  const bool is_long_list =
+      selection != nullptr && selection->trajectories.ranges().size() > layout.band_rows;
+  const std::uint64_t size = std::clamp<std::uint64_t>(
+      layout.bands() / std::max<std::uint64_t>(1, writers_among(scribes) * parts_per_writer), 1,
+      is_long_list ? 1 : part_bands_max);
+  for (std::uint64_t first = 0; first < layout.bands(); first += size)
+    work.parts.push_back({first, std::min(first + size, layout.bands())});
+  work.complete = [&](Part& part) {
+    if (selection == nullptr) return;
+    part.selection = {selection->trajectories.at_places(layout.range_of(part.bands.first, part.bands.end)),
+                      selection->periods, selection->columns};
+  };
+  return deal(scribes, std::move(work));
 }
 
 }  // namespace tidewright::exports

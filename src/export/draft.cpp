@@ -9,13 +9,16 @@
 
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <fstream>
 #include <optional>
 #include <random>
 
+#include "export/bucket_store.hpp"
 #include "export/parquet_file.hpp"
 #include "export/zarr_store.hpp"
 #include "job/inputs.hpp"
+#include "platform/real/objects/buckets.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -26,16 +29,12 @@ using platform::system_failure;
 
 constexpr std::string_view draft_mark = ".incomplete-", doomed_mark = "-done";
 
-// Not mkstemp and mkdtemp, whose permissions would keep a shared folder's other users out.
-std::string unique_suffix() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}", random(), random());
-}
+bool is_in_bucket(const fs::path& out) { return platform::is_in_bucket(out.native()); }
 
 // A shell completes a folder's name with a slash.
 fs::path plain(const fs::path& out) {
   std::error_code ignored;
-  const fs::path absolute = fs::absolute(out, ignored);
+  const fs::path absolute = is_in_bucket(out) ? out : fs::absolute(out, ignored);
   return absolute.has_filename() ? absolute : absolute.parent_path();
 }
 
@@ -57,10 +56,13 @@ bool put_back_earlier(const fs::path& draft, const fs::path& out) {
   return was_published || lacks("earlier") || ::rename((draft / "earlier").c_str(), out.c_str()) == 0;
 }
 
-void remove_abandoned_drafts(const fs::path& out) {
+void remove_abandoned_drafts(const fs::path& out, bool only_own) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(out.parent_path(), ignored)) {
     if (!is_draft_of(out, entry.path().filename().string()) || entry.is_symlink(ignored)) continue;
+    if (struct stat status{};
+        only_own && (::lstat(entry.path().c_str(), &status) != 0 || status.st_uid != ::geteuid()))
+      continue;
     const Descriptor lock(::open((entry.path() / "lock").c_str(), O_RDWR | O_CLOEXEC));
     if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
       // Locks do not reach across every shared file system. If its writer lives after all, it must
@@ -105,6 +107,15 @@ class Understudy {
 };
 
 Result<> check_may_replace(const fs::path& out, const job::Job& job, bool overwrite) {
+  if (is_in_bucket(out)) {
+    if (plain(out).extension() == ".zarr") return check_bucket_store(plain(out), overwrite);
+    // The job may know the same object by another URL.
+    const Result<bool> exists = overwrite ? false : platform::Buckets::get().has(plain(out));
+    TW_TRY(exists);
+    if (!*exists) return {};
+    return bad_input(fmt::format("-o {}: it exists; give --overwrite to replace it, or choose another name",
+                                 out.string()));
+  }
   if (overwrite || job::names_all_inputs(job) || !holds_anything(plain(out))) return {};
   return bad_input(
       fmt::format("-o {}: it exists, and may be the job's own input, since a job with values or a physics "
@@ -116,12 +127,19 @@ Result<> check_may_replace(const fs::path& out, const job::Job& job, bool overwr
 
 }  // namespace
 
+// Not mkstemp and mkdtemp, whose permissions would keep a shared folder's other users out.
+std::string unique_suffix() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
 bool holds_anything(const fs::path& path) {
   std::error_code ignored;
   return fs::status(path, ignored).type() != fs::file_type::not_found && !fs::is_empty(path, ignored);
 }
 
 Result<Format> format_of_destination(const fs::path& out) {
+  if (is_in_bucket(out)) TW_TRY(platform::check_bucket_url(out));
   const fs::path path = plain(out);
   const auto refuse = [&](std::string_view why) {
     return bad_input(fmt::format("-o {}: {}", out.string(), why));
@@ -134,6 +152,10 @@ Result<Format> format_of_destination(const fs::path& out) {
                                                       : Format::parquet;
 
   if (format == Format::parquet) TW_TRY(ParquetFile::check_writer());
+  if (is_in_bucket(path)) {
+    if (path.native().find('/', std::strlen("s3://")) != std::string::npos) return format;
+    return refuse("that is only a bucket; add a name, as in s3://BUCKET/run.zarr");
+  }
 
   std::error_code ignored;
   if (!fs::is_directory(path.parent_path(), ignored))
@@ -171,21 +193,28 @@ Result<Format> format_of_destination(const fs::path& out, const job::Job& job, b
 
 Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {
   const fs::path path = plain(out);
-  remove_abandoned_drafts(path);
-  const fs::path folder = path.string().append(draft_mark).append(unique_suffix());
-  if (::mkdir(folder.c_str(), 0777) != 0) return system_failure("make", folder);
+  const bool is_uploaded = is_in_bucket(path);
+  if (is_uploaded && path.extension() == ".zarr") {
+    Result<std::string> claim = claim_bucket_store(path);
+    TW_TRY(claim);
+    return std::unique_ptr<Draft>(new Draft(path, {}, std::move(*claim)));
+  }
+  const fs::path beside = is_uploaded ? fs::absolute(fs::temp_directory_path()) / "tidewright-export" : path;
+  remove_abandoned_drafts(beside, is_uploaded);
+  const fs::path folder = beside.string().append(draft_mark).append(unique_suffix());
+  if (::mkdir(folder.c_str(), is_uploaded ? 0700 : 0777) != 0) return system_failure("make", folder);
   return std::unique_ptr<Draft>(new Draft(path, folder));
 }
 
-Draft::Draft(fs::path out, fs::path folder)
-    : out_(std::move(out)),
-      folder_(std::move(folder)),
-      lock_(::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)) {
+Draft::Draft(fs::path out, fs::path folder, std::string claim)
+    : out_(std::move(out)), folder_(std::move(folder)), claim_(std::move(claim)) {
+  if (folder_.empty()) return;
+  lock_ = Descriptor(::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
   ::flock(lock_.get(), LOCK_EX);  // where there are no locks, no draft is taken for abandoned
 }
 
 Draft::~Draft() {
-  if (!put_back_earlier(folder_, out_)) return;  // the next export tries again
+  if (folder_.empty() || !put_back_earlier(folder_, out_)) return;  // the next export tries again
   lock_ = Descriptor();
   // Renamed first, so that a node that is still writing into it cannot keep it from being emptied.
   const fs::path doomed = folder_.string().append(doomed_mark);
@@ -195,8 +224,10 @@ Draft::~Draft() {
 }
 
 Result<> Draft::publish(const job::Job& job, bool overwrite) {
+  if (!claim_.empty()) return release_bucket_store(out_, claim_);
   TW_TRY(format_of_destination(out_));  // something else may have taken the name meanwhile
   TW_TRY(check_may_replace(out_, job, overwrite));
+  if (is_in_bucket(out_)) return platform::Buckets::get().put_file(out_, content());
   std::error_code ignored;
   std::optional<Understudy> puts_back;
   // A rename cannot replace a folder, and not every shared file system can exchange two.

@@ -1,4 +1,5 @@
 // An export that is being written: a folder beside its destination, OUT.incomplete-<hex>.
+// For a bucket, a file is drafted in TMPDIR and then uploaded, and bucket_store.hpp tells of Zarr.
 #pragma once
 
 #include <filesystem>
@@ -31,17 +32,20 @@ class Draft {
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 
-  // The file or folder to be made, as an absolute path. Scratch files may lie beside it.
-  std::filesystem::path content() const { return folder_ / "content"; }
+  // The file or folder to be made, as an absolute path or a URL. Scratch files may lie beside a path.
+  std::filesystem::path content() const { return claim_.empty() ? folder_ / "content" : out_; }
   // Gives the content, which must be synced, the destination's name.
   Result<> publish(const job::Job& job, bool overwrite);
 
  private:
-  Draft(std::filesystem::path out, std::filesystem::path folder);
+  Draft(std::filesystem::path out, std::filesystem::path folder, std::string claim = "");
 
   std::filesystem::path out_, folder_;
   platform::Descriptor lock_;  // tells a living draft from an abandoned one
+  std::string claim_;          // of a store in a bucket, which has no folder
 };
+
+std::string unique_suffix();  // sixteen hex digits
 
 // Of a file or a folder.
 Result<> sync(const std::filesystem::path& path);

@@ -10,13 +10,18 @@
 #include "job/digest.hpp"
 #include "job/selection.hpp"
 #include "job/track.hpp"
+#include "membership/view.hpp"
 #include "platform/clock.hpp"
 #include "platform/network.hpp"
+
+namespace tidewright::client {
+class Connection;
+}
 
 namespace tidewright::exports {
 
 struct Request {
-  std::filesystem::path out;  // ends in .nc or .zarr
+  std::filesystem::path out;  // ends in .nc, .zarr or .parquet. It may be a URL of s3:// or gs://
   job::TrajectoryRange range;
   // The job is not done: prefixes are accepted, and `tidewright_complete` is 0.
   // Otherwise a prefix is an error.
@@ -49,10 +54,13 @@ struct Scribes {
   platform::Clock& clock;
   platform::Network& network;
   std::function<void(platform::Duration)> run_for;  // the client's event loop
+
+  // Those that are not absent.
+  static Scribes of(client::Connection& connection, const membership::View& view, JobId job);
 };
 
-// Like write(), but the nodes write the records: of a job that is done, as Zarr, into a folder that
-// they see under the same path as we do. Nodes may fail meanwhile.
+// Like write(), but the nodes write the records: of a job that is done, as Zarr, into a bucket or a
+// folder that they see under the same name as we do. Nodes may fail meanwhile.
 Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribes, const Request& request);
 
 }  // namespace tidewright::exports

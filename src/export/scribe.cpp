@@ -5,7 +5,9 @@
 
 #include "base/threads.hpp"
 #include "base/wire.hpp"
+#include "export/bucket_store.hpp"
 #include "export/zarr_store.hpp"
+#include "platform/objects.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -30,20 +32,26 @@ Result<> check_descriptors() {
                   used, limit.rlim_cur));
 }
 
-// Told whenever a write turns to its file system, or away from it.
-using OnTurn = std::function<void(bool to_disk)>;
-
 // The store is in a draft, which lies beside its destination.
 std::filesystem::path folder_of(const std::filesystem::path& store) {
   return store.parent_path().parent_path();
 }
 
+Result<> check_in_sight(const std::string& store) {
+  if (!platform::is_in_bucket(store)) {
+    if (std::error_code ignored; std::filesystem::is_directory(store, ignored)) return {};
+    return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", store));
+  }
+  const Result<bool> is_claimed = is_bucket_store_claimed(store);
+  TW_TRY(is_claimed);
+  if (*is_claimed) return {};
+  return failure(fmt::format("it cannot see {}; give the nodes the same endpoint as this command", store));
+}
+
 Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop,
                          const OnTurn& on_turn) {
   on_turn(true);
-  if (std::error_code ignored; !std::filesystem::is_directory(part.store, ignored)) {
-    return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", part.store));
-  }
+  TW_TRY(check_in_sight(part.store));
   on_turn(false);
   if (stop.stop_requested()) return unavailable("it is stopping");
   TW_TRY(check_descriptors());
@@ -63,20 +71,25 @@ Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std
     return selection != nullptr ? readable->selected(*selection)({0, selection->trajectories.size()}, sink)
                                 : readable->source(range, sink);
   };
-  return for_each_band(readable->job, layout, source, part.bands, false, [&](const Band& band) -> Result<> {
-    if (stop.stop_requested()) return unavailable("it is stopping");
-    on_turn(true);
-    Result<> written = store.write(band);
-    on_turn(false);
-    return written;
-  });
+  const Result<Tally> tally =
+      for_each_band(readable->job, layout, source, part.bands, false, [&](const Band& band) -> Result<> {
+        if (stop.stop_requested()) return unavailable("it is stopping");
+        on_turn(true);
+        Result<> written = store.write(band);
+        on_turn(false);
+        return written;
+      });
+  on_turn(true);
+  return store.flush().and_then([&] { return tally; });
 }
 
 // It runs a client's code, which throws for lack of memory or descriptors. That must not end the node.
-Result<Tally> try_write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop,
-                             const OnTurn& on_turn) {
+Result<Tally> try_write_part(const Scribe::Opener& open, const Scribe::ErrandRunner& run_errand,
+                             const Part& part, const std::stop_token& stop, const OnTurn& on_turn) {
   try {
-    return write_part(open, part, stop, on_turn);
+    if (part.errand.empty()) return write_part(open, part, stop, on_turn);
+    TW_TRY(check_descriptors());
+    return run_errand(part, stop, on_turn).map([] { return Tally(); });
   } catch (const Error& error) {
     return tl::unexpected(error);
   } catch (const std::bad_alloc&) {
@@ -106,8 +119,9 @@ struct Scribe::Progress {
   Clock::duration idle() const { return Clock::now() - turned.load(); }
 };
 
-Scribe::Scribe(platform::Network& network, Opener open, std::chrono::milliseconds patience)
-    : network_(network), open_(std::move(open)), patience_(patience) {
+Scribe::Scribe(platform::Network& network, Opener open, std::chrono::milliseconds patience,
+               ErrandRunner run_errand)
+    : network_(network), open_(std::move(open)), run_errand_(std::move(run_errand)), patience_(patience) {
   network.listen(platform::Channel::exports, *this);
 }
 
@@ -121,7 +135,7 @@ Scribe::~Scribe() {
 
 void Scribe::on_frame(platform::Peer from, ByteView frame) {
   const std::optional<Part> part = wire::decode<Part>(frame);
-  if (!part) return;
+  if (!part || (!part->errand.empty() && !run_errand_)) return;
   collect();
   Outcome outcome{part->ticket};
   if (const auto known = std::ranges::find(recent_, part->ticket, &Outcome::ticket); known != recent_.end())
@@ -154,8 +168,8 @@ Result<bool> Scribe::may_begin(const Part& part) const {
 void Scribe::begin(const Part& part) {
   const auto progress = std::make_shared<Progress>();
   std::packaged_task<Outcome(std::stop_token)> work(
-      [open = open_, part, progress](const std::stop_token& stop) {
-        const Result<Tally> tally = try_write_part(open, part, stop, [&](bool to_disk) {
+      [open = open_, run_errand = run_errand_, part, progress](const std::stop_token& stop) {
+        const Result<Tally> tally = try_write_part(open, run_errand, part, stop, [&](bool to_disk) {
           progress->turned = Progress::Clock::now();
           progress->is_at_disk = to_disk;
         });

@@ -1,6 +1,6 @@
 // A node's share of a parallel export: it reads trajectories as any client does, and writes their
-// Zarr chunks into a shared folder. It has threads and keeps no state that matters, so it stands
-// beside the node, in the real shell, and is no part of the protocols.
+// Zarr chunks into a shared folder or a bucket. It runs the errands of back-ups too. It has threads and keeps
+// no state that matters, so it stands beside the node, in the real shell, and is no part of the protocols.
 #pragma once
 
 #include <deque>
@@ -22,8 +22,9 @@ struct Part {
   BandRange bands;
   std::string store;                        // a ZarrStore that has been created
   std::optional<job::Selection> selection;  // with only the trajectories of these bands
+  Bytes errand;  // if there is one, it is no export: `bands` are shards, and `store` only names the work
 
-  void serialize(auto& archive) { archive(ticket, job, range, bands, store, selection); }
+  void serialize(auto& archive) { archive(ticket, job, range, bands, store, selection, errand); }
 };
 
 struct Outcome {
@@ -36,6 +37,9 @@ struct Outcome {
   void serialize(auto& archive) { archive(ticket, result); }
 };
 
+// Told whenever a write turns to its file system, or away from it.
+using OnTurn = std::function<void(bool to_disk)>;
+
 class Scribe final : private platform::Network::Receiver {
  public:
   struct Readable {
@@ -45,10 +49,13 @@ class Scribe final : private platform::Network::Receiver {
   };
   // Called on the scribe's thread, for each part.
   using Opener = std::function<Result<Readable>(JobId)>;
+  using ErrandRunner = std::function<Result<>(const Part&, const std::stop_token&, const OnTurn&)>;
+
+  static constexpr std::chrono::seconds usual_patience{5};
 
   // Writes one part at a time, but one that has written no band for `patience` holds up no other export.
-  Scribe(platform::Network& network, Opener open,
-         std::chrono::milliseconds patience = std::chrono::seconds(5));
+  Scribe(platform::Network& network, Opener open, std::chrono::milliseconds patience = usual_patience,
+         ErrandRunner run_errand = {});
   // Abandons its parts, at their next bands. It leaves behind the threads that hang in a file system.
   ~Scribe() override;
 
@@ -69,6 +76,7 @@ class Scribe final : private platform::Network::Receiver {
 
   platform::Network& network_;
   const Opener open_;
+  const ErrandRunner run_errand_;
   const std::chrono::milliseconds patience_;
   std::deque<Outcome> recent_;  // several, so that two clients do not erase each other's
   std::list<Task> in_hand_;

@@ -7,7 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/shared_view.hpp"
 #include "export/draft.hpp"
+#include "platform/real/objects/buckets.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -74,9 +76,13 @@ Json array_metadata(const Variable& variable, const Schema& schema) {
 // A physics file need not be valid UTF-8, and zarr 2 reads only ASCII.
 std::string text_of(const Json& json) { return json.dump(1, ' ', true, Json::error_handler_t::replace); }
 
-Result<> write_json(const fs::path& store, const std::string& name, const Json& json) {
-  const std::string text = text_of(json);
-  return write_whole(store / name, std::as_bytes(std::span(text)), store.parent_path());
+// What a .zmetadata lists; null unless it is ours. Other programs copy our attributes, so those prove
+// nothing. But none lays out its metadata as we do.
+Json documents_in(const std::string& text) {
+  if (!text.starts_with("{\n \"zarr_consolidated_format\": 1,\n \"metadata\": {\n")) return nullptr;
+  const Json all = Json::parse(text, nullptr, false);
+  return all.contains(Json::json_pointer("/metadata/.zattrs/tidewright_complete")) ? all["metadata"]
+                                                                                   : nullptr;
 }
 
 // Empty unless it is a file, and of a size that our metadata could have.
@@ -112,14 +118,18 @@ bool has_all_bands(const fs::path& folder, const Json& array) try {
 
 }  // namespace
 
-// Other programs copy our attributes, so those prove nothing. But none lays out its metadata as we do, and
+std::set<std::string> documents_of_export(const std::string& metadata) {
+  const Json files = documents_in(metadata);
+  if (files.is_null()) return {};
+  std::set<std::string> names{".zmetadata"};
+  for (const auto& [name, json] : files.items()) names.insert(name);
+  return names;
+}
+
 // .zmetadata accounts for every file that we wrote.
 bool is_as_exported(const fs::path& store) {
-  const std::string text = text_in(store / ".zmetadata");
-  if (!text.starts_with("{\n \"zarr_consolidated_format\": 1,\n \"metadata\": {\n")) return false;
-  const Json all = Json::parse(text, nullptr, false);
-  if (!all.contains(Json::json_pointer("/metadata/.zattrs/tidewright_complete"))) return false;
-  const Json& files = all["metadata"];
+  const Json files = documents_in(text_in(store / ".zmetadata"));
+  if (files.is_null()) return false;
   std::error_code error;
   const fs::file_time_type finished = fs::last_write_time(store / ".zmetadata", error);
   for (fs::recursive_directory_iterator entry(store, error), end; !error && entry != end;
@@ -136,7 +146,18 @@ bool is_as_exported(const fs::path& store) {
   return !error;
 }
 
+bool ZarrStore::is_in_bucket() const { return platform::is_in_bucket(folder_.native()); }
+
+Result<> ZarrStore::put(const fs::path& path, Bytes bytes) const {
+  if (!is_in_bucket()) return write_whole(path, bytes, folder_.parent_path());
+  bytes.shrink_to_fit();
+  const SharedView shared(std::move(bytes));
+  return uploads_.add(shared.size(),
+                      [path, shared] { return platform::Buckets::get().put_once(path, shared.view()); });
+}
+
 Result<> ZarrStore::create() const {
+  if (is_in_bucket()) return {};
   for (const Variable& variable : schema_.variables) {
     std::error_code error;
     fs::create_directories(folder_ / variable.name, error);
@@ -153,16 +174,32 @@ Result<> ZarrStore::write(const Band& band) const {
 Result<> ZarrStore::write(std::size_t variable, const Shape& place, ByteView values) const {
   const Variable& array = schema_.variables[variable];
   const std::size_t used = values.size() / array.chunk[0] * schema_.rows_of(array, place);
-  return write_whole(chunk_path(array, place), compressed(shuffled(values, used, array.value_bytes())),
-                     folder_.parent_path());
+  return put(chunk_path(array, place), compressed(shuffled(values, used, array.value_bytes())));
 }
 
 Result<> ZarrStore::finish(const Attributes& global) const {
+  TW_TRY(flush());
+  std::set<std::string> listed;
+  if (is_in_bucket()) {
+    auto objects = platform::Buckets::get().objects_under(folder_ / "");
+    TW_TRY(objects);
+    for (platform::Object& object : *objects) listed.insert(std::move(object.path));
+  }
+  const auto is_there = [&](const fs::path& path) {
+    std::error_code ignored;
+    return is_in_bucket() ? listed.contains(path) : fs::exists(path, ignored);
+  };
+  const auto put_json = [&](const std::string& name, const Json& json) {
+    const std::string text = text_of(json);
+    const ByteView bytes = std::as_bytes(std::span(text));
+    return put(folder_ / name, {bytes.begin(), bytes.end()});
+  };
+
   Json files;
   for (const Variable& variable : schema_.variables) {
     Shape place(variable.chunk.size());
     for (; place[0] * variable.chunk[0] < schema_.dimensions[variable.dimensions[0]].size; ++place[0]) {
-      if (std::error_code ignored; !fs::exists(chunk_path(variable, place), ignored)) {
+      if (!is_there(chunk_path(variable, place))) {
         return failure(fmt::format("{} was written but is not there", chunk_path(variable, place).string()));
       }
     }
@@ -173,10 +210,15 @@ Result<> ZarrStore::finish(const Attributes& global) const {
     files[variable.name + "/.zattrs"] = attributes;
   }
   files[".zattrs"] = to_json(global);
-  files[".zgroup"] = {{"zarr_format", 2}};
+  for (const auto& [name, json] : files.items()) TW_TRY(put_json(name, json));
+  TW_TRY(flush());
 
-  for (const auto& [name, json] : files.items()) TW_TRY(write_json(folder_, name, json));
-  TW_TRY(write_json(folder_, ".zmetadata", {{"zarr_consolidated_format", 1}, {"metadata", files}}));
+  // Either of these two opens the store.
+  files[".zgroup"] = {{"zarr_format", 2}};
+  TW_TRY(put_json(".zmetadata", {{"zarr_consolidated_format", 1}, {"metadata", files}}));
+  TW_TRY(flush());
+  TW_TRY(put_json(".zgroup", files[".zgroup"]));
+  if (is_in_bucket()) return flush();
   for (const Variable& variable : schema_.variables) TW_TRY(sync(folder_ / variable.name));
   return sync(folder_);
 }

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "export/bands.hpp"
+#include "platform/real/transfers.hpp"
 
 namespace tidewright::exports {
 
-// The folder is a Draft's content.
+// The folder is a Draft's content. For one thread at a time.
 class ZarrStore {
  public:
   ZarrStore(std::filesystem::path folder, const Schema& schema)
@@ -19,18 +21,25 @@ class ZarrStore {
   Result<> write(const Band& band) const;
   // `place` is counted in chunks, and `values` fill a whole one.
   Result<> write(std::size_t variable, const Shape& place, ByteView values) const;
+  // In a bucket, what has been written is there only after this.
+  Result<> flush() const { return uploads_.finish(); }
   // Checks that every band is there, since readers take a missing one for padding. Then writes the
   // metadata, without which no reader opens the store, and syncs it.
   Result<> finish(const Attributes& global) const;
 
  private:
   std::filesystem::path chunk_path(const Variable& variable, const Shape& place) const;
+  bool is_in_bucket() const;
+  Result<> put(const std::filesystem::path& path, Bytes bytes) const;
 
   std::filesystem::path folder_;
   const Schema& schema_;
+  mutable platform::Transfers uploads_{32, 48 * MiB};
 };
 
 // Whether we wrote that store, and nobody has added to it or changed its metadata.
 bool is_as_exported(const std::filesystem::path& store);
+// The names of a store's documents, from the text of its .zmetadata. None unless we wrote that.
+std::set<std::string> documents_of_export(const std::string& metadata);
 
 }  // namespace tidewright::exports

@@ -85,8 +85,8 @@ void merge(Deed& deed, Deed part) {
   deed.stamp = part.stamp;
 }
 
-DeedFile deed_file_in(ByteView rest, JobId job, ClusterId cluster) {
-  DeedFile contents;
+DeedFile deed_file_in(ByteView rest, JobId job, std::optional<ClusterId> cluster) {
+  DeedFile contents{.cluster = cluster};
   const ByteView signature = bytes_of(Head::signature);
   while ((rest = {std::ranges::search(rest, signature).begin(), rest.end()}).size() >= sizeof(Head)) {
     const std::uint64_t bytes = load<Head>(rest.data()).bytes;
@@ -94,8 +94,9 @@ DeedFile deed_file_in(ByteView rest, JobId job, ClusterId cluster) {
         rest.subspan(sizeof(Head), std::min<std::uint64_t>(bytes, rest.size() - sizeof(Head))));
     rest = rest.subspan(page ? std::min<std::uint64_t>(sizeof(Head) + bytes, rest.size()) : 1);
     if (!page || page->job != job) continue;
-    contents.foreign |= page->cluster != cluster;
-    if (page->cluster == cluster) merge(contents.deed, std::move(page->part));
+    if (!contents.cluster) contents.cluster = page->cluster;
+    contents.foreign |= page->cluster != contents.cluster;
+    if (page->cluster == contents.cluster) merge(contents.deed, std::move(page->part));
   }
   return contents;
 }

@@ -23,8 +23,10 @@ std::optional<JobId> deed_named_by(const std::string& name);
 struct DeedFile {
   Deed deed;
   bool foreign = false;  // it has pages of another cluster
+  std::optional<ClusterId> cluster;
 };
-DeedFile deed_file_in(ByteView rest, JobId job, ClusterId cluster);
+// With no cluster, it takes that of the first intact page.
+DeedFile deed_file_in(ByteView rest, JobId job, std::optional<ClusterId> cluster);
 // What to append to a file that has `filed`, which then says what the file will have.
 Bytes pages_to_add(Deed deed, Filed& filed, JobId job, ClusterId cluster);
 void merge(Deed& deed, Deed part);

@@ -4,6 +4,7 @@ import contextlib
 import getpass
 import http.server
 import os
+import re
 import shutil
 import signal
 import socket
@@ -100,6 +101,15 @@ class Bucket:
             done = self._curl("--parallel", "--fail-early", *(word for pair in pairs for word in pair))
             assert done.returncode == 0, done.stderr
 
+    def get(self, prefix, folder):
+        """Downloads all that lies under the prefix, which must be under 1,000 objects."""
+        listed = self._curl(f"{self.endpoint}/wind/?list-type=2&prefix={quote(prefix, safe='')}").stdout.decode()
+        keys = re.findall("<Key>(.*?[^/])</Key>", listed)
+        pairs = [("-o", folder / key, f"{self.endpoint}/wind/{quote(key)}") for key in keys]
+        done = self._curl("--create-dirs", "--fail-early", *(word for pair in pairs for word in pair))
+        assert done.returncode == 0, done.stderr
+        return folder / prefix
+
     def delete(self, key):
         assert self._curl("-X", "DELETE", f"{self.endpoint}/wind/{key}").returncode == 0
 
@@ -133,6 +143,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         return self.server.intercept(self) or self.reply(405)
 
     def do_PUT(self):
+        self.do_POST()
+
+    def do_DELETE(self):
         self.do_POST()
 
     def reply(self, status, body=b"", length=None, **headers):

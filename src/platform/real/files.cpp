@@ -130,6 +130,19 @@ Result<std::string> read_text(const fs::path& path, int& reason) {
   return text;
 }
 
+Result<Bytes> read_part(const std::filesystem::path& path, std::uint64_t offset, std::size_t bytes) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return system_failure("read", path);
+  Bytes part(bytes);
+  for (std::size_t got = 0; got < bytes;) {
+    const ssize_t more = ::pread(file.get(), &part[got], bytes - got, static_cast<off_t>(offset + got));
+    if (more == 0) return failure("cannot read " + path.string() + ": it is cut short");
+    if (more < 0 && errno != EINTR) return system_failure("read", path);
+    got += std::max<ssize_t>(more, 0);
+  }
+  return part;
+}
+
 Result<> write_private(const fs::path& path, std::string_view text) {
   std::string draft = path.string() + ".XXXXXX";
   const Descriptor file(::mkostemp(draft.data(), O_CLOEXEC));

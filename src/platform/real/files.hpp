@@ -44,6 +44,8 @@ inline bool is_foreign(const struct stat& status) {
 bool write_all(int fd, ByteView bytes);  // false leaves the reason in errno
 Result<std::string> read_text(const std::filesystem::path& path);
 Result<std::string> read_text(const std::filesystem::path& path, int& reason);  // the errno, if it fails
+// Fails if the file has fewer bytes.
+Result<Bytes> read_part(const std::filesystem::path& path, std::uint64_t offset, std::size_t bytes);
 // Replaces the file at one stroke, durably. Only its owner may read it.
 Result<> write_private(const std::filesystem::path& path, std::string_view text);
 // Replaces the file with a copy, so that its other hard links no longer see what is written to it.

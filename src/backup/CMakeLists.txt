@@ -1,0 +1,1 @@
+tidewright_library(backup tw_client tw_export tw_deploy)
