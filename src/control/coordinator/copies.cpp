@@ -21,13 +21,20 @@ std::size_t turn_since(Duration first_ordered_at, const Census& census) {
   return static_cast<std::size_t>((census.now - first_ordered_at) / (other_target_after + census.pace.slack));
 }
 
-// Of a node that is still away, unless that was long ago.
-std::optional<Duration> latest_loss(const Census& census) {
-  constexpr Duration lately = 10s;
-  Duration latest{};
-  for (NodeId node = 0; node < census.nodes.size(); ++node)
-    if (!census.view.alive(node)) latest = std::max(latest, census.nodes[node].steadiness.lost_at());
-  return census.now - latest <= lately ? std::optional(latest) : std::nullopt;
+// When the last was, if nodes are lost in turn: the other holder of a chunk may then well be the next. Nodes
+// that fall silent together may only be cut off.
+std::optional<Duration> last_of_losses_in_turn(const Census& census) {
+  constexpr Duration lately = 10s, apart = 1s;
+  Duration first = Duration::max(), last{};
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const Steadiness& record = census.nodes[node].steadiness;
+    if (census.view.alive(node)) continue;
+    if (record.was_absent_before(census.now)) first = {};
+    if (census.now - record.lost_at() > lately) continue;
+    first = std::min(first, record.lost_at());
+    last = std::max(last, record.lost_at());
+  }
+  return last > first && last - first >= apart ? std::optional(last) : std::nullopt;
 }
 
 // Whether it will have so many copies once its holders have checked their disks, which may take hours. A node
@@ -75,9 +82,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
                   OrdersByNode& orders) {
   const Duration lag = census.pace.slack + census.pace.beat() * (inventory_turns(shards_.size()) - 1);
   const Duration untended_grace = hurry ? census.pace.patience() : census.grace() + lag;
-  // A running job gives a lost holder no grace: it cannot end without the copy, and the other holder may be
-  // the next to go.
-  const auto lost_at = !catalog.is_done() && catalog.has_single_copies() ? latest_loss(census) : std::nullopt;
+  const auto lost_at =
+      !catalog.is_done() && catalog.has_single_copies() ? last_of_losses_in_turn(census) : std::nullopt;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const std::uint32_t leg = catalog.cover(index).first_single;
     if (leg == legs_ && shards_[index].leg == legs_) continue;
