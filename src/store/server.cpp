@@ -9,6 +9,9 @@ constexpr std::size_t queued_bytes_max = 4 * MiB;
 constexpr std::size_t read_cost_bytes_min = 4 * KiB;
 constexpr std::size_t first_reads = 8;
 constexpr std::chrono::milliseconds quick{100};
+constexpr std::size_t held_max = 4096;
+constexpr std::chrono::milliseconds retry_period{10},
+    held_for{4000};  // by then its asker has nearly given up
 constexpr std::size_t verified_bytes_each_reply = 8 * MiB;
 
 }  // namespace
@@ -20,16 +23,31 @@ bool Server::swamped(platform::Peer peer) const {
 void Server::serve(platform::Peer from, const Fetch& request) {
   const Entry* entry = shelf_.readable(request.key);
   if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
-  if (swamped(from)) {
-    if (request.id != 0) send(network_, from, Busy{request.id});
-    return;  // it will ask again
-  }
+  if (swamped(from))
+    return request.id == 0 ? hold(from, request.key) : void(send(network_, from, Busy{request.id}));
   const std::size_t bytes = entry->bytes;
   reading_bytes_ += bytes;
   shelf_.read(request.key, [this, from, bytes, key = request.key](std::optional<Bytes> chunk) {
     reading_bytes_ -= bytes;
     send(network_, from, Fetched{key, std::move(chunk).value_or(Bytes{})});
   });
+}
+
+// The new homes of a lost node's shards all ask its few partners at once, and ask only three times.
+void Server::hold(platform::Peer from, ChunkKey key) {
+  if (held_.size() < held_max) held_[{from, key}] = clock_.now();
+  if (!retry_->is_set()) retry_->set(retry_period);
+}
+
+void Server::serve_held() {
+  std::erase_if(held_, [this](const auto& entry) {
+    const auto [from, key] = entry.first;
+    if (clock_.now() - entry.second > held_for) return true;
+    if (swamped(from)) return false;
+    serve(from, Fetch{key});
+    return true;
+  });
+  if (!held_.empty()) retry_->set(retry_period);
 }
 
 void Server::serve(platform::Peer from, const ReadSlices& request) {

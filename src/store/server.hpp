@@ -8,7 +8,7 @@ namespace tidewright::store {
 class Server {
  public:
   Server(platform::Clock& clock, platform::Network& network, Shelf& shelf)
-      : clock_(clock), network_(network), shelf_(shelf) {}
+      : clock_(clock), network_(network), shelf_(shelf), retry_(clock.alarm([this] { serve_held(); })) {}
 
   void serve(platform::Peer from, const Fetch& request);
   void serve(platform::Peer from, const ReadSlices& request);
@@ -23,6 +23,8 @@ class Server {
     std::size_t bytes = 0, legs_left = 0;
   };
 
+  void hold(platform::Peer from, ChunkKey key);
+  void serve_held();
   void read_more(const std::shared_ptr<Reading>& reading);
   void answer(Reading& reading);
   bool swamped(platform::Peer peer) const;
@@ -35,6 +37,9 @@ class Server {
   platform::Instant verified_at_;  // when a verification last got on
   bool verifying_ = false;
   std::pair<platform::Peer, JobId> put_off_;  // the verification that waits for a scan
+  std::map<std::pair<platform::Peer, ChunkKey>, platform::Instant>
+      held_;  // fetches, and when each was last asked
+  std::unique_ptr<platform::Alarm> retry_;
 };
 
 }  // namespace tidewright::store

@@ -287,6 +287,23 @@ TEST(Fetch, TakesACheckpointFromWhoeverCanServeIt) {
   EXPECT_EQ(fetch(cluster, 1, {3, 2}, 500ms).value()->particles, particles);
 }
 
+TEST(Fetch, ServesAllTheShardsOfALostNodeWithoutAPause) {
+  constexpr std::uint32_t shards = 48, shard_size = 40000;
+  Cluster cluster(4);
+  cluster.job = sample::make_job(std::uint64_t{shards} * shard_size, shard_size);
+  for (std::uint32_t shard = 0; shard < shards; ++shard)
+    ASSERT_TRUE(cluster.keep(0, {sample::id, shard, 0}, 1s));
+  std::uint32_t fetched = 0;
+  for (std::uint32_t shard = 0; shard < shards; ++shard) {
+    NodeId home = 1;
+    while (std::ranges::count(cluster.holders({sample::id, shard, 0}), home) > 0) ++home;
+    cluster[home].fetch_checkpoint({sample::id, shard, 0}, {0},
+                                   [&](const auto& got) { fetched += got ? 1 : 0; });
+  }
+  cluster.world.run_for(700ms);
+  EXPECT_EQ(fetched, shards);
+}
+
 TEST(Fetch, FailsWhenNobodyCan) {
   Cluster cluster(4);
   EXPECT_FALSE(fetch(cluster, 1, {0, 2}, 10ms).value());
