@@ -171,6 +171,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [A map's zero is clean air, and a release has its mean time](maps-and-releases.md)
 - [Particles are drawn from a flux map at submission](flux-maps.md)
+- [Footprints times fluxes, the air of WRF and ICON, and maps so far](footprints-times-fluxes.md)
 - [A sample is a grid whose cells are its rows](samples.md), and [both under an independent test](fluxes-samples-and-notes-tested.md)
 - [Auditing the finished field](auditing-the-field.md)
 - [A snapshot without wind is a gap, and one bound replaces the shapes of jets](judging-values.md)

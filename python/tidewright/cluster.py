@@ -18,7 +18,7 @@ import xarray as xr
 from . import results
 from .command import BadInput, StrPath, TidewrightError, run
 from .exports import load_dataset
-from .job_file import JobSpec, changed, job_file
+from .job_file import JobSpec, changed, job_file, times_flux
 from .language.conditions import Condition, compile_condition
 from .selections import Selection, Times, options_for, several
 
@@ -256,19 +256,23 @@ class Job:
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
+        times: Any = None,
+        partial: bool = False,  # as in dataset()
     ) -> xr.Dataset:
         """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio, deposition or footprint.
 
         With `exceeds`, it also has the share of members over that limit.
+        `times` multiplies a footprint by a flux map, given as a release's `flux`, or by a dict of those by name.
+        With `partial`, a job that is not done gives the time bins that are complete.
         With `from_records`, which has the keys of a [[grid]], the nodes make a new one from the stored records.
         """
         options: dict[str, Any] = {"molar_mass": molar_mass, "member": member, "weight_is": weight_is}
-        options |= {"exceeds": exceeds, "class_": class_, "class_is": class_is}
+        options |= {"exceeds": exceeds, "class_": class_, "class_is": class_is, "times": times, "partial": partial}
         return _loaded(lambda out: self.export_grid(out, name, quantity, from_records=from_records, **options))
 
-    def sample(self, name: str, *, molar_mass: float | None = None, member: int | None = None) -> xr.Dataset:
+    def sample(self, name: str, *, molar_mass: float | None = None, member: int | None = None, partial: bool = False) -> xr.Dataset:
         """A [[sample]] of a job that is done, in memory: its mixing ratios and particles, by member and row."""
-        return self.grid(name, molar_mass=molar_mass, member=member)
+        return self.grid(name, molar_mass=molar_mass, member=member, partial=partial)
 
     def export_grid(
         self,
@@ -283,17 +287,19 @@ class Job:
         weight_is: str | None = None,
         class_is: str | None = None,
         from_records: Mapping[str, Any] | None = None,
+        times: Any = None,
+        partial: bool = False,
         overwrite: bool = False,  # as in export()
     ) -> Path | str:
         """Writes what grid() gives as .nc or .zarr, or its cells that are not zero as .parquet."""
         options = _grid_options(name, quantity, molar_mass, member=member, weight_is=weight_is, class_is=class_is)
-        options += _options(class_=class_, exceeds=exceeds)
-        with tempfile.TemporaryDirectory() as folder:
+        options += _options(class_=class_, exceeds=exceeds) + ["--partial"] * partial
+        with tempfile.TemporaryDirectory() as folder, times_flux(times) as multiplying:
             if from_records is not None:
                 keys = changed(from_records, {"name": name})
                 (file := Path(folder, "from_records")).write_text(tomli_w.dumps({"grid": [keys]}), "utf-8")
                 options += _options(from_records=file)
-            return self._export(out, overwrite, *options)
+            return self._export(out, overwrite, *options, *multiplying)
 
     # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
     # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.
@@ -335,6 +341,8 @@ class Job:
         except BadInput as error:
             message = str(error).replace("give --overwrite", "give overwrite=True")
             raise BadInput(re.sub(r"--class(?![-\w])", "class_=", message)) from None
+        except TidewrightError as error:
+            raise type(error)(str(error).replace("with --partial", "with partial=True")) from None
         return out if out.startswith(("s3://", "gs://")) else Path(out)
 
     def _selecting(self, ids: Any, member: Any, time: Any, variables: Any) -> contextlib.AbstractContextManager[list[str]]:
@@ -371,8 +379,9 @@ def reference_grid(
     molar_mass: float | None = None,
     exceeds: float | None = None,
     member: int | None = None,
+    times: Any = None,
 ) -> xr.Dataset:
     """Job.grid() of the single-machine run."""
     options = _grid_options(name, quantity, molar_mass, member=member, exceeds=exceeds)
-    with job_file(job, changes, None, None) as path:
-        return _loaded(lambda out: run("reference", path, "-o", out, *options))
+    with times_flux(times) as multiplying, job_file(job, changes, None, None) as path:
+        return _loaded(lambda out: run("reference", path, "-o", out, *options, *multiplying))

@@ -45,7 +45,12 @@ def load_dataset(path: StrPath, piped: Mapping[str, Array] | None = None) -> xr.
         for name, data in (piped or {}).items():
             raw[name].variable.data = data.view(raw[name].dtype).reshape(raw[name].shape)
         dataset = _decoded_export(raw, np.inf)
-        if dataset["time"].dtype.kind == "M" and dataset["time"].dims == ("trajectory", "obs") and raw["time"].size:
+        if (
+            "obs" in dataset.dims
+            and dataset["time"].dtype.kind == "M"
+            and dataset["time"].dims == ("trajectory", "obs")
+            and raw["time"].size
+        ):
             dataset["time"].variable.data = _dates_by_rows(raw["time"].variable)
         return dataset.load()
 
@@ -74,7 +79,21 @@ def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
         rows = int(min(raw.sizes.get("trajectory", 1), searched_max / raw.sizes.get("obs", 1) + 1))
         ends = [raw.isel(trajectory=part, missing_dims="ignore") for part in (slice(rows), slice(-1, None))]
         return decoded(raw, set().union(*map(undecodable, ends)))
-    return xr.decode_cf(raw, decode_times="tidewright_synthetic" not in raw["time"].attrs, decode_timedelta=False)
+    has_dates = "time" in raw and "tidewright_synthetic" not in raw["time"].attrs
+    return _with_names_of_classes(xr.decode_cf(raw, decode_times=has_dates, decode_timedelta=False))
+
+
+def _with_names_of_classes(grid: xr.Dataset) -> xr.Dataset:
+    """The file lists them in attributes, as it does those of the flux maps."""
+    named = grid
+    if "class" in grid.variables and "tidewright_names" in grid["class"].attrs:
+        names = np.array([*grid["class"].attrs["tidewright_names"].split("\n"), ""], object)
+        named = named.assign_coords(name=("class", names[np.minimum(grid["class"].values, len(names) - 1)]))
+    if "flux" in grid.dims and "tidewright_fluxes" in grid.attrs:
+        named = named.assign_coords(flux=grid.attrs["tidewright_fluxes"].split("\n"))
+    if named is not grid:
+        named.set_close(grid.close)
+    return named
 
 
 def undecodable(raw: xr.Dataset) -> set[str]:

@@ -213,6 +213,34 @@ def write_job(
     path.write_text(tomli_w.dumps(_plain(table, "job")), encoding="utf-8")
 
 
+@contextlib.contextmanager
+def times_flux(times: Any) -> Iterator[list[str]]:
+    """The option that multiplies a footprint by a release's `flux`, a dict of those by name, or a file of them."""
+    if times is None or isinstance(times, str | os.PathLike):
+        yield [] if times is None else [f"--times-flux={os.path.expanduser(times)}"]
+        return
+    are_named = isinstance(times, Mapping) and not is_flux_map("release.flux", times) and "files" not in times
+    with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
+        try:
+            fluxes = times.values() if are_named else [times]
+            table = _plain({"release": [{"flux": each} for each in fluxes]}, "")
+            _anchor_paths(table, Path.cwd())
+            write_fluxes(table, Path(folder))
+            maps = [each.get("flux") for each in table["release"]]
+            if not maps or not all(isinstance(each, dict) for each in maps):
+                raise BadInput('times: give a Dataset, or {"files": ..., "variable": ...}, or a dict of those by name')
+            names = map(str, times if are_named else [maps[0].get("variable", "flux")])
+            text = tomli_w.dumps({"flux": dict(zip(names, maps, strict=True))})
+            (file := Path(folder, "times")).write_text(text, "utf-8")
+            yield [f"--times-flux={file}"]
+        except BadInput as error:
+            message = re.sub(rf"{re.escape(folder)}/flux-\d+\.nc", "the flux map", str(error))
+            message = message.replace(f"{folder}/times: flux", "times").replace("release.flux", "times")
+            raise BadInput(
+                message.replace("--times-flux", "times").replace("add --as footprint", 'ask for "footprint"')
+            ) from None
+
+
 def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     """Without the files that the user never wrote, and with the `arguments` that stand for the job's keys."""
     seeds, folder = re.escape(str(job.with_name("seeds.csv"))), re.escape(str(job.parent))

@@ -116,7 +116,8 @@ def _title(grid: xr.Dataset) -> str:
     first, last = (f"{t:g}" if times.dtype.kind == "f" else str(t)[:16].replace("T", " ") for t in times)
     units = grid["z"].attrs.get("units", "1")
     depth = f", {layers[0]:g} to {layers[1]:g}" + ("" if units == "1" else f" {units}")
-    return f"{grid.attrs.get('title', '')}: {first} to {last}{depth if layers[0] != layers[1] else ''}"
+    unfinished = "" if grid.attrs.get("tidewright_complete", 1) else ", unfinished"
+    return f"{grid.attrs.get('title', '')}{unfinished}: {first} to {last}{depth if layers[0] != layers[1] else ''}"
 
 
 def _label(grid: xr.Dataset, axis: str) -> str:

@@ -39,8 +39,19 @@ class _Column:
         self._has_dates = attributes.get("calendar") in NUMPY_CALENDARS and "tidewright_synthetic" not in attributes
         if self._has_dates:
             del attributes["units"]
+        # A class beyond the names, and the class -1, get the empty one at the end.
+        listed = attributes.pop("tidewright_names", None)
+        self._names = None if listed is None else pa.array([*listed.split("\n"), ""])
         kind = pa.timestamp("us", tz="UTC") if self._has_dates else pa.from_numpy_dtype(self._dtype)
         self.field = pa.field(description["name"], kind, nullable=False, metadata=_texts(attributes))
+
+    def named_fields(self) -> list[Any]:
+        return [] if self._names is None else [pa.field("name", pa.string(), nullable=False)]
+
+    def names_of(self, classes: Any) -> list[Any]:
+        if self._names is None:
+            return []
+        return [self._names.take(np.minimum(classes.to_numpy().astype(np.uint32), len(self._names) - 1))]
 
     def array_of(self, message: bytes) -> Any:
         values = np.frombuffer(message, self._dtype)
@@ -52,11 +63,14 @@ class _Column:
 
 def write(out: str) -> None:
     columns = [_Column(each) for each in json.loads(_message())]
-    schema = pa.schema([column.field for column in columns])
+    schema = pa.schema(
+        [column.field for column in columns] + [each for column in columns for each in column.named_fields()]
+    )
     options = {"compression": "zstd", "dictionary_pagesize_limit": 32 << 10}  # so it soon gives up on one for positions
     with open(out, "wb") as file, pq.ParquetWriter(file, schema, **options) as writer:
         while first := _message():
             arrays = [columns[0].array_of(first), *(column.array_of(_message()) for column in columns[1:])]
+            arrays += [each for column, array in zip(columns, arrays, strict=True) for each in column.names_of(array)]
             writer.write_batch(pa.RecordBatch.from_arrays(arrays, schema=schema))
         writer.add_key_value_metadata(_texts(json.loads(_message())))
 

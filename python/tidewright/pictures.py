@@ -40,6 +40,8 @@ def plot(
         raise BadInput("zoom: give the left, right, bottom and top, such as 170,190,-10,10 across the date line")
     if "tidewright_sample" in dataset.attrs:
         return plot_samples(dataset, zoom)
+    if "tidewright_fluxes" in dataset.attrs:
+        raise BadInput("a footprint times a flux has no places to draw; draw the footprint itself")
     if "tidewright_grid" in dataset.attrs:
         return plot_grid(dataset, time=time, layer=layer, zoom=zoom)
     sphere = "lon" in dataset.variables and "lat" in dataset.variables

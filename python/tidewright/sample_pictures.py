@@ -51,7 +51,9 @@ def plot_samples(samples: xr.Dataset, zoom: Sequence[float] | None = None) -> Fi
         draw_coasts(panel, fill=False)
         figure.colorbar(dots, label=label)
         shown = "mean of the members" if spread.any() else ""
-    panel.set_title(", ".join(filter(None, [f"{samples.attrs.get('title', '')}: {samples.tidewright_sample}", shown])))
+    unfinished = "" if samples.attrs.get("tidewright_complete", 1) else "unfinished"
+    title = f"{samples.attrs.get('title', '')}: {samples.tidewright_sample}"
+    panel.set_title(", ".join(filter(None, [title, unfinished, shown])))
     return figure
 
 

@@ -20,7 +20,7 @@ from .exports import LargeInteger, load_dataset, open_dataset, write_last_record
 from .fields import field_section, holds_datasets
 from .headers import field_keys
 from .inputs import arrays_in, check_output, note_sources
-from .job_file import changed, in_own_words, starting_values, take_physics, write_job
+from .job_file import changed, in_own_words, starting_values, take_physics, times_flux, write_job
 from .language.edits import refuse_edited_modules
 from .language.loading import load, python_file
 from .language.physics import Physics
@@ -138,12 +138,12 @@ def trace(
             | given.get("particles", {})
             | {"from": earlier, "dropped": columns and path.with_name("dropped.txt")},
             "release": list(releases) or None,
-            "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
+            "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in (*_GRID_OPTIONS, "times")}],
             "sample": None if sample is None else [{"name": "samples", **sample}],
             "physics": given["physics"],
         }
-        with _in_own_words(path):
-            job = changed(job, changes)
+        with times_flux((grid or {}).get("times")) as multiplying, _in_own_words(path):
+            job, summed = changed(job, changes), summed + multiplying
             if not cluster and isinstance(grids := job.get("grid"), list) and len(grids) > bool(grid):
                 raise BadInput(_ONE_GRID)
             note_sources(job, arrays)

@@ -60,6 +60,10 @@ Result<> export_job(const Options& options) {
   if (exports::GridRequest grid = options.grid; !grid.grid.empty()) {
     grid.out = options.out;
     grid.overwrite = options.overwrite;
+    if (options.partial && !results->complete())
+      return check_done(*results, true, "export").and_then([&] {
+        return export_partial_grid(*results, grid);
+      });
     return options.grid_file ? export_grid_of_records(*results, *options.grid_file, grid)
                              : export_grid(*results, grid);
   }
@@ -114,21 +118,24 @@ void add_export(CLI::App& app, Action& action) {
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn
   // it on to look at a running job, or to save what a failed one stored, or what survives a loss. No gain was
   // measured. See journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
-  command.add_flag("--partial", options->partial,
-                   "Accept a job that is unfinished or has lost results, and write its prefixes");
+  command.add_flag(
+      "--partial", options->partial,
+      "Accept a job that is unfinished or has lost results, and write its prefixes or complete time bins");
   // Takes the work off the client: for 773 MB from 8 local nodes it used 0.1 CPU seconds and not about 5, and
   // the export took 2.2 to 5.5 s and not 4.7 to 10.1. How far it scales was not measured. Off, since it needs
   // a folder that all nodes share, and a job that is done. Turn it on for a store too large for one client.
   // See journal/exports.md.
   command.add_flag("--parallel", options->parallel,
                    "Let the nodes write the Zarr store, in a shared folder or a bucket");
-  CLI::Option* grid = add_grid_options(command, options->grid)->excludes("--partial", "--parallel");
+  CLI::Option* grid = add_grid_options(command, options->grid)->excludes("--parallel");
+  command.get_option("--times-flux")->excludes("--partial");
   for (CLI::Option* option : selecting) grid->excludes(option);
   command
       .add_option("--from-records", options->grid_file,
                   "Make the grid now, as this file's [[grid]] describes it")
       ->type_name("FILE.toml")
-      ->needs(grid);
+      ->needs(grid)
+      ->excludes("--partial");
   command.get_option("--member")->description("Only this member")->excludes("--members")->remove_needs(grid);
   add_cluster_option(command, options->cluster_file);
   command.footer(

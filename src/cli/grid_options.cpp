@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "export/partial_grid.hpp"
+
 namespace tidewright::cli {
 namespace {
 
@@ -27,15 +29,34 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
                      const sums::SheetSource& source) {
   TW_TRY(exports::check(job, request));
   if (!results.complete()) {
-    return failure(fmt::format("job {} is {}, not done; a grid can be exported only once it is",
+    return failure(fmt::format("job {} is {}, not done; a grid can be exported only once it is{}",
                                control::job_id_text(results.status().id),
-                               control::name_of(results.status().state)));
+                               control::name_of(results.status().state),
+                               request.is_of_records || !request.flux_file.empty()
+                                   ? ""
+                                   : ", or with --partial for the time bins that are complete"));
   }
   const job::TrackSource tracks =
       exports::needs_records(job, request) ? results.source() : steps_and_endings(results);
   return exports::write_grid(job, tracks, source, request).map([](const job::Digest& digest) {
     fmt::print(stderr, "digest {}\n", digest.hex());
   });
+}
+
+Result<> export_partial_grid(client::Results results, exports::GridRequest request) {
+  const job::Job& job = results.job();
+  TW_TRY(exports::check(job, request));
+  const std::uint32_t first = request.only_member.value_or(0);
+  const Result<Step> steps =
+      results.keep_to_stored_legs(first, request.only_member ? first + 1 : job.field.members);
+  TW_TRY(steps);
+  request.stored_steps = *steps;
+  job::Selection selection = job::Selection::all_of(job);
+  if (!exports::needs_records(job, request)) selection.columns.clear();
+  return exports::write_partial_grid(
+             job, results.selected(std::move(selection), {}),
+             [&](sums::Sheet sheet) { return results.sheet(sheet); }, request)
+      .map([](const job::Digest& digest) { fmt::print(stderr, "digest {}\n", digest.hex()); });
 }
 
 const std::map<std::string, exports::Quantity>& quantities_by_name() {
@@ -84,6 +105,10 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
           },
           "What each of a footprint's classes is, in place of the grid's class_is")
       ->check(CLI::IsMember({"receptor", "part"}))
+      ->needs(grid);
+  command
+      .add_option("--times-flux", request.flux_file, "Multiply a footprint by this file's [flux.NAME] maps")
+      ->type_name("FILE.toml")
       ->needs(grid);
   command.add_option("--member", request.only_member, "Only this member of the grid")->needs(grid);
   command.add_option("--class", request.only_class, "Only this class of the grid")->needs(grid);

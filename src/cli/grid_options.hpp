@@ -14,6 +14,9 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
 Result<> export_grid(const client::Results& results, const exports::GridRequest& request, const job::Job& job,
                      const sums::SheetSource& source);
 
+// Of a job that is not done: the time bins that are complete.
+Result<> export_partial_grid(client::Results results, exports::GridRequest request);
+
 const std::map<std::string, exports::Quantity>& quantities_by_name();
 
 // `request.grid` stays empty unless --grid is given. `request.out` is left to the caller.

@@ -92,7 +92,7 @@ void Reader::open_query(Batch batch) {
   }
   batch.places.end = next_;
   batch.range = {first, first_of(batch.end_slice)};
-  batch.want(0, job_.legs());
+  batch.want(0, inquiry_->wanted.size());
   if (confirmed_ != nullptr && !confirmed_->empty()) batch.outcome = (*confirmed_)[batch.shard];
   batches_.push_back(std::move(batch));
 }

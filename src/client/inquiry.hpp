@@ -11,7 +11,8 @@ struct Inquiry {
 
   const job::Trajectories& trajectories;
   Bytes question;
-  std::vector<std::uint8_t> wanted;  // by leg: whether it may have records in the question's periods
+  // By leg: whether it may have records in the question's periods. No leg beyond these is read.
+  std::vector<std::uint8_t> wanted;
   bool with_endings = false;
   std::size_t carried_bytes = 0, answer_bytes = 0;  // for each trajectory, at most
   std::size_t answer_bytes_max = SIZE_MAX;          // for any number of them

@@ -26,6 +26,26 @@ Result<Results> Results::open(Client& client, JobId id) {
   return Results(client, std::move(*snapshot));
 }
 
+Result<Step> Results::keep_to_stored_legs(std::uint32_t first_member, std::uint32_t end_member) {
+  const std::uint32_t each = job_->shards_per_member();
+  std::uint32_t legs = job_->legs();
+  for (const auto& [first, end] :
+       {std::pair(first_member * each, end_member * each),
+        std::pair(job_->sum_shard(first_member, 0), job_->sum_shard(end_member, 0))}) {
+    Result<control::Locations> found = client_->locate(status_.id, first, end);
+    TW_TRY(found);
+    std::ranges::sort(found->copies, {}, &control::Locations::Copy::first_leg);
+    std::vector<std::uint32_t> ends(end - first);
+    for (const control::Locations::Copy& copy : found->copies) {
+      if (copy.shard - first < ends.size() && copy.first_leg <= ends[copy.shard - first])
+        ends[copy.shard - first] = std::max(ends[copy.shard - first], copy.end_leg);
+    }
+    legs = std::min(legs, std::ranges::min(ends));
+  }
+  stored_legs_ = legs;
+  return legs == 0 ? 0 : job_->leg_end(legs - 1);
+}
+
 job::TrackSource Results::source() const {
   return [results = *this](job::TrajectoryRange range, const job::TrackSink& sink) {
     return results.read(range, sink, false);
@@ -35,12 +55,13 @@ job::TrackSource Results::source() const {
 job::TrackSource Results::selected(job::Selection selection, Terms terms) const {
   return [*this, selection = std::move(selection), terms](job::TrajectoryRange places,
                                                           const job::TrackSink& sink) {
-    if (const std::optional<job::TrajectoryRange> range = selection.as_range(*job_))
+    if (const std::optional<job::TrajectoryRange> range = selection.as_range(*job_); range && !stored_legs_)
       return read({range->first + places.first, range->first + places.end}, sink,
                   terms.survivors && complete());
     const job::Trajectories trajectories = selection.trajectories.at_places(places);
     const auto question = store::query::Question::about(*job_, selection);
     Inquiry inquiry(*job_, trajectories, question);
+    inquiry.wanted.resize(stored_legs_.value_or(job_->legs()));
     inquiry.with_endings = terms.with_endings;
     inquiry.answer_bytes = selection.records_max(job_->timeline) * (question.kept_bytes() + sizeof(Step));
     return read_excerpts(inquiry, question.kept_bytes(), terms.survivors, sink);
@@ -77,7 +98,8 @@ Result<> Results::ask(const Inquiry& inquiry, bool survivors,
   TW_TRY(fetch_ends());
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, inquiry,
-                complete() ? Reader::Extent::whole : Reader::Extent::prefixes, &*proofs_->ends);
+                complete() || stored_legs_ ? Reader::Extent::whole : Reader::Extent::prefixes,
+                &*proofs_->ends);
   const auto note_and_take = [&](const Answers& answers) {
     *has_met_prefixes_ |= !answers.is_whole;
     return take(answers);
@@ -166,9 +188,10 @@ Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink, b
 
 Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
   constexpr std::uint32_t legs_at_once = 4;
-  TW_CHECK(complete());
+  TW_CHECK(complete() || stored_legs_ > 0);
   const Step every = job_->grids.at(sheet.grid).every, first_step = sheet.bin * every;
-  const std::uint32_t end_leg = job_->leg_of(first_step + (every - 1)) + 1,
+  const std::uint32_t end_leg = std::min(job_->leg_of(first_step + (every - 1)) + 1,
+                                         stored_legs_.value_or(job_->legs())),
                       slice = sums::SliceIndex(*job_).of(sheet);
   const std::array place = {sheet.member, slice, job_->leg_of(first_step), end_leg};
   const sums::Cells cells(*job_);

@@ -28,6 +28,10 @@ class Results {
   // It may be, but all the known nodes but one have answered, and they have not finished it.
   bool seems_unfinished() const { return seems_unfinished_; }
 
+  // Of a job that is not complete: from now on, selected() and sheet() give the legs that all shards of these
+  // members have stored by now, and give those whole or not at all. Returns their steps.
+  Result<Step> keep_to_stored_legs(std::uint32_t first_member, std::uint32_t end_member);
+
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
   // The same, but the holders pick out the selection, which must lie within the job. Its ranges are of
@@ -50,8 +54,8 @@ class Results {
   bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;
-  // For a job that is complete. Like the source, it waits at any chunk that is being made again. Sheets that
-  // share a slice of a leg are fetched once, if they are asked for in a row.
+  // For a job that is complete, or kept to its stored legs. Like the source, it waits at any chunk that is
+  // being made again. Sheets that share a slice of a leg are fetched once, if they are asked for in a row.
   Result<sums::Entries> sheet(sums::Sheet sheet) const;
   Result<Verification> verify() const;
 
@@ -89,6 +93,7 @@ class Results {
   control::JobStatus status_;
   job::SharedJob job_;
   bool may_be_done_, seems_unfinished_;
+  std::optional<std::uint32_t> stored_legs_;
   std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
   std::shared_ptr<LaterSheets> later_ = std::make_shared<LaterSheets>();
   std::shared_ptr<bool> has_met_prefixes_ = std::make_shared<bool>();

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "export/draft.hpp"
+#include "export/flux_product.hpp"
 #include "export/footprint.hpp"
 #include "export/grid_layout.hpp"
 #include "export/netcdf_file.hpp"
@@ -159,9 +160,9 @@ job::Grid as_requested(const job::Job& job, const GridRequest& request) {
   return grid;
 }
 
-// Reads the tracks, for the losses. Returns the weight that each class released, for a footprint.
-Result<std::vector<double>> read_tracks(const job::Job& job, const job::TrackSource& source,
-                                        const GridRequest& request, Losses& losses) {
+// Reads the tracks, for the losses, and for the weight that each class of a footprint released.
+Result<Scaling> read_tracks(const job::Job& job, const job::TrackSource& source, const GridRequest& request,
+                            Losses& losses) {
   const job::Grid grid = as_requested(job, request);
   const bool has_records = needs_records(job, request), has_receptors = has_records && grid.classes > 1;
   const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
@@ -175,8 +176,15 @@ Result<std::vector<double>> read_tracks(const job::Job& job, const job::TrackSou
                              : Result<>();
                 }));
   losses.finish();
-  if (has_receptors) return receptors.released_by_class(request.is_of_records);
-  return std::vector<double>(grid.classes, released(job, grid));
+  const Result<std::vector<double>> weights = has_receptors
+                                                  ? receptors.released_by_class(request.is_of_records)
+                                                  : std::vector<double>(grid.classes, released(job, grid));
+  TW_TRY(weights);
+  Scaling scaling =
+      *scaling_of(job, grid, request.quantity, request.flux_file.empty() ? request.molar_mass : 0, *weights);
+  scaling.classes_are_sources =
+      job::has_sources_as_classes(job, grid) || (has_receptors && receptors.are_the_releases());
+  return scaling;
 }
 
 }  // namespace
@@ -200,6 +208,7 @@ Result<> check(const job::Job& job, const GridRequest& request) {
   if (request.exceeds && (grid.samples || request.only_member || format == Format::parquet))
     return bad_input("--exceeds is of all the members of a grid, in .nc or .zarr");
   if (grid.samples) return check_samples(request, *format);
+  if (!request.flux_file.empty()) return check_flux_product(job, grid, request, *format);
   if (request.quantity == Quantity::deposition && (format == Format::parquet || request.is_of_records))
     return bad_input(
         "--as: a deposition is a total over every step so far; export the job's own grid, as .nc or .zarr");
@@ -224,10 +233,9 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   const std::uint32_t grid = *job::grid_named(job, request.grid);
   if (job.grids[grid].samples) return write_samples(job, grid, tracks, source, request);
   Losses losses(job, job.grids[grid], request.only_member);
-  const Result<std::vector<double>> weights = read_tracks(job, tracks, request, losses);
-  TW_TRY(weights);
-  const Scaling scaling =
-      *scaling_of(job, as_requested(job, request), request.quantity, request.molar_mass, *weights);
+  const Result<Scaling> found = read_tracks(job, tracks, request, losses);
+  TW_TRY(found);
+  const Scaling& scaling = *found;
   const Result<Format> format = format_of_destination(request.out, job, request.overwrite);
   TW_TRY(format);
   const auto draft = Draft::begin(request.out);
@@ -240,14 +248,16 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   };
   const std::filesystem::path path = (*draft)->content();
   const Result<job::Digest> digest =
-      format == Format::parquet ? write_sparse(job, grid, scaling, request, losses, watched, path)
+      !request.flux_file.empty()
+          ? write_flux_product(job, grid, scaling, request, losses, watched, *format, path)
+      : format == Format::parquet ? write_sparse(job, grid, scaling, request, losses, watched, path)
       : format == Format::netcdf
           ? GridWriter<NetcdfFile>(job, grid, scaling, request, losses, path).write(watched)
           : GridWriter<ZarrStore>(job, grid, scaling, request, losses, path).write(watched);
   TW_TRY(digest);
   TW_TRY((*draft)->publish(job, request.overwrite));
-  losses.tell_the_user();
-  if (is_empty && losses.total(job::Ending::missing_data) == 0) {
+  if (request.flux_file.empty()) losses.tell_the_user();
+  if (is_empty && !request.stored_steps && losses.total(job::Ending::missing_data) == 0) {
     fmt::print(
         stderr,
         "tidewright: warning: nothing was ever counted in the grid \"{}\"; look at its x, y, z and weight\n",

@@ -27,6 +27,9 @@ struct GridRequest {
   std::optional<std::uint32_t> only_member, only_class;
   bool summary = false;        // only the mean and the spread
   bool is_of_records = false;  // and not of every step
+  std::filesystem::path
+      flux_file;  // if not empty, a footprint is multiplied by its maps: see flux_product.hpp
+  std::optional<Step> stored_steps;  // of a job that is not done: see partial_grid.hpp
 };
 
 // Whether it could be met. For commands that would otherwise find out after a long run.

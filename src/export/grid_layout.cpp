@@ -1,6 +1,7 @@
 #include "export/grid_layout.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <numeric>
 
@@ -53,7 +54,7 @@ GridLayout::GridLayout(const job::Job& job, const job::Grid& grid, const Scaling
   Shape along = {add_axis("time", time_edges(job.timeline, grid.every), time_attributes(job.field))};
   if (request.quantity == Quantity::deposition) date_by_ends(along[0]);
   if (!grid.class_column.empty() && !request.only_class)
-    along.push_back(add_count("class", grid.classes, {{"long_name", grid.class_column}, {"units", "1"}}));
+    along.push_back(add_count("class", grid.classes, class_attributes(job, grid, scaling)));
   along.push_back(add_axis("z",
                            grid.edges[2].empty() ? std::vector{levels.front(), levels.back()} : grid.edges[2],
                            layer_attributes(job, grid)));
@@ -146,9 +147,17 @@ std::size_t GridLayout::add_sums(std::string name, Shape along, Attributes attri
   return variables.size() - 1;
 }
 
+Attributes class_attributes(const job::Job& job, const job::Grid& grid, const Scaling& scaling) {
+  Attributes attributes = {{"long_name", grid.class_column.empty() ? "class" : grid.class_column},
+                           {"units", "1"}};
+  if (scaling.classes_are_sources && scaling.name != "name")  // readers give them that name
+    attributes.emplace_back("tidewright_names", fmt::format("{}", fmt::join(job.seeding.sources(), "\n")));
+  return attributes;
+}
+
 Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
                            const Losses& losses, const job::Digest& digest) {
-  Attributes global = provenance(job, digest, false);
+  Attributes global = provenance(job, digest, request.stored_steps.has_value());
   global.emplace_back("tidewright_grid", request.grid);
   global.emplace_back("tidewright_variable", scaling.name);
   if (request.is_of_records) global.emplace_back("tidewright_from_records", 1);

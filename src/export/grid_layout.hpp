@@ -22,6 +22,8 @@ struct GridLayout : Schema {
   std::optional<std::size_t> each, mean, spread, exceedance;
 };
 
+// If the classes have names, `tidewright_names` has a line for each.
+Attributes class_attributes(const job::Job& job, const job::Grid& grid, const Scaling& scaling);
 Attributes grid_provenance(const job::Job& job, const Scaling& scaling, const GridRequest& request,
                            const Losses& losses, const job::Digest& digest);
 tl::unexpected<Error> overflow_of(const job::Grid& grid);

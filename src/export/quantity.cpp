@@ -14,8 +14,6 @@ namespace {
 
 using AirSum = job::Grid::AirSum;
 
-constexpr double air_molar_mass = 0.0289644;  // kg/mol
-
 std::string product(std::string_view a, std::string_view b) {
   if (a.empty() || a == "1") return std::string(b.empty() ? "1" : b);
   return b.empty() || b == "1" ? std::string(a) : fmt::format("{} {}", a, b);
@@ -35,24 +33,6 @@ std::vector<double> per_layer(const job::Grid& grid, auto measure_between) {
 bool is_in_metres(const field::Description& field) {
   return field.radius > 0 ||
          (job::metres_in(field.axes[0].units) > 0 && job::metres_in(field.axes[1].units) > 0);
-}
-
-// In square metres, or else in the axes' own units.
-std::vector<double> per_area(const field::Description& field, const job::Grid& grid) {
-  const auto& [x, y, z] = grid.edges;
-  const double unit = field.radius > 0 ? field.radius * field.radius * field::maths::degree
-                      : is_in_metres(field)
-                          ? job::metres_in(field.axes[0].units) * job::metres_in(field.axes[1].units)
-                          : 1;
-  const auto stretched = [&](double edge) {
-    return field.radius > 0 ? field::maths::sin(edge * field::maths::degree) : edge;
-  };
-  std::vector<double> factors;
-  for (std::size_t j = 0; j + 1 < y.size(); ++j) {
-    const double depth = unit * (stretched(y[j + 1]) - stretched(y[j]));
-    for (std::size_t i = 0; i + 1 < x.size(); ++i) factors.push_back(1 / (depth * (x[i + 1] - x[i])));
-  }
-  return factors;
 }
 
 // Divides by each layer's depth. Returns the units of that.
@@ -108,6 +88,23 @@ Result<std::string> deposited_units(const job::Job& job, const job::Grid& grid) 
 }
 
 }  // namespace
+
+std::vector<double> per_area(const field::Description& field, const job::Grid& grid) {
+  const auto& [x, y, z] = grid.edges;
+  const double unit = field.radius > 0 ? field.radius * field.radius * field::maths::degree
+                      : is_in_metres(field)
+                          ? job::metres_in(field.axes[0].units) * job::metres_in(field.axes[1].units)
+                          : 1;
+  const auto stretched = [&](double edge) {
+    return field.radius > 0 ? field::maths::sin(edge * field::maths::degree) : edge;
+  };
+  std::vector<double> factors;
+  for (std::size_t j = 0; j + 1 < y.size(); ++j) {
+    const double depth = unit * (stretched(y[j + 1]) - stretched(y[j]));
+    for (std::size_t i = 0; i + 1 < x.size(); ++i) factors.push_back(1 / (depth * (x[i + 1] - x[i])));
+  }
+  return factors;
+}
 
 double ppm_per_mixing_ratio(double molar_mass) { return 1e6 * air_molar_mass / (molar_mass / 1000); }
 

@@ -11,7 +11,8 @@ enum class Quantity { sum, concentration, mixing_ratio, footprint, deposition };
 struct Scaling {
   std::string name, long_name, units;
   bool uses_air_sums = false;
-  std::vector<double> by_bin;  // in the order traced
+  bool classes_are_sources = false;  // so they have the names of Seeding::sources()
+  std::vector<double> by_bin;        // in the order traced
   std::vector<double> by_class, by_layer;
   std::vector<double> by_column;  // x fastest
 
@@ -21,6 +22,10 @@ struct Scaling {
   }
 };
 
+constexpr double air_molar_mass = 0.0289644;  // kg/mol
+
+// One over each cell's area, x fastest: in square metres, or else in the axes' own units.
+std::vector<double> per_area(const field::Description& field, const job::Grid& grid);
 double ppm_per_mixing_ratio(double molar_mass);  // in g/mol
 
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.

@@ -85,7 +85,7 @@ class SampleExport {
                  "first at {}. From then on it may lack their mass, and rows that met no particle are "
                  "unknown (NaN)\n",
                  grid_.name, lost.count, job::moment_text(job_.timeline.time_at(lost.first), job_.field));
-    } else if (is_empty_) {
+    } else if (is_empty_ && !request_.stored_steps) {
       fmt::print(stderr,
                  "tidewright: warning: no particle ever came within the sample \"{}\"; look at its places, "
                  "radius and depth\n",
@@ -199,9 +199,11 @@ class SampleExport {
     for (std::size_t i = 0; i < size; ++i) {
       const Row& row = samples_.rows[i % rows];
       const auto [from, until] = samples_.steps_of(row, job_.timeline);
-      const bool is_unknown = row.is_dropped || (particles[i] == 0 && until > lost_[member].first);
+      const bool is_to_come = until > request_.stored_steps.value_or(until);
+      const bool is_unknown =
+          row.is_dropped || is_to_come || (particles[i] == 0 && until > lost_[member].first);
       values[i] = is_unknown ? NAN : values[i] * factor / (until - from + 1);
-      particles[i] /= until - from + 1;
+      particles[i] = is_to_come ? NAN : particles[i] / (until - from + 1);
       if (std::isinf(values[i])) return overflow_of(grid_);
     }
     return {};
@@ -214,7 +216,7 @@ class SampleExport {
   }
 
   Attributes attributes() const {
-    Attributes global = provenance(job_, digest_, false);
+    Attributes global = provenance(job_, digest_, request_.stored_steps.has_value());
     global.insert(global.end(), {{"featureType", "point"}, {"tidewright_sample", grid_.name}});
     if (!samples_.names.empty())
       global.emplace_back("tidewright_sites", fmt::format("{}", fmt::join(samples_.names, "\n")));
@@ -249,6 +251,9 @@ Result<> check_samples(const GridRequest& request, Format format) {
   if (request.quantity != Quantity::sum && request.quantity != Quantity::mixing_ratio)
     return bad_input(fmt::format(R"(--as: "{}" is a sample, which gives only a mixing ratio; leave it out)",
                                  request.grid));
+  if (!request.flux_file.empty())
+    return bad_input(
+        fmt::format(R"(--times-flux: "{}" is a sample, and no footprint; leave it out)", request.grid));
   if (format == Format::parquet)
     return bad_input("samples are not written as Parquet; end the name with .nc or .zarr");
   return {};

@@ -89,7 +89,7 @@ Grid grid_in(const Section& section, const Job& job) {
   if (section.has("vertical")) grid.vertical = section.text("vertical", "\"height\"");
   if (section.has("vertical") && !section.has("z"))
     section.refuse("vertical", "has no use without z; give the layers' edges");
-  read_classes(section, grid);
+  read_classes(section, job, grid);
   if (section.has("class_is")) {
     if (!section.has("class")) section.refuse("class_is", "has no use without a class; remove it");
     const std::string kind = section.text("class_is", "\"receptor\"");
@@ -155,10 +155,18 @@ void check_name(const Section& section, const Grid& grid, const Job& job) {
     section.refuse("name", "is another grid's too; change one");
 }
 
-void read_classes(const Section& section, Grid& grid) {
+void read_classes(const Section& section, const Job& job, Grid& grid) {
   if (!section.has("class") && !section.has("classes")) return;
   grid.class_column = section.text("class", "\"source\"");
-  grid.classes = section.whole("classes", 1, 1 << 20);
+  const std::size_t sources = grid.class_column == "source" ? job.seeding.sources().size() : 0;
+  grid.classes = sources > 0 && !section.has("classes") ? sources : section.whole("classes", 1, 1 << 20);
+  if (has_sources_as_classes(job, grid) && grid.classes < sources)
+    section.refuse("classes", fmt::format("the job has {} sources; leave it out", sources));
+}
+
+bool has_sources_as_classes(const Job& job, const Grid& grid) {
+  return job.physics.builtin == "atmosphere" && grid.class_column == "source" &&
+         !job.seeding.sources().empty();
 }
 
 void read_grids(const Section& root, Job& job) {

@@ -14,7 +14,9 @@ constexpr std::string_view how_to_weigh_air_on_heights =
 void read_grids(const Section& root, Job& job);
 // These two are for samples too.
 void check_name(const Section& section, const Grid& grid, const Job& job);
-void read_classes(const Section& section, Grid& grid);
+void read_classes(const Section& section, const Job& job, Grid& grid);
+// Whether its classes are known, without any record, to be the numbers of Seeding::sources().
+bool has_sources_as_classes(const Job& job, const Grid& grid);
 // Once the physics' columns are known.
 Result<> complete_grids(Job& job);
 

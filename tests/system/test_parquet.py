@@ -83,7 +83,8 @@ def test_a_grid_has_a_row_for_each_cell_that_is_not_zero(cluster, tmp_path):
         cells = job.grid("stay", "footprint", **options).footprint.to_series()
         found = table_in(job.export_grid(tmp_path / "a.parquet", "stay", "footprint", overwrite=True, **options))
         assert 100 < len(found) < len(cells) / 10
-        expected = cells[cells != 0].reset_index().astype(found.dtypes)
+        expected = cells[cells != 0].reset_index()
+        expected = expected.assign(name=expected["class"].map({0: "500", 1: "700"})).astype(found.dtypes)
         assert_same(found.sort_values(list(found.columns), ignore_index=True), expected)
 
 

@@ -22,12 +22,6 @@ double slack_of(const std::vector<double>& degrees) {
   return std::ranges::all_of(degrees, is_float) ? float_slack : double_slack;
 }
 
-double size_of(Span degrees, Role role) {
-  const double half = (degrees[1] - degrees[0]) / 2 * maths::degree;
-  return role == x ? 2 * half
-                   : 2 * maths::sin(half) * maths::cos((degrees[0] + degrees[1]) / 2 * maths::degree);
-}
-
 // The only array that gives degrees along one of the variable's dimensions. Null if there is none.
 const Array* coordinate_of(const Variable& variable, Role role) {
   for (const Array* each : variable.attached()) {
@@ -152,6 +146,12 @@ Result<std::vector<Cell>> whole_cells(const Variable& variable, const Array& coo
 }
 
 }  // namespace
+
+double size_of(Span degrees, Role role) {
+  const double half = (degrees[1] - degrees[0]) / 2 * maths::degree;
+  return role == x ? 2 * half
+                   : 2 * maths::sin(half) * maths::cos((degrees[0] + degrees[1]) / 2 * maths::degree);
+}
 
 Result<Axis> read_axis(const Variable& variable, Role role, Span region) {
   const Array* coordinate = coordinate_of(variable, role);

@@ -25,6 +25,7 @@ struct Axis {
 };
 
 // `role` is x or y.
+double size_of(Span degrees, dataset::cf::Role role);  // as a Cell has it
 Result<Axis> read_axis(const dataset::cf::Variable& variable, dataset::cf::Role role, Span region);
 
 }  // namespace tidewright::job::flux

@@ -74,9 +74,9 @@ Inventory::Inventory(const Section& keys, const std::filesystem::path& folder,
     : map_(keys, folder, field, release) {
   const std::size_t width = map_.rows().cells.size() + 1;
   sums_.resize(map_.records() * width);
-  map_.read([&](std::size_t record, std::size_t row, std::span<const double> kg) {
-    sums_[record * width + row + 1] = sums_of(kg);
-  });
+  map_.read_and_check([&](std::size_t record, std::size_t row,
+                          std::span<const double> kg) { sums_[record * width + row + 1] = sums_of(kg); },
+                      [](std::size_t) { return true; });
   for (const int sign : {0, 1}) {
     for (std::size_t at = 0; at < sums_.size(); ++at)
       if (at % width > 0) sums_[at][sign] += sums_[at - 1][sign];

@@ -209,8 +209,9 @@ std::vector<Dates> Map::open(const Release& release) {
   if (columns().cells.empty() || rows().cells.empty())
     keys_.refuse(
         "files",
-        fmt::format("no cell of {} lies within the wind's grid and the release's region; use another map",
-                    paths_[0]));
+        fmt::format(
+            "no cell of {} lies within the wind's grid and the region that is wanted; use another map",
+            paths_[0]));
   return dates;
 }
 
@@ -294,7 +295,7 @@ Result<Map::Findings> Map::read(const Block& block, Pages& pages, const Take& ta
   const std::optional<std::size_t> time = files_[file].time_dimension;
   for (std::size_t record = block.first_record; record < block.end_record; ++record)
     for (std::size_t row = block.first_row; row < block.end_row; ++row) {
-      if (wants && !wants(record, row)) continue;
+      if (!wants(record, row)) continue;
       const std::uint64_t first = offset_of(rows().dimension, rows().cells[row].index) +
                                   (time ? offset_of(*time, records_[record].index) : 0);
       const auto weigh = [&](auto value_at) {
@@ -326,7 +327,10 @@ Result<Map::Findings> Map::read(const Block& block, Pages& pages, const Take& ta
   return findings;
 }
 
-void Map::check(std::span<const Block> blocks, std::span<const Findings> findings) const {
+void Map::read_and_check(const Take& take, const WantsRecord& wants) const {
+  const Wants rows = [&](std::size_t record, std::size_t) { return wants(record); };
+  const std::vector<Block> blocks = blocks_for(rows);
+  const std::vector<Findings> findings = read(blocks, take, rows);
   const auto refuse = [&](std::size_t record, const std::string& why) {
     keys_.refuse("files", cf::refusal(paths_[records_[record].file], variable_, why).value().message);
   };
@@ -339,7 +343,8 @@ void Map::check(std::span<const Block> blocks, std::span<const Findings> finding
                          "_FillValue, or replace those by 0",
                          value));
   }
-  std::vector<bool> has_values(records_.size());
+  std::vector<bool> has_values;
+  for (std::size_t record = 0; record < records_.size(); ++record) has_values.push_back(!wants(record));
   for (std::size_t b = 0; b < blocks.size(); ++b)
     for (std::size_t record = blocks[b].first_record; const bool has : findings[b].has_values) {
       if (has) has_values[record] = true;
@@ -347,20 +352,26 @@ void Map::check(std::span<const Block> blocks, std::span<const Findings> finding
     }
   if (const std::size_t record = std::ranges::find(has_values, false) - has_values.begin();
       record < records_.size())
-    refuse(record, fmt::format("all its values for {} are missing, as far as the release reaches; fetch it "
+    refuse(record, fmt::format("all its values for {} are missing, in the region that is wanted; fetch it "
                                "again, or if nothing is "
                                "emitted then, replace them by 0",
                                to_string(date_at(records_[record].time, calendar_))));
 }
 
-void Map::read(const Take& take, const Wants& wants) const {
+void Map::read(const Take& take, const Wants& wants) const { read(blocks_for(wants), take, wants); }
+
+std::vector<Map::Block> Map::blocks_for(const Wants& wants) const {
   std::vector<Block> all = blocks();
   std::erase_if(all, [&](const Block& block) {
     for (std::size_t record = block.first_record; record < block.end_record; ++record)
       for (std::size_t row = block.first_row; row < block.end_row; ++row)
-        if (!wants || wants(record, row)) return false;
+        if (wants(record, row)) return false;
     return true;
   });
+  return all;
+}
+
+std::vector<Map::Findings> Map::read(std::span<const Block> all, const Take& take, const Wants& wants) const {
   std::uint64_t bytes = 1;
   for (const Block& block : all)
     bytes = std::max(
@@ -374,7 +385,7 @@ void Map::read(const Take& take, const Wants& wants) const {
                             read_one, 1)
                 .map([] { return true; }),
             keys_);
-  if (!wants) check(all, findings);
+  return findings;
 }
 
 }  // namespace tidewright::job::flux

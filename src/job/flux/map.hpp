@@ -28,8 +28,10 @@ class Map {
   // is called on several threads, at most once for each row of each record.
   using Take = std::function<void(std::size_t record, std::size_t row, std::span<const double> kg)>;
   using Wants = std::function<bool(std::size_t record, std::size_t row)>;
-  // Without `wants` it reads every row, and refuses values that cannot be fluxes.
-  void read(const Take& take, const Wants& wants = {}) const;
+  void read(const Take& take, const Wants& wants) const;
+  // Reads every row of those records, and refuses values that cannot be fluxes.
+  using WantsRecord = std::function<bool(std::size_t record)>;
+  void read_and_check(const Take& take, const WantsRecord& wants) const;
 
  private:
   struct File {
@@ -55,7 +57,8 @@ class Map {
   std::vector<Block> blocks() const;
   Result<Findings> read(const Block& block, dataset::Pages& pages, const Take& take,
                         const Wants& wants) const;
-  void check(std::span<const Block> blocks, std::span<const Findings> findings) const;
+  std::vector<Block> blocks_for(const Wants& wants) const;
+  std::vector<Findings> read(std::span<const Block> all, const Take& take, const Wants& wants) const;
 
   const Section keys_;
   const std::string variable_;

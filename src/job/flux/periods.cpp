@@ -224,8 +224,7 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Pe
                               "day, as xarray's convert_calendar does, or give the release a shorter period",
                               text_of(reached, calendar), name_of(own->calendar), files[0].path));
     keys.refuse("files", fmt::format("no record holds the time just after {}, and they run from {} to {}; "
-                                     "add the missing file, or give "
-                                     "the release a shorter period",
+                                     "add the missing file, or shorten the run or the release's period",
                                      text_of(reached, calendar), text_of(records.front().time[0], calendar),
                                      text_of(records.back().time[1], calendar)));
   }

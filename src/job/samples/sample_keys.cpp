@@ -105,7 +105,7 @@ void read_samples(const Section& root, const std::filesystem::path& folder, Job&
               .weight = section.has("weight") ? section.text("weight", "\"mass\"") : "mass",
               .air_sum = Grid::AirSum::over_density};
     check_name(section, grid, job);
-    read_classes(section, grid);
+    read_classes(section, job, grid);
     const std::string path = folder / section.text("file", "\"towers.csv\"");
     grid.samples = pack(samples_in(section, path, job));
     if (grid.samples->bytes.size() > packed_bytes_max)
