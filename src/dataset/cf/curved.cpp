@@ -40,7 +40,7 @@ std::string find_mapping(const Variable& variable) {
   return {};
 }
 
-bool is_named_longitude(const Array& axis) { return boost::istarts_with(axis.name, "lon"); }
+bool is_named_longitude(const Array& axis) { return starts_with_word(axis.name, "lon"); }
 bool is_called_longitude(const Array& axis) { return axis.text("standard_name") == "longitude"; }
 
 bool says_it_is_true(const Array& axis) { return is_named_longitude(axis) || is_called_longitude(axis); }
@@ -85,7 +85,7 @@ bool has_other_longitudes(const Variable& variable) {
            if (variable.request().ignore_projection ||
                (is_named_longitude(*along_x) && is_called_longitude(*along_x)))
              return false;
-           const bool has_usual_name = boost::istarts_with(other.name, "geolon") ||
+           const bool has_usual_name = starts_with_word(other.name, "geolon") ||
                                        is_any_of(other.name, {"lon", "lons", "long", "longitude", "nav_lon",
                                                               "tlon", "tlong", "ulon", "ulong"});
            return has_usual_name && is_in_true_degrees(variable, other) &&

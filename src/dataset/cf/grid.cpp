@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <cstring>
 
 #include "dataset/cf/datum.hpp"
 #include "dataset/cf/units.hpp"
@@ -99,6 +100,9 @@ std::string summary(const Coordinate& coordinate) {
 }  // namespace
 
 bool same_points(const Coordinate& a, const Coordinate& b) {
+  const std::size_t bytes = std::span(a.points).size_bytes();
+  if (a.points.size() == b.points.size() && std::memcmp(a.points.data(), b.points.data(), bytes) == 0)
+    return true;
   const double scale = std::max(std::abs(a.points.front()), std::abs(a.points.back()));
   constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
   return std::ranges::equal(a.points, b.points, [&](double p, double q) {

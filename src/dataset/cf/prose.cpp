@@ -6,11 +6,13 @@
 namespace tidewright::dataset::cf {
 
 std::string words_of(const std::string& description) {
-  std::string text = " " + boost::to_lower_copy(description, std::locale::classic()) + " ", words;
+  constexpr std::string_view separators = " \t\r\n_,;:.=()[]\"'";
+  std::string text = " " + description + " ", words;
+  for (char& sign : text) sign = sign >= 'A' && sign <= 'Z' ? static_cast<char>(sign | 0x20) : sign;
   const auto is_letter = [&](std::size_t at) { return text[at] >= 'a' && text[at] <= 'z'; };
   for (std::size_t at = 0; at < text.size(); ++at) {
-    const bool parts = boost::is_any_of(" \t\r\n_,;:.=()[]\"'")(text[at]) ||
-                       (text[at] == '-' && is_letter(at - 1) && is_letter(at + 1));
+    const bool parts = !is_letter(at) && (separators.find(text[at]) != separators.npos ||
+                                          (text[at] == '-' && is_letter(at - 1) && is_letter(at + 1)));
     if (!parts || !words.ends_with(' ')) words += parts ? ' ' : text[at];
   }
   return words;

@@ -1,7 +1,7 @@
 // Which of a variable's dimensions are x, y, z, time and the member.
 #include <fmt/format.h>
 
-#include <boost/algorithm/string.hpp>
+#include <algorithm>
 #include <map>
 
 #include "dataset/cf/levels.hpp"
@@ -22,22 +22,26 @@ bool names_members(const std::string& name) {
 
 // One of its words is a usual name of levels, as in "nav_lev", "depthu", "plev19" or "isobaricInhPa".
 bool names_levels(const std::string& name) {
-  std::vector<std::string> words;
-  boost::split(words, name, !boost::is_alpha(std::locale::classic()));
+  std::vector<std::string> words(1);
+  for (const char sign : name)
+    if ((sign | 0x20) >= 'a' && (sign | 0x20) <= 'z')
+      words.back() += static_cast<char>(sign | 0x20);
+    else
+      words.emplace_back();
   return is_any_of(name,
                    {"z", "bottom_top", "bottom_top_stag", "s_rho", "s_w", "siglay", "pfull", "phalf"}) ||
          std::ranges::any_of(words, [](const std::string& word) {
            return has_any_of(word, {"level", "depth", "height", "pressure", "isobaric"}) ||
-                  boost::iends_with(word, "lev") || boost::iends_with(word, "levs") ||
+                  word.ends_with("lev") || word.ends_with("levs") ||
                   is_any_of(word, {"pres", "press", "altitude", "hybrid", "sigma"});
          });
 }
 
 Role role_by_name(const std::string& name) {
-  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "xlon", "xlong", "rlon",
-                                                           "east", "easting", "west_east", "west_east_stag"}))
+  if (starts_with_word(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "xlon", "xlong", "rlon",
+                                                        "east", "easting", "west_east", "west_east_stag"}))
     return x;
-  if (boost::istarts_with(name, "lat") ||
+  if (starts_with_word(name, "lat") ||
       is_any_of(name, {"y", "yc", "yt", "ny", "xlat", "ylat", "rlat", "north", "northing", "south_north",
                        "south_north_stag"}))
     return y;
@@ -61,11 +65,10 @@ std::string sign_against(const Variable& variable, const Array& coordinate, Role
   if (role == x ? has_any_of(units, {"north"}) : is_longitude_unit(units)) return "units";
   if (variable.request().units.contains(coordinate.name) && has_any_of(units, {"east", "north"})) return {};
   if (has_any_of(coordinate.text("standard_name"), {other})) return "standard_name";
-  if (boost::istarts_with(coordinate.name, std::string_view(other, 3))) return "name";
+  if (starts_with_word(coordinate.name, std::string_view(other, 3))) return "name";
   // Free text does not outweigh units and a name that agree.
-  if (has_any_of(units, {"east", "north"}) &&
-      (has_any_of(coordinate.text("standard_name"), {ours}) ||
-       boost::istarts_with(coordinate.name, std::string_view(ours, 3))))
+  if (has_any_of(units, {"east", "north"}) && (has_any_of(coordinate.text("standard_name"), {ours}) ||
+                                               starts_with_word(coordinate.name, std::string_view(ours, 3))))
     return {};
   return description_with(coordinate, {ours}).empty() ? description_with(coordinate, {other}) : "";
 }
@@ -161,8 +164,21 @@ const Array* Variable::coordinate_of(const Dimension& dimension) const {
   return found;
 }
 
-// CF's signs first, from the surest. Then the names in common use.
+// CF's signs first. Then the names in common use.
 Role Variable::role_of(const Array& coordinate) const {
+  Role role = unknown;
+  if (!is_shared(coordinate))
+    role = role_by_signs(coordinate);
+  else if (const auto [known, is_new] = shared_->roles.try_emplace(&coordinate); is_new)
+    role = known->second = role_by_signs(coordinate);
+  else
+    role = known->second;
+  if (role != unknown) return role;
+  return coordinate.name == array_.text("GRIB_typeOfLevel") ? z : role_by_name(coordinate.name);
+}
+
+// From the surest. Nothing here depends on the variable.
+Role Variable::role_by_signs(const Array& coordinate) const {
   const std::string axis = coordinate.text("axis"), units = units_of(coordinate),
                     meaning = coordinate.text("standard_name");
   // Some tools must give members an axis, and take any that is free.
@@ -180,10 +196,9 @@ Role Variable::role_of(const Array& coordinate) const {
     return y;
   if (!coordinate.text("positive").empty() || conversion(units, "Pa") || names_a_plain_level(meaning) ||
       has_any_of(meaning, {"height", "altitude", "depth", "pressure", "model_level_number"}) ||
-      coordinate.has("formula_terms") || is_any_of(coordinate.text("cartesian_axis"), {"z"}) ||
-      coordinate.name == array_.text("GRIB_typeOfLevel"))
+      coordinate.has("formula_terms") || is_any_of(coordinate.text("cartesian_axis"), {"z"}))
     return z;
-  return role_by_name(coordinate.name);
+  return unknown;
 }
 
 Role Variable::role_of(const Dimension& dimension) const {

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
+#include <shared_mutex>
 
 #include "dataset/cf/udunits.hpp"
 
@@ -62,16 +63,21 @@ std::optional<double> work_out(const std::string& from, const std::string& to, c
   return cv_convert_double(converter.get(), 1);
 }
 
-// Thousands of files ask the same few questions.
+// Thousands of files ask the same few questions, on hundreds of threads.
 std::optional<double> convert(const std::string& from, const std::string& to, const char* per) {
   constexpr std::size_t known_max = 1000, text_bytes_max = 100;
-  static std::map<std::array<std::string, 3>, std::optional<double>> known;
+  static std::map<std::tuple<std::string, std::string, std::string>, std::optional<double>, std::less<>>
+      known;
+  static std::shared_mutex mutex;
   if (from.size() > text_bytes_max || to.size() > text_bytes_max) return std::nullopt;
-  const std::lock_guard lock(udunits_mutex);
+  const std::tuple<std::string_view, std::string_view, std::string_view> question{from, to, per};
+  {
+    const std::shared_lock lock(mutex);
+    if (const auto found = known.find(question); found != known.end()) return found->second;
+  }
+  const std::scoped_lock lock(mutex, udunits_mutex);
   if (known.size() == known_max) known.clear();
-  const auto [found, is_new] = known.try_emplace({from, to, per});
-  if (is_new) found->second = work_out(from, to, per);
-  return found->second;
+  return known[{from, to, per}] = work_out(from, to, per);
 }
 
 }  // namespace

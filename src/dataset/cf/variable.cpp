@@ -17,10 +17,8 @@ namespace tidewright::dataset::cf {
 namespace {
 
 // Boost's asks the locale for each letter, which was a quarter of the work of reading a header.
-std::string in_lower_case(std::string text) {
-  for (char& letter : text)
-    letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter | 0x20) : letter;
-  return text;
+bool is_same_letter(char of_text, char of_word) {
+  return (of_text >= 'A' && of_text <= 'Z' ? of_text | 0x20 : of_text) == of_word;
 }
 
 // A name with its own symbol in brackets, as in ARCO-ERA5's "Hectopascal(hPa)", is that symbol.
@@ -75,13 +73,19 @@ Values unpacked_once(Values values, Array header, const Packing& packing, bool i
 }  // namespace
 
 bool is_any_of(const std::string& text, Words words) {
-  const std::string lower = in_lower_case(text);
-  return std::ranges::any_of(words, [&](const char* word) { return lower == word; });
+  return std::ranges::any_of(
+      words, [&](std::string_view word) { return std::ranges::equal(text, word, is_same_letter); });
 }
 
 bool has_any_of(const std::string& text, Words words) {
-  const std::string lower = in_lower_case(text);
-  return std::ranges::any_of(words, [&](const char* word) { return lower.find(word) != lower.npos; });
+  return std::ranges::any_of(words, [&](std::string_view word) {
+    return word.empty() ||
+           (word.size() <= text.size() && !std::ranges::search(text, word, is_same_letter).empty());
+  });
+}
+
+bool starts_with_word(const std::string& text, std::string_view word) {
+  return std::ranges::equal(std::string_view(text).substr(0, word.size()), word, is_same_letter);
 }
 
 bool is_longitude_unit(const std::string& units) {
@@ -104,8 +108,8 @@ bool spans(const Array& array, const Dimension* dimension) {
 }
 
 Variable::Variable(Means means, const Container& container, const Array& array, const std::string& path,
-                   const Request& request)
-    : means_(means), container_(container), array_(array), path_(path), request_(request) {
+                   const Request& request, SharedCoordinates* shared)
+    : means_(means), container_(container), array_(array), path_(path), request_(request), shared_(shared) {
   std::vector<std::string> names, listed;
   for (const Dimension& dimension : array.dimensions) names.push_back(dimension.name);
   boost::split(listed, array.text("coordinates"), boost::is_any_of(" \t\n,"));
@@ -113,6 +117,12 @@ Variable::Variable(Means means, const Container& container, const Array& array, 
   for (const std::string& name : names)
     if (const Array* found = container.find(name); found && std::ranges::count(attached_, found) == 0)
       attached_.push_back(found);
+}
+
+bool Variable::is_shared(const Array& coordinate) const {
+  const std::vector<Array>& all = container_.arrays();
+  return shared_ != nullptr && !std::less()(&coordinate, all.data()) &&
+         std::less()(&coordinate, all.data() + all.size());
 }
 
 const Dimension* Variable::dimension(Role role) const {
@@ -185,6 +195,11 @@ Result<std::vector<std::string>> Variable::labels_of(const Array& text) const {
 }
 
 Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
+  constexpr std::size_t shared_max = 8, shared_values_max = 1 << 14;
+  const Role role = role_of(coordinate);
+  const bool is_axis = std::ranges::count(coordinates_, &coordinate) > 0 || role == time;
+  const std::tuple key{&coordinate, role, is_axis};
+  if (is_shared(coordinate) && shared_->values.contains(key)) return shared_->values.at(key);
   Array trusted = trusted_header(*this, coordinate);
   const Result<Packing> packing = Packing::of(trusted);
   if (!packing)
@@ -193,11 +208,12 @@ Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
   if (!values && values.error().kind == Error::Kind::bad_input) return refuse(values.error().message);
   TW_TRY(values);
   if (values->empty()) return values;
-  const bool is_axis = std::ranges::count(coordinates_, &coordinate) > 0 || role_of(coordinate) == time;
   values = unpacked_once(std::move(*values), std::move(trusted), *packing, is_axis);
   if (values->empty())
     return refuse(
         fmt::format("its coordinate \"{}\" has missing values; write the file again", coordinate.name));
+  if (is_shared(coordinate) && shared_->values.size() < shared_max && values->size() <= shared_values_max)
+    shared_->values.emplace(key, *values);
   return values;
 }
 

@@ -12,29 +12,38 @@ namespace tidewright::dataset::cf {
 
 enum Role { x, y, z, time, member, unknown };  // in the order of Layout::dimension
 
-using Words = std::initializer_list<const char*>;
+using Words = std::initializer_list<std::string_view>;
 
 // The words are in lower case, and the text in any.
 bool is_any_of(const std::string& text, Words words);
 bool has_any_of(const std::string& text, Words words);
+bool starts_with_word(const std::string& text, std::string_view word);
 bool is_longitude_unit(const std::string& units);
 std::string units_in_file(const Array& array);  // whatever the job says
 
 tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
                               const std::string& problem_and_remedy);
 
+// What the variables of one container have worked out about the coordinates that they share. For one thread.
+struct SharedCoordinates {
+  std::map<const Array*, Role> roles;                                          // by their signs
+  std::map<std::tuple<const Array*, Role, bool>, std::vector<double>> values;  // by role, and being an axis
+};
+
 // It refers to all that it is given.
 class Variable {
  public:
   Variable(Means means, const Container& container, const Array& array, const std::string& path,
-           const Request& request);
+           const Request& request, SharedCoordinates* shared = nullptr);
 
   // Finds the part of each dimension, in roles.cpp. Call it first. A ring grid's dimension of `cells` is its
   // x, and it has no y.
   Result<> find_roles(std::optional<int> cells = std::nullopt);
 
   // The same variable, described otherwise. Its own values cannot be read through that.
-  Variable with_header(const Array& header) const { return {means_, container_, header, path_, request_}; }
+  Variable with_header(const Array& header) const {
+    return {means_, container_, header, path_, request_, shared_};
+  }
 
   const Container& container() const { return container_; }
   const Array& array() const { return array_; }
@@ -74,6 +83,9 @@ class Variable {
 
  private:
   const Array* coordinate_of(const Dimension& dimension) const;
+  Role role_by_signs(const Array& coordinate) const;
+  // A copy of one of the container's arrays may differ from it, so nothing is shared about that.
+  bool is_shared(const Array& coordinate) const;
   Result<> assign_left_over(std::vector<int> left_over, bool has_cells);
   void assign(Role role, int d);
 
@@ -82,6 +94,7 @@ class Variable {
   const Array& array_;
   const std::string& path_;
   const Request& request_;
+  SharedCoordinates* const shared_;  // may be null
   const std::optional<Topology> topology_ = find_topology(container_, array_);
   std::vector<const Array*> attached_;
   std::array<std::int8_t, 5> dimensions_{-1, -1, -1, -1, -1};

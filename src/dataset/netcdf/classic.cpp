@@ -3,14 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "base/arithmetic.hpp"
 #include "dataset/numbers.hpp"
 #include "dataset/pieces/pieces.hpp"
 
 namespace tidewright::dataset::netcdf {
 namespace {
 
-constexpr std::uint64_t rank_max = 32, header_bytes_max = 64 * MiB;
+constexpr std::uint64_t rank_max = 32, header_bytes_max = 64 * MiB, window_bytes = 512;
 
 std::uint64_t padded(std::uint64_t bytes) { return (bytes + 3) / 4 * 4; }
 
@@ -72,10 +74,13 @@ class Cursor {
     demand(bytes < header_bytes_max &&
            position_ + padded(bytes) <= std::min(object_.bytes, header_bytes_max));
     if (!state_ || bytes == 0) return {};
-    std::string taken(bytes, '\0');
-    state_ = objects_.read(object_, position_, std::as_writable_bytes(std::span(taken)));
-    position_ += padded(bytes);
-    return state_ ? taken : "";
+    if (const std::uint64_t end = position_ + bytes; end > window_start_ + window_.size()) {
+      window_start_ = position_;
+      window_.resize(std::min(divide_up(end, window_bytes) * window_bytes, object_.bytes) - position_);
+      state_ = objects_.read(object_, position_, std::as_writable_bytes(std::span(window_)));
+    }
+    const std::uint64_t start = std::exchange(position_, position_ + padded(bytes));
+    return state_ ? window_.substr(start - window_start_, bytes) : "";
   }
 
   std::uint64_t number(std::size_t bytes) {
@@ -87,7 +92,8 @@ class Cursor {
   platform::Objects& objects_;
   const platform::Object& object_;
   Result<> state_;
-  std::uint64_t position_ = 0;
+  std::uint64_t position_ = 0, window_start_ = 0;
+  std::string window_;  // a header has hundreds of items, too many to ask a store for each
   std::size_t count_bytes_ = 4, offset_bytes_ = 4;
 };
 

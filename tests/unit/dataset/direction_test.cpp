@@ -6,7 +6,8 @@ namespace tidewright::dataset::cf {
 namespace {
 
 void expect_all(Said said, Words descriptions) {
-  for (const char* description : descriptions) EXPECT_EQ(said_in(description), said) << description;
+  for (const std::string_view description : descriptions)
+    EXPECT_EQ(said_in(std::string(description)), said) << description;
 }
 
 TEST(Direction, IsNotSaidInWhatMostModelsWrite) {
