@@ -73,7 +73,12 @@ void add_hearsay(control::Locations& known, control::Locations heard) {
   known.is_hearsay = true;
 }
 
-Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submission) {
+// Each piece waits for two disks to sync, so several go at once. Their number doubles while they are soon
+// taken, which keeps a slow link to one. A piece that is not accepted goes again alone, with every retry.
+Result<> upload_seeds(Enquirer& enquirer, platform::Clock& clock, JobId id,
+                      const job::Submission& submission) {
+  constexpr std::uint32_t at_once_max = 16;
+  constexpr auto soon = std::chrono::milliseconds(500);
   const std::size_t per_piece = control::seeds_per_piece(submission.job.seeding.columns.size());
   const std::uint64_t rows = submission.job.seeding.listed ? submission.job.seed_rows() : 0;
   if (rows > control::seed_pieces_max * per_piece) {
@@ -82,14 +87,31 @@ Result<> upload_seeds(Enquirer& enquirer, JobId id, const job::Submission& submi
         "these, not {}; use fewer particles, or trace new releases in a job of their own",
         control::seed_pieces_max * per_piece, rows));
   }
-  for (std::uint64_t first = 0; first < rows; first += per_piece) {
-    const Result<> stored = acceptance_in(enquirer.ask(
-        ask::UploadSeeds{id, static_cast<std::uint32_t>(first / per_piece),
-                         job::pack_seeds(submission.rows_of({first, std::min(first + per_piece, rows)})),
-                         static_cast<std::uint32_t>(divide_up(rows, per_piece)), submission.job.copies}));
-    if (stored) continue;
-    if (first > 0) std::ignore = enquirer.ask(ask::DropSeeds{id});
-    return unavailable(stored.error().message);
+  const auto pieces = static_cast<std::uint32_t>(divide_up(rows, per_piece));
+  const auto upload_of = [&](std::uint32_t piece) {
+    const std::uint64_t first = piece * per_piece;
+    return ask::UploadSeeds{id, piece,
+                            job::pack_seeds(submission.rows_of({first, std::min(first + per_piece, rows)})),
+                            pieces, submission.job.copies};
+  };
+  for (std::uint32_t first = 0, at_once = 1; first < pieces;) {
+    const platform::Instant began = clock.now();
+    const std::uint32_t end = std::min(first + at_once, pieces);
+    std::vector<bool> accepted(1);
+    if (end - first > 1) {
+      std::vector<control::Question> uploads;
+      for (std::uint32_t piece = first; piece < end; ++piece) uploads.emplace_back(upload_of(piece));
+      accepted = enquirer.offer(std::move(uploads), 8 * soon);
+    }
+    for (std::uint32_t piece = first; piece < end; ++piece) {
+      const Result<> stored =
+          accepted[piece - first] ? Result<>() : acceptance_in(enquirer.ask(upload_of(piece)));
+      if (stored) continue;
+      if (end > 1) std::ignore = enquirer.ask(ask::DropSeeds{id});
+      return unavailable(stored.error().message);
+    }
+    first = end;
+    at_once = clock.now() - began < soon ? std::min(2 * at_once, at_once_max) : std::max(at_once / 2, 1U);
   }
   return {};
 }
@@ -186,7 +208,7 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   TW_TRY(check_room(*enquirer_, submission));
 
   const JobId id = drawn ? *drawn : connection_->random();
-  TW_TRY(upload_seeds(*enquirer_, id, submission));
+  TW_TRY(upload_seeds(*enquirer_, connection_->clock(), id, submission));
   auto outcome =
       enquirer_->ask(ask::Submit{.job = id, .definition = sealed(std::move(submission.job)), .key = key});
   if (key) return outcome_with_key(*enquirer_, std::move(outcome), id);

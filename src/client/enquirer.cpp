@@ -282,6 +282,21 @@ Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& 
   return outcome;
 }
 
+std::vector<bool> Enquirer::offer(std::vector<control::Question> questions, Duration patience) {
+  std::vector<bool> accepted(questions.size());
+  if (coordinator_.empty()) return accepted;
+  sent_.clear();
+  replies_.clear();
+  broken_.clear();
+  const std::uint64_t first = numbers_ + 1;
+  for (control::Question& question : questions) send(coordinator_, std::move(question), true);
+  connection_.run_until([&] { return sent_.empty() || !broken_.empty(); }, patience);
+  for (const auto& [sent, reply] : replies_)
+    accepted[reply.number - first] =
+        reply.confirmed && std::holds_alternative<control::Accepted>(reply.answer);
+  return accepted;
+}
+
 std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& addresses,
                                                 const control::Question& question) {
   std::vector<control::Answer> answers;

@@ -23,6 +23,9 @@ class Enquirer final : private platform::Network::Receiver {
 
   // `go_on` is called a few times a second; if it returns false the outcome is `unavailable`.
   Result<Outcome> ask(control::Question question, const GoOn& go_on = {});
+  // Puts them all to the coordinator that last answered, and tells which it has accepted in that time. None
+  // is repeated.
+  std::vector<bool> offer(std::vector<control::Question> questions, platform::Duration patience);
   // Asks each node, and returns the answers of those that reply within a moment.
   std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
                                         const control::Question& question);

@@ -5,35 +5,47 @@
 namespace tidewright::control {
 namespace {
 
-constexpr std::size_t uploads_max = 16;
+constexpr std::size_t jobs_max = 16, more_pieces_max = 16;  // the latter beyond each job's one
 constexpr std::chrono::seconds trouble_borne{10}, silence_borne{120};
 
 }  // namespace
 
+SeedIntake::Upload* SeedIntake::find(JobId job, std::uint32_t piece) {
+  const auto of_job = uploads_.find(job);
+  return of_job != uploads_.end() && of_job->second.contains(piece) ? &of_job->second.at(piece) : nullptr;
+}
+
+// A job that sends many pieces at once never takes the place of another's only one.
+bool SeedIntake::has_room_for(JobId job) const {
+  if (!uploads_.contains(job)) return uploads_.size() < jobs_max;
+  std::size_t more = 0;
+  for (const auto& [id, pieces] : uploads_) more += pieces.size() - 1;
+  return more < more_pieces_max;
+}
+
 void SeedIntake::take(const ask::UploadSeeds& piece, Done done) {
   if (piece.rows.empty() || piece.rows.size() > 2 * seed_piece_bytes)
     return done(Error{Error::Kind::failure, "a piece of the job's seeds is empty, or too large"});
-  const auto known = uploads_.find(piece.job);
-  if (known != uploads_.end() && known->second.piece == piece.piece) {
-    known->second.done = std::move(done);
+  if (Upload* const known = find(piece.job, piece.piece)) {
+    known->done = std::move(done);
     return;
   }
-  if (known != uploads_.end() || uploads_.size() >= uploads_max)
-    return done(Error{Error::Kind::unavailable, "other seeds are being stored"});
-  uploads_[piece.job] = {piece.piece, clock_.now(), std::move(done),
-                         vault_ != nullptr ? piece.rows : Bytes()};
+  if (!has_room_for(piece.job)) return done(Error{Error::Kind::unavailable, "other seeds are being stored"});
+  uploads_[piece.job][piece.piece] = {clock_.now(), std::move(done),
+                                      vault_ != nullptr ? piece.rows : Bytes()};
   store_.keep_seeds(piece.job, piece.piece, piece.rows,
                     std::bind_front(&SeedIntake::on_stored, this, piece.job, piece.piece));
 }
 
 // The store goes first, since it leaves etcd its room on a disk that they share.
 void SeedIntake::on_stored(JobId job, std::uint32_t piece) {
-  if (!uploads_.contains(job) || uploads_.at(job).rows.empty()) return finish(job, Accepted{});
-  vault_->keep(job, piece, uploads_.at(job).rows, [this, job, piece](const Result<>& kept) {
-    if (!uploads_.contains(job) || uploads_.at(job).piece != piece) return;
-    if (kept) return finish(job, Accepted{});
-    finish(job, Error{Error::Kind::failure,
-                      "the job's seeds cannot be kept beside etcd: " + kept.error().message});
+  const Upload* const upload = find(job, piece);
+  if (upload == nullptr || upload->rows.empty()) return finish(job, piece, Accepted{});
+  vault_->keep(job, piece, upload->rows, [this, job, piece](const Result<>& kept) {
+    if (kept) return finish(job, piece, Accepted{});
+    finish(
+        job, piece,
+        Error{Error::Kind::failure, "the job's seeds cannot be kept beside etcd: " + kept.error().message});
   });
 }
 
@@ -56,28 +68,36 @@ void SeedIntake::recall_next() {
       recall_next();
     };
     if (rows.empty() || uploads_.contains(job)) return go_on({});
-    uploads_[job] = {piece, clock_.now(), go_on};
+    uploads_[job][piece] = {clock_.now(), go_on};
     store_.keep_seeds(job, piece, rows, std::bind_front(&SeedIntake::on_stored, this, job, piece));
   });
 }
 
 void SeedIntake::take_troubles(std::map<JobId, Error>& troubles) {
   std::map<JobId, std::string> hopeless;
-  for (const auto& [job, upload] : uploads_) {
+  for (const auto& [job, pieces] : uploads_) {
     const auto trouble = troubles.extract(store::seeds_id(job));
-    if (trouble && clock_.now() - upload.since > trouble_borne) hopeless[job] = trouble.mapped().message;
-    // The store never answers for seeds that were erased meanwhile.
-    if (clock_.now() - upload.since > silence_borne)
-      hopeless.try_emplace(job, "no two disks have taken them");
+    for (const auto& [piece, upload] : pieces) {
+      if (trouble && clock_.now() - upload.since > trouble_borne) hopeless[job] = trouble.mapped().message;
+      // The store never answers for seeds that were erased meanwhile.
+      if (clock_.now() - upload.since > silence_borne)
+        hopeless.try_emplace(job, "no two disks have taken them");
+    }
   }
   for (const auto& [job, why] : hopeless) {
     store_.stop(store::seeds_id(job));
-    finish(job, Error{Error::Kind::failure, "the job's seeds are kept as results are, and " + why});
+    const auto given_up = uploads_.extract(job);
+    if (!given_up) continue;
+    for (const auto& [piece, upload] : given_up.mapped())
+      upload.done(Error{Error::Kind::failure, "the job's seeds are kept as results are, and " + why});
   }
 }
 
-void SeedIntake::finish(JobId job, Answer answer) {
-  if (const auto upload = uploads_.extract(job)) upload.mapped().done(std::move(answer));
+void SeedIntake::finish(JobId job, std::uint32_t piece, Answer answer) {
+  if (find(job, piece) == nullptr) return;
+  const auto upload = uploads_.at(job).extract(piece);
+  if (uploads_.at(job).empty()) uploads_.erase(job);
+  upload.mapped().done(std::move(answer));
 }
 
 }  // namespace tidewright::control

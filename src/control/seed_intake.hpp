@@ -26,20 +26,21 @@ class SeedIntake {
 
  private:
   struct Upload {
-    std::uint32_t piece = 0;
     platform::Instant since;
     Done done;
     Bytes rows;  // while the vault lacks them
   };
+  Upload* find(JobId job, std::uint32_t piece);
+  bool has_room_for(JobId job) const;
   void on_stored(JobId job, std::uint32_t piece);
   void recall_next();
-  void finish(JobId job, Answer answer);
+  void finish(JobId job, std::uint32_t piece, Answer answer);
 
   platform::Clock& clock_;
   store::Store& store_;
   SeedVault* vault_;
-  std::map<JobId, Upload> uploads_;
-  std::vector<std::pair<JobId, std::uint32_t>> recalled_;  // the last is under way
+  std::map<JobId, std::map<std::uint32_t, Upload>> uploads_;  // by piece. No job has none
+  std::vector<std::pair<JobId, std::uint32_t>> recalled_;     // the last is under way
 };
 
 }  // namespace tidewright::control

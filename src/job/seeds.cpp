@@ -2,12 +2,13 @@
 #include "job/inputs.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <charconv>
 #include <cmath>
 #include <fstream>
 #include <limits>
-#include <unordered_map>
+#include <utility>
 
 #include "base/huge_pages.hpp"
 #include "job/atmosphere.hpp"
@@ -28,12 +29,47 @@
 namespace tidewright::job {
 namespace {
 
-// By the text of a time. Reading a date takes ten times as long as the rest of its row, and most repeat.
-struct TextHash : std::hash<std::string_view> {
-  using is_transparent = void;
+// By the text of a time. Reading a date may take ten times as long as the rest of its row, and most repeat.
+// The table is flat and holds only hashes, since a look-up that misses the cache thrice takes longer still.
+class Releases {
+ public:
+  Result<Step> find_or_read(std::string_view text, const auto& read) {
+    if (texts_.size() == texts_max) return read();  // few repeat
+    const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+    Slot wanted{hash.low64, hash.high64 | 1};
+    if (const Slot& known = slot_for(wanted); known.high != 0) return known.release;
+    const Result<Step> release = read();
+    TW_TRY(release);
+    wanted.release = *release;
+    slot_for(wanted) = wanted;
+    texts_.emplace_back(text);
+    if (2 * texts_.size() > slots_.size())
+      for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size())))
+        if (slot.high != 0) slot_for(slot) = slot;
+    return release;
+  }
+
+  const std::vector<std::string>& texts() const { return texts_; }  // the first that differ
+
+ private:
+  static constexpr std::size_t texts_max = 1 << 18;
+
+  struct Slot {
+    std::uint64_t low = 0, high = 0;  // the latter is 0 only if it is free
+    Step release = 0;
+  };
+
+  // Its own, or else a free one.
+  Slot& slot_for(const Slot& wanted) {
+    for (std::uint64_t at = wanted.low;; ++at)
+      if (Slot& slot = slots_[at & (slots_.size() - 1)];
+          slot.high == 0 || (slot.high == wanted.high && slot.low == wanted.low))
+        return slot;
+  }
+
+  std::vector<Slot> slots_ = std::vector<Slot>(64);
+  std::vector<std::string> texts_;
 };
-using Releases = std::unordered_map<std::string, Step, TextHash, std::equal_to<>>;
-constexpr std::size_t releases_max = 1 << 18;
 
 // To ask the grid about each seed takes longer than to read it, and most are plainly inside.
 class Bounds {
@@ -78,18 +114,13 @@ bool was_rounded(std::string_view text, double value) {
 
 Result<Step> release_in(std::string_view text, const Job& job, Releases& known) {
   if (text.empty()) return 0;
-  // Once it is full, few repeat, and to look for one takes longer than to read it.
-  if (const auto found = known.size() < releases_max ? known.find(text) : known.end(); found != known.end())
-    return found->second;
-  const Result<double> time = time_in(text, job);
-  TW_TRY(time);
-  const std::optional<Step> release = job.timeline.release_step(*time);
-  if (!release) {
+  return known.find_or_read(text, [&]() -> Result<Step> {
+    const Result<double> time = time_in(text, job);
+    TW_TRY(time);
+    if (const std::optional<Step> release = job.timeline.release_step(*time)) return *release;
     return bad_input(
         fmt::format("the time {} is outside {}; change or remove that seed", text, run_text(job)));
-  }
-  if (known.size() < releases_max) known.emplace(text, *release);
-  return *release;
+  });
 }
 
 Result<Seed> seed_of(const Table& row, const SeedColumns& columns, const Job& job, Releases& known) {
@@ -289,8 +320,8 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     }
     if (suspect) refuse_summary(*suspect);
     unused.finish([&](double seconds) {
-      return std::ranges::all_of(known, [&](const auto& each) {
-        const std::optional<field::Date> date = field::parse_typed_date(in_iso_order(each.first));
+      return std::ranges::all_of(known.texts(), [&](const std::string& text) {
+        const std::optional<field::Date> date = field::parse_typed_date(in_iso_order(text));
         return date && std::fmod(date->seconds, seconds) == 0;
       });
     });

@@ -204,6 +204,33 @@ TEST(Submission, SeveralPiecesCrossAPartitionThoughTheCoordinatorChangesMidway) 
   EXPECT_TRUE(has_changed);
 }
 
+// The third round has four pieces under way.
+TEST(Submission, PiecesThatGoTogetherOutlastALostFrameAndALostCoordinator) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d"});
+  scenario.errands[0].job = listed_sample_job(Dice(1), R"(
+      particles.count = 140000
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 0.5, step = 0.5, record_every = 0.5}
+      physics.name = "rk4")");
+  ASSERT_GE(control::seed_pieces_of(scenario.errands[0].job.submission.job), 7U);
+  scenario.costs.step_ns = 1e4;
+  for (const bool loses_power : {false, true}) {
+    std::vector<Duration> sent_at;
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      drop_frames(stage, [&, stage](auto, auto, platform::Channel channel, ByteView frame) {
+        if (channel != platform::Channel::control || frame.size() < control::seed_piece_bytes / 2)
+          return false;
+        sent_at.push_back(stage.world.now());
+        if (sent_at.size() != 6) return false;
+        if (loses_power) stage.world.after(1ms, [=] { stage.cluster.machine(0).lose_power(); });
+        return true;
+      });
+    }));
+    ASSERT_GE(sent_at.size(), 8U);
+    EXPECT_LT(sent_at[6] - sent_at[3], scenario.conditions.disk.sync_latency);
+  }
+}
+
 TEST(Submission, AMinorityThatIsLeftToLeadTakesSeeds) {
   Scenario scenario = with_a_seed_file_on(6);
   scenario.errands[0].submitted_at = 4s;
