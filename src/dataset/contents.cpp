@@ -77,12 +77,14 @@ Result<> refuse_statistic(const Array& array, const std::string& path) {
 
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
                            const std::vector<std::string>& names, const Request& request, std::size_t files,
-                           HeadBytes& heads, const std::set<std::string>& dated) {
+                           HeadBytes& heads, const std::set<std::string>& dated, grib::Likeness* likeness) {
   Buffered buffered(objects, heads);
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
-  const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
+  const Purpose purpose{names, true, true};
+  const OpenContainer container = likeness ? grib::open_by_likeness(objects, *file, purpose, *likeness)
+                                           : open_container(buffered, request.format, *file, purpose);
   TW_TRY(container);
 
   Contents contents{std::move(*file)};
@@ -92,6 +94,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   if (request.sampled_variables && has_more_than_sampled({buffered, pages}, **container, request))
     return bad_input(path + " has other variables than the first files");
   std::set<std::string> checked;  // dimensions of cells
+  cf::SharedCoordinates shared;
   for (const std::string& name : names) {
     std::optional<Contents::Variable>& variable = contents.variables.emplace_back();
     const Array* array = (*container)->find(name);
@@ -102,8 +105,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
       TW_TRY(refuse_statistic(*array, path));
     std::optional<Request> with_times;
     if (dated.contains(name)) with_times.emplace(request).steady = false;
-    Result<cf::Survey> found =
-        cf::survey({{buffered, pages}, **container, *array, path, with_times ? *with_times : request});
+    Result<cf::Survey> found = cf::survey(
+        {{buffered, pages}, **container, *array, path, with_times ? *with_times : request, &shared});
     TW_TRY(found);
     if (found->rings && checked.emplace(array->dimensions[found->dimensions[cf::x]].name).second)
       TW_TRY(cf::check_cells({{buffered, pages}, **container, *array, path, request}, *found));
@@ -123,7 +126,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   }
   // Its coordinates are objects of their own, which no pin covers.
   if (request.format == field::Format::zarr) TW_TRY(buffered.check_unchanged());
-  if (!contents.file.pins.empty()) {
+  if (request.format == field::Format::zarr && !contents.file.pins.empty()) {
     const Bytes pins = wire::encode(contents.file.pins);
     contents.file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
   }

@@ -8,6 +8,9 @@
 #include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
+namespace grib {
+class Likeness;
+}
 
 struct Contents {
   struct Variable {
@@ -26,9 +29,9 @@ struct Contents {
 };
 
 // Safe on any thread. `files` is how many the job has, since they share its room for pins.
-// The variables in `dated` keep their times, whatever [field] steady says.
+// The variables in `dated` keep their times, whatever [field] steady says. There may be no likeness.
 Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
                            const std::vector<std::string>& names, const Request& request, std::size_t files,
-                           HeadBytes& heads, const std::set<std::string>& dated = {});
+                           HeadBytes& heads, const std::set<std::string>& dated, grib::Likeness* likeness);
 
 }  // namespace tidewright::dataset

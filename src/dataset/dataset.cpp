@@ -12,6 +12,7 @@
 #include "dataset/buffered.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/formats.hpp"
+#include "dataset/grib/likeness.hpp"
 #include "dataset/pieces/codecs.hpp"
 #include "dataset/recent.hpp"
 #include "field/rings/ring_parts.hpp"
@@ -204,9 +205,12 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
   const std::array reordered{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed,
                              field.rings && field.rings->is_nested};
   // Behind a redirect, nothing else may tell two files apart. Nor may what one job has read unchecked serve
-  // another that has checksums.
+  // another that has checksums, or that presumes something else of the file.
+  const std::uint64_t roll = field.files.format == field::Format::grib
+                                 ? grib::Roll::sum_in(field.files.files[slabs.stretch().file], slab.variable)
+                                 : 0;
   const std::uint64_t sample =
-      file.checksums.digest() ^ (platform::is_url(file.path) ? file.sample.value_or(0) : 0);
+      file.checksums.digest() ^ (platform::is_url(file.path) ? file.sample.value_or(0) : 0) ^ roll << 32;
   // A copy that is changed between two submits is sound for the later job alone.
   const std::int64_t submitted =
       !file.checksums && file.sighting && platform::is_elsewhere(*file.sighting) ? file.sighting->time : 0;

@@ -255,6 +255,7 @@ Result<Described> describe(platform::Objects& objects, const Request& request, c
   const std::chrono::nanoseconds began = std::chrono::system_clock::now().time_since_epoch();
   Result<Described> described = describe_enough(objects, request, matches);
   if (!described) return bad_input(described.error().message);
+  if (request.is_cut_to_run) cut_to_run(request, described->field);
   if (const Result<> pinned = pin_files(objects, request, began.count(), described->field.files.files);
       !pinned)
     return bad_input(pinned.error().message);

@@ -203,6 +203,28 @@ bool Excerpt::is_borne_out_by(const field::Description& field, const Request& re
          });
 }
 
+void cut_to_run(const Request& request, field::Description& field) {
+  std::vector<double>& times = field.times;
+  const auto run =
+      span_of_run(request, {times.front(), times.back()}, *field::calendar_named(field.calendar));
+  if (!run || (!request.end && request.runtime == 0)) return;
+  const auto first = static_cast<std::uint32_t>(
+      std::max<std::ptrdiff_t>(std::ranges::upper_bound(times, (*run)[0]) - times.begin() - 2, 0));
+  const auto end = static_cast<std::uint32_t>(
+      std::min(std::ranges::lower_bound(times, (*run)[1]) - times.begin() + 2, std::ssize(times)));
+  for (field::Files::Member& member : field.files.members) {
+    for (std::vector<field::Stretch>& stretches : member) {
+      std::erase_if(stretches, [&](const field::Stretch& each) { return each.first_snapshot >= end; });
+      stretches.erase(stretches.begin(),
+                      std::ranges::upper_bound(stretches, first, {}, &field::Stretch::first_snapshot) - 1);
+      stretches.front().first_record = stretches.front().record_of(first);
+      stretches.front().first_snapshot = first;
+      for (field::Stretch& stretch : stretches) stretch.first_snapshot -= first;
+    }
+  }
+  times = {times.begin() + first, times.begin() + end};
+}
+
 std::optional<Matches> first_of_each_series(const Matches& all) {
   Match firsts;
   std::set<std::size_t> files;

@@ -19,6 +19,9 @@ struct Excerpt {
   bool is_borne_out_by(const field::Description& field, const Request& request) const;
 };
 
+// Leaves the field only the snapshots that the run lies between, and one more on each side.
+void cut_to_run(const Request& request, field::Description& field);
+
 // Of the first pattern. Nothing, unless they are a small part of all the files.
 std::optional<Matches> first_of_each_series(const Matches& all);
 

@@ -93,8 +93,7 @@ Result<field::File> find_file(platform::Objects& objects, Format format, const s
 OpenContainer open_container(Buffered& objects, Format format, const field::File& file,
                              const Purpose& purpose) {
   if (format == Format::zarr) return zarr::open(objects, file, purpose);
-  if (format == Format::grib)
-    return grib::open(objects.store(), file.joined.empty() ? std::vector{file.object} : file.joined, purpose);
+  if (format == Format::grib) return grib::open(objects.store(), file, purpose);
   const Result<Signature> signature = signature_of(objects, file.object);
   TW_TRY(signature);
   if (*signature == Signature::classic) return netcdf::open_classic(objects, file.object, purpose);

@@ -1,5 +1,6 @@
 #include "dataset/inspection.hpp"
 
+#include "dataset/grib/likeness.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pins.hpp"
 
@@ -27,12 +28,14 @@ std::size_t openers_wanted(platform::Objects& objects, const Request& request, c
 Inspection::Inspection(platform::Objects& objects, std::span<const Match> matches, Question question)
     : objects_(objects),
       question_(std::move(question)),
-      trusts_lists_(may_trust_lists(question_.request, matches)) {
+      trusts_lists_(may_trust_lists(question_.request, matches)),
+      likeness_(grib::Likeness::for_job(objects, question_.request, question_.names, question_.files)) {
   const Request& request = question_.request;
   const std::optional<Fingerprint> asked =
       request.format == field::Format::zarr || question_.files < noted_files_min
           ? std::nullopt
-          : Notebook::fingerprint_of_question(request, question_.names, question_.dated);
+          : Notebook::fingerprint_of_question(request, question_.names, question_.dated,
+                                              likeness_ != nullptr);
   for (const Match& match : matches) {
     Notebook* const notebook =
         asked && !match.pattern.empty() ? &notebooks_.emplace_back(*asked, match.pattern) : nullptr;
@@ -70,8 +73,14 @@ Result<const Contents*> Inspection::next() {
 }
 
 Result<Note> Inspection::look_through(platform::Objects& objects, const File& file) {
-  Result<Contents> contents = look_into(objects, file.paths, question_.names, question_.request,
-                                        question_.files, heads_, question_.dated);
+  const auto look_by = [&](grib::Likeness* likeness) {
+    return look_into(objects, file.paths, question_.names, question_.request, question_.files, heads_,
+                     question_.dated, likeness);
+  };
+  grib::Likeness* const likeness = file.paths.size() == 1 ? likeness_.get() : nullptr;
+  Result<Contents> contents = look_by(likeness);
+  // No file is refused on a presumption.
+  if (!contents && likeness && contents.error().kind != Error::Kind::unavailable) contents = look_by(nullptr);
   TW_TRY(contents);
   return writer_.note_of(std::move(*contents));
 }

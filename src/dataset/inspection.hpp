@@ -49,6 +49,7 @@ class Inspection {
   platform::Objects& objects_;
   const Question question_;
   const bool trusts_lists_;
+  const std::shared_ptr<grib::Likeness> likeness_;  // may be null
   std::deque<Notebook> notebooks_;
   std::vector<File> files_;
   std::size_t given_ = 0;

@@ -4,6 +4,7 @@
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
+#include "dataset/grib/likeness.hpp"
 #include "dataset/inspection.hpp"
 #include "dataset/watched.hpp"
 
@@ -28,15 +29,17 @@ bool has_levels(const cf::Variable& variable) {
 }
 
 Result<Listing> list_file(platform::Objects& objects, const Request& request, const std::string& path,
-                          HeadBytes& heads) {
+                          HeadBytes& heads, grib::Likeness* likeness) {
   std::optional<Witness> witness;  // which saves a request
   if (request.format != field::Format::zarr)
     witness.emplace(objects, path, Buffered::first_request_bytes(heads));
   Buffered buffered(witness ? *witness : objects, heads);
-  const Result<field::File> file = find_file(buffered, request.format, path);
+  Result<field::File> file = find_file(buffered, request.format, path);
   TW_TRY(file);
-  const OpenContainer container =
-      open_container(buffered, request.format, *file, {.with_others = true, .with_attributes = true});
+  const Purpose purpose{.with_others = true, .with_attributes = true};
+  const OpenContainer container = likeness
+                                      ? grib::open_by_likeness(buffered.store(), *file, purpose, *likeness)
+                                      : open_container(buffered, request.format, *file, purpose);
   TW_TRY(container);
   Pages pages;
   return list_variables({buffered, pages}, **container, request);
@@ -61,9 +64,11 @@ Result<Listing> list_files(platform::Objects& objects, const Request& request, c
     return bytes;
   };
   HeadBytes heads = 0;
+  const auto likeness = grib::Likeness::for_job(objects, request, {}, paths.size());
   Ahead<Result<Listing>> ahead(
-      paths.size(), {[&](std::size_t i) { return list_file(objects, request, paths[i], heads); }, bytes_of,
-                     [&](std::size_t i) { return openers_wanted(objects, request, paths[i]); }});
+      paths.size(),
+      {[&](std::size_t i) { return list_file(objects, request, paths[i], heads, likeness.get()); }, bytes_of,
+       [&](std::size_t i) { return openers_wanted(objects, request, paths[i]); }});
   Listing listing;
   for (std::size_t file = 0; file < paths.size(); ++file) {
     const Result<Listing> one = ahead.next();

@@ -23,7 +23,9 @@ Fingerprint fingerprint_of_text(const std::string& text) {
 }
 
 std::size_t bytes_of(const Notebook::Entry& entry) {
-  return sizeof entry + entry.own.size() + std::span(entry.testimony.ranges).size_bytes();
+  std::size_t bytes = sizeof entry + entry.own.size() + std::span(entry.testimony.ranges).size_bytes();
+  for (const auto& [name, pin] : entry.pins) bytes += name.size() + pin.size();
+  return bytes;
 }
 
 std::optional<std::array<std::int64_t, 4>> marks_of(const char* path) {
@@ -46,16 +48,17 @@ std::set<std::string> settings_of_libraries() {
 
 std::optional<Fingerprint> Notebook::fingerprint_of_question(const Request& request,
                                                              const std::vector<std::string>& names,
-                                                             const std::set<std::string>& dated) {
+                                                             const std::set<std::string>& dated,
+                                                             bool may_presume) {
   const auto program = marks_of("/proc/self/exe");
   if (!program) return std::nullopt;
   // The run's span matters only to the pins of a Zarr store, which is never noted.
   Request keys = request;
   keys.folder.clear(), keys.patterns.clear(), keys.more_patterns.clear();
-  keys.start.reset(), keys.end.reset(), keys.runtime = 0, keys.stays_within_run = false;
+  keys.start.reset(), keys.end.reset(), keys.runtime = 0, keys.stays_within_run = keys.is_cut_to_run = false;
   // The loader's cache is written anew whenever a library is installed.
-  return fingerprint_of(
-      flat::encode(*program, marks_of("/etc/ld.so.cache"), settings_of_libraries(), keys, names, dated));
+  return fingerprint_of(flat::encode(*program, marks_of("/etc/ld.so.cache"), settings_of_libraries(), keys,
+                                     names, dated, may_presume));
 }
 
 Notebook::Notebook(Fingerprint question, const std::string& pattern) {
@@ -82,12 +85,15 @@ const Notebook::Entry* Notebook::find(const std::string& path) {
 }
 
 Note Notebook::note_of(const Entry& entry, platform::Object object) const {
-  return {{std::move(object)}, earlier_forms_.at(entry.form), entry.own, bytes_of(entry)};
+  return {{std::move(object), {entry.pins.begin(), entry.pins.end()}},
+          earlier_forms_.at(entry.form),
+          entry.own,
+          bytes_of(entry)};
 }
 
 void Notebook::add(const Note& note, std::uint64_t listed_mark, std::optional<Testimony> testimony) {
   const std::string& path = note.file.object.path;
-  if (added_bytes_ > bytes_max || !note.file.pins.empty() || (listed_mark == 0 && !testimony)) return;
+  if (added_bytes_ > bytes_max || (listed_mark == 0 && !testimony)) return;
   // A path may hold a secret, and a doubt that a form keeps for later may repeat the path.
   const auto has_path = [&](const Bytes& bytes) {
     return std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()).find(path) !=
@@ -100,7 +106,7 @@ void Notebook::add(const Note& note, std::uint64_t listed_mark, std::optional<Te
     added_bytes_ += note.form->bytes.size();
   }
   Entry entry{note.file.object.bytes, listed_mark, std::move(testimony).value_or(Testimony()),
-              note.form->fingerprint, note.own};
+              note.form->fingerprint, note.own,    {note.file.pins.begin(), note.file.pins.end()}};
   added_bytes_ += bytes_of(entry);
   added_[fingerprint_of_text(path)] = std::move(entry);
 }

@@ -17,6 +17,7 @@ class Notebook {
     Testimony testimony;            // may be empty
     Fingerprint form{};
     Bytes own;  // as in a Note
+    std::vector<std::pair<std::string, Bytes>> pins;
 
     bool operator==(const Entry&) const = default;
   };
@@ -24,7 +25,8 @@ class Notebook {
   // Of all that decides what look_into() finds in given bytes. Nothing, if the program cannot be told apart.
   static std::optional<Fingerprint> fingerprint_of_question(const Request& request,
                                                             const std::vector<std::string>& names,
-                                                            const std::set<std::string>& dated);
+                                                            const std::set<std::string>& dated,
+                                                            bool may_presume);
 
   Notebook(Fingerprint question, const std::string& pattern);
 

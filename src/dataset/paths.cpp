@@ -8,6 +8,7 @@
 #include "dataset/cf/producers.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
+#include "dataset/grib/likeness.hpp"
 #include "dataset/parallel.hpp"
 #include "platform/url.hpp"
 
@@ -17,7 +18,7 @@ namespace {
 constexpr std::size_t patterns_at_once = 64;
 
 Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<std::string>& variables,
-                                const std::vector<Paths>& files) {
+                                const std::vector<Paths>& files, grib::Likeness* likeness) {
   struct First {
     std::size_t file;
     double level;
@@ -27,7 +28,7 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   using Places = Result<std::vector<grib::Place>>;
   const auto look = [&](std::size_t i) {
     return find_file(objects, field::Format::grib, files[i].front()).and_then([&](const auto& file) {
-      return grib::places_in(objects, file.object, variables);
+      return grib::places_in(objects, file.object, variables, likeness);
     });
   };
   Ahead<Places> ahead(files.size(),
@@ -142,10 +143,11 @@ Result<Matches> join_levels(platform::Objects& objects, const Request& request, 
   variables.insert(variables.end(), request.level_heights.begin(), request.level_heights.end());
   for (const cf::Producer& producer : cf::known_producers())
     variables.insert(variables.end(), producer.heights.of_faces.begin(), producer.heights.of_faces.end());
+  const auto likeness = grib::Likeness::for_job(objects, request, variables, files_in(alone));
   Matches matches = alone;
   for (Match& match : matches) {
     Result<std::vector<Paths>> joined =
-        match.files.size() == 1 ? match.files : join(objects, variables, match.files);
+        match.files.size() == 1 ? match.files : join(objects, variables, match.files, likeness.get());
     TW_TRY(joined);
     match.files = std::move(*joined);
   }

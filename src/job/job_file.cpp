@@ -166,7 +166,8 @@ void read_files(const Section& field, const Section& time, std::optional<field::
     request.is_healpix_nested = order == "nested";
   }
 
-  request.stays_within_run = !is_outline && !job.physics.builtin.empty();
+  request.scans_all = field.flag("scan_all");
+  request.stays_within_run = !is_outline && (!job.physics.builtin.empty() || field.flag("cut_to_run"));
   dataset::Described described = describe_files(field, format, std::move(request));
   job.field = std::move(described.field);
   read_flux_keys(field, job.field);
@@ -372,7 +373,8 @@ std::vector<std::string_view> field_keys() {
           "healpix_order",    "level_heights", "level_pressures",
           "ground_height",    "fastest",       "calm",
           "uneven_axes",      "z_above",       "pin",
-          "positive",         "periods"};
+          "positive",         "periods",       "cut_to_run",
+          "scan_all"};
 }
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,

@@ -288,6 +288,22 @@ def test_a_users_physics_may_read_at_any_time(archive):
     assert Reference(archive.job("", 10, 12, physics=READS_FAR_AHEAD)).digest == digest
 
 
+@pytest.mark.parametrize("hours", [(40, 46), (46, 40), (0, 3), (92, 95)])
+def test_a_field_that_is_cut_to_the_run_spares_any_physics_the_other_files(archive, hours):
+    archive.enlarge()
+    near = READS_FAR_AHEAD.replace("40 * 3600", "dt")
+    digest = archive.digest_of_whole(*hours, physics=near)
+    assert archive.digest_of_whole(*hours, physics=near, cut_to_run=True) == digest
+    assert Reference(archive.job("http", *hours, physics=near, cut_to_run=True)).digest == digest
+    assert len(archive.asked) <= 14
+
+
+def test_beyond_a_cut_field_the_wind_is_that_at_its_edge(archive):
+    far = {"physics": READS_FAR_AHEAD, "cut_to_run": True}
+    digest = Reference(archive.job("", 10, 12, physics=READS_FAR_AHEAD, files=["wind/w{9,10,11,12,13}.nc"])).digest
+    assert Reference(archive.job("", 10, 12, **far)).digest == archive.digest_of_whole(10, 12, **far) == digest
+
+
 def test_a_file_that_was_not_opened_is_still_an_input(archive):
     before = (archive.folder / "wind/w70.nc").read_bytes()
     tidewright("reference", archive.job("", 10, 12), "-o", archive.folder / "wind/w70.nc", "--overwrite", expect=2)

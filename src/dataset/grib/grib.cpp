@@ -8,7 +8,7 @@
 #include <numeric>
 #include <set>
 
-#include "dataset/grib/asking.hpp"
+#include "dataset/grib/likeness.hpp"
 #include "dataset/grib/unpack.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
@@ -23,7 +23,7 @@ constexpr double surface_m = 10;
 struct Entry {
   double member, time, level;
   std::uint32_t file = 0;
-  std::vector<Range> ranges;
+  std::vector<Range> ranges;             // none, if it is only presumed
   double step = 0;                       // of the forecast, which is part of `time`
   const Statistic* statistic = nullptr;  // if it is one
   double mean_s = 0, sum_s = 0;          // as in its Label
@@ -31,6 +31,8 @@ struct Entry {
 
 // The fields of one parameter on one kind of level.
 struct Group {
+  explicit Group(const Label& first) : label(first) {}
+
   Label label;  // of the first
   std::vector<Entry> entries;
   std::set<std::pair<std::uint64_t, std::uint64_t>> grids;
@@ -128,12 +130,6 @@ void add_cells(Array& array, const Grid& grid) {
   array.attributes["GRIB_uvRelativeToGrid"] = Attribute::of(grid.has_winds_along_it ? "1" : "0");
 }
 
-bool is_among(const std::vector<std::string>& variables, const std::string& short_name) {
-  return !short_name.empty() && std::ranges::any_of(variables, [&](const std::string& name) {
-    return name.substr(0, name.find('@')) == short_name;
-  });
-}
-
 void add_heights_between(double above_m, double up_to_m, Group& group, const std::vector<const Group*>& named,
                          const Grids& grids) {
   const Grid& grid = grids.at(*group.grids.begin());
@@ -180,24 +176,35 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
     group.height_apart = all.entries.back().level;
 }
 
+// A file that has a roll belongs to a large archive, and so is likely to have an index.
+Result<> label_file(platform::Objects& objects, const platform::Object& file, Likeness* likeness,
+                    bool has_roll, const TakeLabelled& take) {
+  if (likeness) return likeness->label_all(objects, file, take);
+  const Hints hints = [&] { return offsets_in(IndexFinder(objects).index_of(file.path)); };
+  return label_all(objects, file, take, has_roll ? hints : Hints());
+}
+
 class Messages final : public Container {
  public:
   explicit Messages(std::vector<platform::Object> files) : files_(std::move(files)) {}
 
-  Result<> make_index(platform::Objects& objects, const Purpose& purpose) {
+  // It adds each field to the roll, if there is one.
+  Result<> make_index(platform::Objects& objects, const Purpose& purpose, std::optional<Roll>& roll,
+                      Likeness* likeness = nullptr) {
     std::map<std::string, std::map<std::string, Group>> groups;  // by name, then by kind of level
     Grids grids;
     std::mutex mutex;
     std::vector<Result<>> outcomes(files_.size());
     const auto index_file = [&](std::size_t file) {
-      outcomes[file] = label_all(objects, files_[file], [&](Field field, const Label& label) -> Result<> {
-        if (!purpose.with_others && !is_among(purpose.variables, label.name) &&
-            !is_among(purpose.variables, label.name_at_other_heights))
-          return {};
-        const std::lock_guard lock(mutex);
-        return sort_in(file, std::move(field), label,
-                       groups[label.name].try_emplace(label.level_kind, Group{label}).first->second, grids);
-      });
+      outcomes[file] = label_file(
+          objects, files_[file], likeness, roll.has_value(),
+          [&](Field field, const Label& label) -> Result<> {
+            const std::lock_guard lock(mutex);
+            if (roll) roll->add(field, label);
+            if (!purpose.with_others && !is_of(label, purpose.variables)) return {};
+            return sort_in(file, std::move(field), label,
+                           groups[label.name].try_emplace(label.level_kind, label).first->second, grids);
+          });
     };
     in_parallel(files_.size(), files_at_once, index_file, platform::is_url(files_[0].path) ? 1 : 8);
     for (const Result<>& outcome : outcomes) TW_TRY(outcome);
@@ -224,6 +231,10 @@ class Messages final : public Container {
       const Entry& field = data.fields[number_of(place, places)];
       const platform::Object& file = files_[field.file];
       return Piece{.object = file, .decode = [&](std::span<std::byte> to) -> Result<> {
+                     if (field.ranges.empty()) {
+                       has_read_presumed_ = true;
+                       return failure(file.path + " has not been scanned");
+                     }
                      const Result<Bytes> message = read_message(means.objects, file, field.ranges);
                      TW_TRY(message);
                      const std::span values(reinterpret_cast<float*>(to.data()), to.size() / sizeof(float));
@@ -233,6 +244,11 @@ class Messages final : public Container {
     };
     return read_pieces(means, array, std::endian::native, locate, selections,
                        platform::is_url(files_[0].path));
+  }
+
+  Result<Bytes> pin(platform::Objects&, const Array&, const Needed&) const override {
+    if (has_read_presumed_) return failure(files_[0].path + " has not been scanned");
+    return Bytes();
   }
 
   std::size_t memory_bytes() const override {
@@ -435,20 +451,34 @@ class Messages final : public Container {
   const std::vector<platform::Object> files_;
   std::vector<Data> data_;
   std::map<std::string, Statistic> statistics_;  // by key
+  mutable std::atomic<bool> has_read_presumed_ = false;
 };
 
 }  // namespace
 
-OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose) {
-  const auto messages = std::make_shared<Messages>(std::move(files));
-  TW_TRY(messages->make_index(objects, purpose));
+OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose) {
+  const auto messages =
+      std::make_shared<Messages>(file.joined.empty() ? std::vector{file.object} : file.joined);
+  std::optional<Roll> roll = Roll::like_that_of(file);
+  TW_TRY(messages->make_index(objects, purpose, roll));
+  if (roll) TW_TRY(roll->check_against(file));
+  return messages;
+}
+
+OpenContainer open_by_likeness(platform::Objects& objects, field::File& file, const Purpose& purpose,
+                               Likeness& likeness) {
+  TW_CHECK(file.joined.empty() && purpose.with_others);
+  const auto messages = std::make_shared<Messages>(std::vector{file.object});
+  std::optional roll = Roll(purpose.variables);
+  TW_TRY(messages->make_index(objects, purpose, roll, &likeness));
+  roll->keep_in(file);
   return messages;
 }
 
 Result<std::vector<Place>> places_in(platform::Objects& objects, const platform::Object& file,
-                                     const std::vector<std::string>& variables) {
+                                     const std::vector<std::string>& variables, Likeness* likeness) {
   std::vector<Place> places;
-  TW_TRY(label_all(objects, file, [&](const Field& field, const Label& label) {
+  TW_TRY(label_file(objects, file, likeness, false, [&](const Field& field, const Label& label) {
     for (const std::string& name : {label.name, label.name_at_other_heights}) {
       const Place place{name + "@" + label.level_kind, label.member.value_or(0),
                         field.reference_time + label.step, label.level};

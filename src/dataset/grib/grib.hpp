@@ -16,8 +16,14 @@ constexpr char level_of[] = "GRIB level of";
 // The key which shows that some of its fields are only a statistic of the parameter, such as its spread.
 constexpr char statistic_key[] = "GRIB statistic";
 
-// Several files are read as if they were one.
-OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose);
+class Likeness;
+
+// Joined files are read as if they were one. It fails if the file has a roll, and does not answer to it.
+OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose);
+// For `submit`, and a file that is not joined. Most of its fields may be presumed, so it gives the file a
+// roll. Once the values of such a field have been asked for, the container's pin() fails.
+OpenContainer open_by_likeness(platform::Objects& objects, field::File& file, const Purpose& purpose,
+                               Likeness& likeness);
 
 // Where a field belongs.
 struct Place {
@@ -25,8 +31,8 @@ struct Place {
   double member = 0, time = 0, level = 0;
 };
 
-// Of the fields of those variables.
+// Of the fields of those variables. There may be no likeness.
 Result<std::vector<Place>> places_in(platform::Objects& objects, const platform::Object& file,
-                                     const std::vector<std::string>& variables);
+                                     const std::vector<std::string>& variables, Likeness* likeness);
 
 }  // namespace tidewright::dataset::grib

@@ -238,8 +238,9 @@ Guess guess_part(platform::Objects& objects, const platform::Object& object, std
 
 // Each message says where the next begins, so a server's delay is paid for each. Therefore the parts of a
 // remote file are scanned at once. What is found in a part counts only if the part before it leads there.
-Result<> scan(platform::Objects& objects, const platform::Object& object, const Take& take) {
-  constexpr std::uint64_t parts_max = 16, small_message_bytes = 32 * KiB;
+Result<> scan(platform::Objects& objects, const platform::Object& object, const Take& take,
+              const Hints& hints) {
+  constexpr std::uint64_t parts_max = 16, hinted_parts_max = 32, small_message_bytes = 32 * KiB;
   Scanner opening(objects, object, 4 * KiB);
   if (!platform::is_url(object.path)) return opening.run(0, object.bytes, take).map([](auto) {});
   const Result<std::uint64_t> first = opening.run(0, 0, take);
@@ -250,19 +251,26 @@ Result<> scan(platform::Objects& objects, const platform::Object& object, const 
   TW_TRY(next = opening.run(second, second + 1, take));
   if (*next >= object.bytes) return {};
 
-  // If all messages have one size, each part begins with one. Otherwise about half of one is read to find the
-  // next, by every node that opens the file, and so parts must be longer.
-  const std::uint64_t part_messages_min = *next - second == message_bytes ? 4 : 16;
+  // If all messages have one size, or with hints, each part begins with one. Otherwise about half of one is
+  // read to find the next, by every node that opens the file, and so parts must be longer.
+  const bool is_even = *next - second == message_bytes, is_small = message_bytes < small_message_bytes;
   const std::uint64_t begin = *next, rest = object.bytes - begin;
-  const std::uint64_t block_bytes = message_bytes < small_message_bytes ? 256 * KiB : 4 * KiB;
-  const std::uint64_t parts = std::clamp<std::uint64_t>(
-      rest / part_messages_min / std::max(message_bytes, block_bytes), 1, parts_max);
+  std::vector<std::uint64_t> starts = hints && !is_even && !is_small ? hints() : std::vector<std::uint64_t>();
+  std::erase_if(starts, [&](std::uint64_t start) { return start < begin || start >= object.bytes; });
+  if (!starts.empty() && starts.front() != begin) starts.clear();
+  const std::uint64_t block_bytes = is_small ? 256 * KiB : 4 * KiB;
+  const std::uint64_t parts =
+      starts.empty() ? std::clamp<std::uint64_t>(
+                           rest / (is_even ? 4 : 16) / std::max(message_bytes, block_bytes), 1, parts_max)
+                     : std::clamp<std::uint64_t>(starts.size() / 4, 1, hinted_parts_max);
   const auto start_of = [&](std::uint64_t part) {
-    return part == parts ? object.bytes : begin + rest / message_bytes * part / parts * message_bytes;
+    if (part == parts) return object.bytes;
+    return starts.empty() ? begin + rest / message_bytes * part / parts * message_bytes
+                          : starts[starts.size() * part / parts];
   };
   std::vector<Guess> guesses(parts);
   in_parallel(
-      parts, parts_max,
+      parts, parts,
       [&](std::size_t part) {
         guesses[part] = guess_part(objects, object, start_of(part), start_of(part + 1), block_bytes);
       },
@@ -276,6 +284,11 @@ Result<> scan(platform::Objects& objects, const platform::Object& object, const 
     next = guesses[part].next;
   }
   return {};
+}
+
+Result<std::uint64_t> scan_message(platform::Objects& objects, const platform::Object& object,
+                                   std::uint64_t offset, const Take& take) {
+  return Scanner(objects, object, 4 * KiB).run(offset, offset + 1, take);
 }
 
 Result<Bytes> read_message(platform::Objects& objects, const platform::Object& object,

@@ -29,9 +29,17 @@ struct Field {
   std::optional<std::uint8_t> member;
 };
 
-// Gives the fields to `take` in the order of the file.
+// Where messages are said to begin, in order. That only saves a search, and is asked only if it would.
+using Hints = std::function<std::vector<std::uint64_t>()>;
+
+// Gives the fields to `take` in the order of the file. There may be no hints.
 Result<> scan(platform::Objects& objects, const platform::Object& object,
-              const std::function<Result<>(Field)>& take);
+              const std::function<Result<>(Field)>& take, const Hints& hints = {});
+
+// The same for the message that begins at `offset`, if one does. Returns where the next begins, or else the
+// file's size.
+Result<std::uint64_t> scan_message(platform::Objects& objects, const platform::Object& object,
+                                   std::uint64_t offset, const std::function<Result<>(Field)>& take);
 
 Result<Bytes> read_message(platform::Objects& objects, const platform::Object& object,
                            const std::vector<Range>& ranges);
