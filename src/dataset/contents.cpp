@@ -121,7 +121,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);
     TW_TRY(pin);
     if (!pin->empty()) contents.file.pins[name] = std::move(*pin);
-    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_in_bucket(path));
+    const field::Layout layout = choose_layout(*array, found->dimensions);
     variable = {std::move(*found), layout};
   }
   // Its coordinates are objects of their own, which no pin covers.

@@ -21,7 +21,10 @@
 namespace tidewright::dataset {
 
 class OpenContainers : public Recent<std::uint32_t, Container> {
+ public:
   using Recent::Recent;
+
+  HeadBytes head_bytes = 0;
 };
 
 struct DecodedSlab {
@@ -34,7 +37,7 @@ namespace {
 
 using field::SlabKey;
 
-constexpr std::size_t containers_bytes_max = 32 * MiB, plain_head_bytes = 4 * KiB;
+constexpr std::size_t containers_bytes_max = 32 * MiB, short_head_bytes = 4 * KiB;
 
 Identity hash_of(const auto&... parts) {
   Bytes bytes;
@@ -288,13 +291,13 @@ Result<std::vector<DecodedSlab>> Dataset::decode(platform::Objects& objects, std
   std::vector<DecodedSlab> all(slabs.size());
   for (const auto& [where, places] : by_file_and_variable) {
     const std::uint32_t file = where[0];
-    const SlabKey first = slabs[places.front()];
     const auto open = [&] {
       Purpose purpose;
       for (const field::Variable& variable : field_->variables) purpose.variables.push_back(variable.name);
-      Buffered buffered(objects);
-      // Every node opens every file, and of a plain one may need only a few rows.
-      if (field::Slabs(*field_, first).layout().seams) buffered.expect_head(plain_head_bytes);
+      Buffered buffered(objects, open_->head_bytes);
+      // Every node opens every file, and may need little else of it. The size is one of two, so that a later
+      // job finds the head in the disk cache.
+      buffered.expect_head(open_->head_bytes <= short_head_bytes ? short_head_bytes : 0);
       return open_container(buffered, files.format, files.files[file], purpose);
     };
     const OpenContainer container = open_->get(file, open, std::mem_fn(&Container::memory_bytes));

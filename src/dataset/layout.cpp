@@ -12,9 +12,6 @@ namespace {
 // much that no particle is near.
 constexpr std::uint64_t request_bytes = 64 * KiB, slab_bytes = 256 * KiB;
 constexpr std::uint64_t bands_bytes = 128 * KiB;  // a plume is only a few dozen levels deep
-// A bucket charges for each request, and serves only a few thousand a second.
-constexpr std::uint64_t bucket_request_bytes = 2 * MiB;
-constexpr std::uint64_t bucket_pieces_max = 16;  // in a slab, since each may take a request
 // A blosc block on the border between two parts is read for both, so a part should hold many.
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
 // A larger piece is cut into bands, so that a small cache can keep just what the particles are near.
@@ -69,7 +66,7 @@ void follow_bricks(field::Layout& layout, std::uint64_t row_bytes, std::uint64_t
 
 }  // namespace
 
-field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_in_bucket) {
+field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension) {
   Shape lengths = array.shape(), piece = array.piece;
   for (std::size_t d = 0; d < piece.size(); ++d) {
     lengths[d] = std::max<std::uint64_t>(lengths[d], 1);
@@ -82,15 +79,13 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   Shape unit = piece;
   if (array.access == Access::ranges) {
     for (std::size_t d = 0; d < unit.size() && !is_space(d); ++d) unit[d] = 1;
-    unit = cut(unit, lengths, (is_in_bucket ? bucket_request_bytes : request_bytes) / value_bytes);
+    unit = cut(unit, lengths, request_bytes / value_bytes);
   } else if (array.access == Access::blocks && values_in(piece) * value_bytes > 2 * blocks_part_bytes) {
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
   const bool is_band = dimension[1] >= 0 && unit[dimension[1]] < piece[dimension[1]];
-  const std::uint64_t values_wanted =
-      is_in_bucket ? std::min(bucket_request_bytes / value_bytes, bucket_pieces_max * values_in(unit))
-                   : (is_band ? bands_bytes : slab_bytes) / value_bytes;
+  const std::uint64_t values_wanted = (is_band ? bands_bytes : slab_bytes) / value_bytes;
   const std::size_t slowest =
       std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
   for (std::size_t d = unit.size(); d-- > 0;) {
@@ -135,7 +130,7 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   layout.scratch_bytes = 2 * std::max(values_at_once, decoded) * value_bytes;
 
   const int last = static_cast<int>(unit.size()) - 1;
-  if (array.access == Access::ranges && !is_in_bucket && is_band && dimension[0] == last &&
+  if (array.access == Access::ranges && is_band && dimension[0] == last &&
       dimension[1] == last - 1 && unit[last] == lengths[last] && piece[last - 1] == lengths[last - 1] &&
       lengths[last] <= seamed_row_max)
     follow_bricks(layout, lengths[last] * value_bytes, dimension[2] < 0 ? 1 : lengths[dimension[2]]);

@@ -32,6 +32,7 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
     : platform_(platform),
       assembler_(platform, settings.threads, *this),
       server_(platform, settings, *this),
+      relay_(platform, settings),
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
@@ -44,6 +45,7 @@ Fetcher::~Fetcher() { platform_.network.stop_listening(Channel::wind); }
 void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   const auto before = std::exchange(view_, std::move(view));
   self_ = self;
+  relay_.set_view(view_, self);
   for (NodeId node = 0; node < before->members.size(); ++node)
     if (before->present(node) && !view_->present(node)) server_.forget_asker(peer_of(node));
   const auto is_lost = [&](const Request& request) {
@@ -63,6 +65,7 @@ void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self
 void Fetcher::open(const std::shared_ptr<Shelf>& shelf) {
   jobs_.emplace(shelf->id, Job{shelf});
   server_.open(shelf);
+  relay_.open(shelf);
   find_sharers();
 }
 
@@ -86,6 +89,7 @@ void Fetcher::close(JobId job) {
         answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99));
   jobs_.erase(job);
   server_.close(job);
+  relay_.close(job);
   find_sharers();
   for (Batches* batches : {&unsent_, &gathered_})
     std::erase_if(*batches, [&](const auto& entry) { return entry.first.job == job; });
@@ -242,6 +246,7 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   } catch (const cereal::Exception&) {
     return;
   }
+  if (relay_.take(from, message, frame.last(reader.left()))) return;
   if (Ask* ask = std::get_if<Ask>(&message)) return server_.on_ask(from, std::move(*ask));
   if (const Probe* probe = std::get_if<Probe>(&message)) return server_.on_probe(from, *probe);
   if (const Watch* watch = std::get_if<Watch>(&message)) return on_watch(from, *watch);

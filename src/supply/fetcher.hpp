@@ -5,6 +5,7 @@
 
 #include "base/latencies.hpp"
 #include "supply/assembler.hpp"
+#include "supply/range_relay.hpp"
 #include "supply/readers.hpp"
 #include "supply/slab_server.hpp"
 
@@ -122,6 +123,7 @@ class Fetcher final : private SlabServer::Asker,
   platform::Platform platform_;
   Assembler assembler_;
   SlabServer server_;
+  RangeRelay relay_;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   NodeId self_ = no_node;
   std::map<JobId, Job> jobs_;

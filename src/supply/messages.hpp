@@ -82,7 +82,38 @@ struct Progress {
   void serialize(auto& archive) { archive(job, member, oldest); }
 };
 
-using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress>;
+// Asks for ranges of an object as the store has them, so that they can be joined with those of other nodes.
+struct RangeAsk {
+  struct Range {
+    Ticket ticket = 0;
+    std::uint64_t offset = 0, bytes = 0;
+
+    void serialize(auto& archive) { archive(ticket, offset, bytes); }
+  };
+
+  JobId job = 0;
+  std::uint32_t file = 0;  // of the job's wind, to which the object belongs
+  platform::Object object;
+  std::vector<Range> ranges;
+
+  void serialize(auto& archive) { archive(job, file, object, ranges); }
+};
+
+// The bytes follow it in the frame. With none, the range is refused.
+struct RangeAnswer {
+  Ticket range = 0;
+
+  void serialize(auto& archive) { archive(range); }
+};
+
+// These are still to be answered. An asker soon gives up those of which it hears nothing.
+struct RangesHeld {
+  std::vector<Ticket> ranges;
+
+  void serialize(auto& archive) { archive(ranges); }
+};
+
+using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, RangeAsk, RangeAnswer, RangesHeld>;
 
 constexpr std::size_t wants_per_ask_max = 4096;
 

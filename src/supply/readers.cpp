@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "field/rings/ring_parts.hpp"
-#include "placement/owners.hpp"
 
 namespace tidewright::supply {
 namespace {
@@ -94,6 +93,11 @@ const job::Ownership& Readers::first_owners(std::uint32_t member, std::uint32_t 
   const placement::Pool pool =
       together == 1 ? pools_[pools_.of_member(member)] : placement::Pool::of_all(job_.teams(), view);
   return owners->second = {pool.seats, pool.first_spans().span_of(pool.rank_of(member), together)};
+}
+
+NodeId Readers::drawn_for(std::uint32_t member, std::uint64_t hash, const membership::View& view,
+                          const placement::NodeFilter& can_serve) const {
+  return placement::node_in_turn(hash >> 32, hash, first_owners(member, 1, view), can_serve);
 }
 
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "field/slab.hpp"
+#include "placement/owners.hpp"
 #include "placement/pools.hpp"
 
 namespace tidewright::supply {
@@ -22,6 +23,9 @@ class Readers {
   // have the same seats.
   NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
             NodeId avoided = no_node) const;
+  // One of the member's first nodes, by the hash alone. no_node if none can serve.
+  NodeId drawn_for(std::uint32_t member, std::uint64_t hash, const membership::View& view,
+                   const placement::NodeFilter& can_serve) const;
   // Whether both lie in one tile, and so have the same reader in every view.
   bool share_tile(field::SlabKey a, field::SlabKey b) const;
 

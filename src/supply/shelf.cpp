@@ -13,12 +13,45 @@ namespace {
 
 constexpr std::size_t bricks_noted_max = 256;
 
+// For one range of an object. `slab` is any that it is read for; with none, nothing is relayed.
+class RangeBroker final : public platform::Broker {
+ public:
+  RangeBroker(Shelf& shelf, const platform::Object& object, std::optional<field::SlabKey> slab)
+      : shelf_(shelf), object_(object), slab_(slab) {}
+
+  bool supply(std::uint64_t offset, std::span<std::byte> to) override {
+    if (!slab_ || !shelf_.line.is_relaying() || to.empty() || to.size() > relayed_bytes_max ||
+        to.size() == object_.bytes)
+      return false;
+    const std::uint32_t file = field::Slabs(shelf_.field(), *slab_).stretch().file;
+    if (!belongs_to(object_, shelf_.field().files, file)) return false;
+    platform::Object unchecked = object_;
+    unchecked.checksums = {};
+    const SharedView bytes = shelf_.line.relay({slab_->member, file, std::move(unchecked), offset, to.size()});
+    if (bytes.size() != to.size()) return false;
+    std::memcpy(to.data(), bytes.view().data(), to.size());
+    relayed_bytes += to.size();
+    return true;
+  }
+  void note(const platform::Toll& toll) override { shelf_.line.note(toll); }
+
+  std::size_t relayed_bytes = 0;
+
+ private:
+  Shelf& shelf_;
+  const platform::Object& object_;
+  const std::optional<field::SlabKey> slab_;
+};
+
 // For one read of a shelf, on any of its threads.
 class CountingObjects final : public platform::Objects {
  public:
-  CountingObjects(Shelf& shelf, Headway& headway)
-      : shelf_(shelf), objects_(shelf.objects), headway_(headway) {}
+  CountingObjects(Shelf& shelf, Headway& headway, std::optional<field::SlabKey> first = {})
+      : shelf_(shelf), objects_(shelf.objects), headway_(headway), read_(shelf.line), relayed_for_(first) {}
 
+  std::size_t ranges_at_once(const std::string& path) override {
+    return platform::is_url(path) ? read_.ranges_at_once() : 1;
+  }
   Result<std::optional<platform::Object>> stat(const std::string& path) override {
     return watched([&] { return objects_.stat(path); });
   }
@@ -36,27 +69,30 @@ class CountingObjects final : public platform::Objects {
       return read(restored, offset, to);
     }
     const platform::Instant began = shelf_.clock.now();
+    RangeBroker broker(shelf_, object, relayed_for_);
     const Result<std::size_t> fetched =
         watched([&] { return objects_.read_through_cache(object, offset, to, shelf_.pass); });
-    TW_TRY(fetched);
-    shelf_.source_bytes_read += *fetched;
     const std::lock_guard lock(mutex_);
+    is_second_hand_ |= broker.relayed_bytes > 0;
+    TW_TRY(fetched);
+    shelf_.source_bytes_read += *fetched - std::min(*fetched, broker.relayed_bytes);
     used_.try_emplace(object.path, object);
     if (*fetched > 0) {
       const double streams = ReadWindow::streams_for(*fetched, shelf_.clock.now() - began);
       headway_.streams = std::min(streams, headway_.streams.value_or(streams));
     }
-    has_used_cache_ |= *fetched < to.size();
+    is_second_hand_ |= *fetched < to.size();
     return {};
   }
 
-  // Damage must not stay in the disk cache, and fails a job only if the source has it.
+  // Damage must not stay in the disk cache, and fails a job only if this node finds it at the source.
   auto without_cached_damage(const auto& read_all) {
     for (bool is_first = true;; is_first = false) {
       auto result = read_all();
       if (result || result.error().kind == Error::Kind::unavailable) return result;
       for (const auto& [path, object] : used_) objects_.distrust(object);
-      if (!is_first || !has_used_cache_) return result;
+      if (!is_first || !is_second_hand_) return result;
+      relayed_for_.reset();
     }
   }
 
@@ -74,9 +110,11 @@ class CountingObjects final : public platform::Objects {
   Shelf& shelf_;
   platform::Objects& objects_;
   Headway& headway_;
+  StoreLine::Read read_;
+  std::optional<field::SlabKey> relayed_for_;
   std::mutex mutex_;
   std::map<std::string, platform::Object> used_;
-  bool has_used_cache_ = false;
+  bool is_second_hand_ = false;  // some bytes came from the disk cache, or from another node
 };
 
 Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
@@ -117,7 +155,7 @@ Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
 Result<dataset::JudgedSlabs> Shelf::read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
                                          Headway& headway) {
   const AtWork at_work(id);
-  CountingObjects counting(*this, headway);
+  CountingObjects counting(*this, headway, slabs.empty() ? std::nullopt : std::optional(slabs.front()));
   Result<dataset::JudgedSlabs> read;
   std::ignore = counting.without_cached_damage([&]() -> Result<> {
     read = dataset->read_each(counting, slabs, pages);

@@ -5,6 +5,7 @@
 #include "dataset/mesh/tables.hpp"
 #include "platform/pulse.hpp"
 #include "supply/brick_cache.hpp"
+#include "supply/store_line.hpp"
 #include "supply/supply.hpp"
 
 namespace tidewright::supply {
@@ -51,6 +52,7 @@ class Shelf {
   const std::size_t brick_floats = bricks.floats_max();
   const platform::Clock& clock;
   platform::Objects& objects;
+  StoreLine line{clock};
 
   // These are set before the shelf is shared.
   std::shared_ptr<BrickCache> cache;

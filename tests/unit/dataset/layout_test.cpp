@@ -14,10 +14,10 @@ namespace {
 using field::Index;
 
 // Shapes are of (member, time, z, y, x).
-field::Layout layout_of(const Shape& shape, const Shape& piece, Access access, bool is_in_bucket = false) {
+field::Layout layout_of(const Shape& shape, const Shape& piece, Access access) {
   Array array{.type = Type::f32, .piece = piece, .access = access};
   for (const std::uint64_t length : shape) array.dimensions.push_back({"", length});
-  return choose_layout(array, {4, 3, 2, 1, 0}, is_in_bucket);
+  return choose_layout(array, {4, 3, 2, 1, 0});
 }
 
 field::Description field_of(const Shape& shape, const field::Layout& layout) {
@@ -29,11 +29,10 @@ field::Description field_of(const Shape& shape, const field::Layout& layout) {
   return field;
 }
 
-TEST(Layout, APlainFileGoesInBandsOfRowsAndABucketsInRangesWorthARequest) {
+TEST(Layout, APlainFileGoesInBandsOfRows) {
   const Shape shape{1, 24, 48, 361, 720};
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 16, 6}));
   EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
-  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
 }
 
 TEST(Layout, ABrickOfAPlainFileNeedsEveryRowAndLevelOfItsSlabs) {

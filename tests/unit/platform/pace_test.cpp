@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "platform/real/objects/repeats.hpp"
+
 namespace tidewright::platform {
 namespace {
 
@@ -37,14 +39,15 @@ TEST(Pace, MakesSecureConnectionsOnlyForManyRequests) {
   for (int round = 1; round <= 16; ++round) EXPECT_EQ(after_round(pace, 60ms, true), round < 16 ? 32 : 64);
 }
 
-TEST(Pace, RepeatsOnlyAFewOfTheRequests) {
-  Pace pace(32);
-  for (int round = 0; round < 10; ++round) after_round(pace, 100ms);
-  Pace::Turn turn(pace, url, false);
-  EXPECT_EQ(turn.late_after(), 400ms);
-  int repeats = 0;
-  while (turn.may_repeat()) ++repeats;
-  EXPECT_EQ(repeats, 8 + 321 / 20);
+TEST(Repeats, OnlyAFewOfTheRequestsAreRepeatedHoweverManyWentBefore) {
+  for (const auto& [requests, expected] : {std::pair(320, 8 + 321 / 20), {100'000, 8 + 32}}) {
+    Repeats repeats;
+    for (int n = 0; n < requests; ++n) repeats.note_request(url), repeats.note_served(url, 100ms);
+    EXPECT_EQ(repeats.note_request(url), 400ms);
+    int count = 0;
+    while (repeats.may_repeat(url)) ++count;
+    EXPECT_EQ(count, expected);
+  }
 }
 
 }  // namespace

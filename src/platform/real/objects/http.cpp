@@ -333,6 +333,8 @@ class Http::Exchange {
     response.retry_after = std::chrono::seconds(number_of(CURLINFO_RETRY_AFTER));
     response.took =
         std::chrono::microseconds(number_of(CURLINFO_TOTAL_TIME_T) - number_of(CURLINFO_PRETRANSFER_TIME_T));
+    response.wait = std::chrono::microseconds(number_of(CURLINFO_STARTTRANSFER_TIME_T) -
+                                              number_of(CURLINFO_PRETRANSFER_TIME_T));
     response.timed_out = code_ == CURLE_OPERATION_TIMEDOUT;
     return std::move(response);
   }

@@ -56,7 +56,7 @@ struct HttpResponse {
   std::string not_followed;  // why, if it is a redirect
   bool timed_out = false;
   std::chrono::seconds retry_after{};
-  std::chrono::microseconds took{};  // once it had a connection
+  std::chrono::microseconds took{}, wait{};  // once it had a connection: until the reply's end, and its start
   std::uint64_t body_bytes = 0;
   std::string error_body;  // its beginning. It may repeat a secret, so it must not be shown
 

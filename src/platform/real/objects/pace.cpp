@@ -7,11 +7,6 @@
 namespace tidewright::platform {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Pace::Duration late_min = 200ms, late_at_first = 1s;
-constexpr int late_medians = 4;
-constexpr std::uint64_t repeats_at_first = 8, requests_per_repeat = 20;
 // For each connection, libcurl reads all trusted certificates anew, which costs as much as a hundred
 // requests.
 constexpr std::uint64_t requests_per_secure_connection = 16;
@@ -29,7 +24,6 @@ Pace::Turn::Turn(Pace& pace, const std::string& url, bool is_secure) : pace_(pac
   server.is_secure = is_secure;
   server.open_most = std::max(server.open_most, ++server.open);
   halvings_ = server.halvings;
-  late_after_ = server.usual ? std::max(late_medians * *server.usual, late_min) : late_at_first;
 }
 
 Pace::Turn::~Turn() {
@@ -53,18 +47,10 @@ Pace::Turn::~Turn() {
   server.has_room.notify_all();
 }
 
-bool Pace::Turn::may_repeat() {
-  const std::lock_guard lock(pace_.mutex_);
-  if (server_->repeats >= repeats_at_first + server_->requests / requests_per_repeat) return false;
-  ++server_->repeats;
-  return true;
-}
-
 void Pace::end_round(Server& server) const {
   const auto middle = server.round.begin() + std::ssize(server.round) / 2;
   std::ranges::nth_element(server.round, middle);
   const Duration usual = *middle, quickest = std::min(usual, server.quickest.value_or(usual));
-  server.usual = usual;
   server.quickest = quickest;
   server.round.clear();
   const bool was_full = 4 * std::exchange(server.open_most, 0) >= 3 * server.limit;

@@ -1,4 +1,4 @@
-// How many requests a client keeps open at each server, and when it asks a second time for a late reply.
+// How many requests a client keeps open at each server.
 // The number doubles while replies take no longer than they did, and halves when the server is in trouble.
 // Safe on any thread.
 #pragma once
@@ -26,9 +26,6 @@ class Pace {
     Turn(const Turn&) = delete;
     ~Turn();
 
-    Duration late_after() const { return late_after_; }
-    // Whether a late request may be sent again. Few may, so that a server which stalls gets little more.
-    bool may_repeat();
     void note_served(Duration took) { took_ = took; }  // only of a small reply
     void note_trouble() { is_troubled_ = true; }
 
@@ -36,7 +33,6 @@ class Pace {
     Pace& pace_;
     Server* server_;
     std::uint64_t halvings_;  // of the server's limit, when it began
-    Duration late_after_;
     std::optional<Duration> took_;
     bool is_troubled_ = false;
   };
@@ -53,8 +49,8 @@ class Pace {
     std::size_t limit = open_min, open = 0, waiting = 0;
     std::size_t open_most = 0;                // in this round
     std::vector<Duration> round;              // it ends after `limit` replies
-    std::optional<Duration> usual, quickest;  // the median of the last round, and the least of any
-    std::uint64_t halvings = 0, requests = 0, repeats = 0;
+    std::optional<Duration> quickest;  // the least median of any round
+    std::uint64_t halvings = 0, requests = 0;
     bool is_secure = false;
     std::condition_variable has_room;
   };

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <random>
 
+#include "platform/broker.hpp"
 #include "platform/pulse.hpp"
 
 namespace tidewright::platform {
@@ -267,10 +268,9 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   if (!tries.wait_for_turn()) return tries.error();
   request.silence_max = std::max(request.silence_max, tries.silence_max());
   std::optional<Pace::Turn> turn;
-  if (pace_) {
-    request.late_after = turn.emplace(*pace_, path, !request.url.starts_with("http:")).late_after();
-    request.may_repeat = [&] { return turn->may_repeat(); };
-  }
+  if (pace_) turn.emplace(*pace_, path, !request.url.starts_with("http:"));
+  request.late_after = repeats_.note_request(path);
+  request.may_repeat = [&] { return repeats_.may_repeat(path); };
   Result<HttpResponse> response = http_.perform(request, sink);
   TW_TRY(response);
   const long status = response->status;
@@ -282,15 +282,23 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   Cloud* const cloud = cloud_of(path);
   const bool has_learnt =
       cloud && status >= 300 && cloud->learn(bucket_and_key(path).first, request, *response);
-  if (is_success(*response) || status == 404) throttles_.note_served(path);
+  if (is_success(*response) || status == 404) {
+    throttles_.note_served(path);
+    repeats_.note_served(path, response->wait);
+  }
+  // A server that gives no reason is only busy if it serves others meanwhile.
+  const bool is_throttled =
+      status == 429 || (status == 503 && (cloud || response->headers.contains("retry-after") ||
+                                          response->error_code() == "SlowDown" || repeats_.has_served_lately(path)));
+  if (Broker* const broker = Broker::of_this_thread(); broker && (is_throttled || is_success(*response)))
+    broker->note({is_throttled, response->wait, response->took - response->wait, response->body_bytes});
 
   if (is_denied(*response)) {
     tries.note(fmt::format("access is denied ({}); {}", response->summary(),
                            cloud ? cloud->advice(request, *response)
                                  : "if it needs a login, check this machine's ~/.netrc"),
                has_learnt);
-  } else if (status == 429 || (status == 503 && (cloud || response->headers.contains("retry-after") ||
-                                                 response->error_code() == "SlowDown"))) {
+  } else if (is_throttled) {
     tries.note_throttled(fmt::format("the server is throttling requests ({})", response->summary()),
                          response->retry_after);
   } else if (status == 404 || status == 410) {
@@ -404,6 +412,7 @@ Result<std::optional<Object>> WebStore::stat_with_head(const std::string& path, 
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
+  if (Broker* const broker = Broker::of_this_thread(); broker && broker->supply(offset, to)) return {};
   std::set<std::uint32_t> strangers;
   TW_TRY(fetch(object, offset, to, object.sample ? &strangers : nullptr));
   const auto at_hand = [&](std::uint64_t at, std::span<std::byte> piece) -> Result<> {

@@ -6,6 +6,7 @@
 #include "platform/real/objects/clouds/aws.hpp"
 #include "platform/real/objects/clouds/google.hpp"
 #include "platform/real/objects/pace.hpp"
+#include "platform/real/objects/repeats.hpp"
 #include "platform/real/objects/restorations.hpp"
 #include "platform/real/objects/samples.hpp"
 #include "platform/real/objects/tries.hpp"
@@ -14,7 +15,7 @@ namespace tidewright::platform {
 
 class WebStore final : public Objects {
  public:
-  // With no `pace`, its callers decide how many requests are open, and none is sent twice at once.
+  // With no `pace`, its callers decide how many requests are open.
   WebStore(RestorePatience patience, std::chrono::seconds while_throttled,
            std::unique_ptr<Pace> pace = nullptr)
       : http_(while_throttled), restorations_(patience), pace_(std::move(pace)) {}
@@ -57,6 +58,7 @@ class WebStore final : public Objects {
   Aws aws_{http_};
   Google google_{http_};
   Editions editions_;
+  Repeats repeats_;
   Restorations restorations_;
   const std::unique_ptr<Pace> pace_;
   Throttles& throttles_ = http_.throttles();
