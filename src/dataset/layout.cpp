@@ -130,9 +130,8 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   layout.scratch_bytes = 2 * std::max(values_at_once, decoded) * value_bytes;
 
   const int last = static_cast<int>(unit.size()) - 1;
-  if (array.access == Access::ranges && is_band && dimension[0] == last &&
-      dimension[1] == last - 1 && unit[last] == lengths[last] && piece[last - 1] == lengths[last - 1] &&
-      lengths[last] <= seamed_row_max)
+  if (array.access == Access::ranges && is_band && dimension[0] == last && dimension[1] == last - 1 &&
+      unit[last] == lengths[last] && piece[last - 1] == lengths[last - 1] && lengths[last] <= seamed_row_max)
     follow_bricks(layout, lengths[last] * value_bytes, dimension[2] < 0 ? 1 : lengths[dimension[2]]);
   return layout;
 }

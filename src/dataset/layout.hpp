@@ -1,6 +1,6 @@
 // Chooses the slabs of a variable from the way that it is stored: as small as the format allows, so that
-// little is read that no particle needs, and no smaller than is worth a request. Requests are joined later, by what their
-// store is seen to charge.
+// little is read that no particle needs, and no smaller than is worth a request. Requests are joined later,
+// by what their store is seen to charge.
 #pragma once
 
 #include "dataset/array.hpp"

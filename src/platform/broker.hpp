@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/result.hpp"
 #include "platform/clock.hpp"
 
 namespace tidewright::platform {
@@ -25,8 +26,8 @@ class Broker {
 
   static Broker* of_this_thread() { return current(); }
 
-  // True if it has filled `to`, so that the server need not be asked.
-  virtual bool supply(std::uint64_t offset, std::span<std::byte> to) = 0;
+  // True if it has filled `to`, so that the server need not be asked. An error ends the read.
+  virtual Result<bool> supply(std::uint64_t offset, std::span<std::byte> to) = 0;
   virtual void note(const Toll& toll) = 0;
 
  private:

@@ -11,7 +11,7 @@ using platform::Peer;
 
 // Time is counted in ticks, so that our own pause is not held against a reader.
 constexpr platform::Duration tick = 250ms;
-constexpr int ticks_to_probe = 2;
+constexpr int ticks_to_probe = 2, ticks_for_the_slow = 4;
 constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
 constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
@@ -32,7 +32,10 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
     : platform_(platform),
       assembler_(platform, settings.threads, *this),
       server_(platform, settings, *this),
-      relay_(platform, settings),
+      relay_(platform,
+             [this](std::size_t bytes) {
+               server_.set_cache_bytes(slab_bytes_ - std::min(bytes, slab_bytes_ / 2));
+             }),
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
@@ -42,10 +45,17 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
 
 Fetcher::~Fetcher() { platform_.network.stop_listening(Channel::wind); }
 
+void Fetcher::set_slab_bytes(std::size_t bytes) {
+  server_.set_cache_bytes(slab_bytes_ = bytes);
+  relay_.set_bytes_max(bytes / 3);
+}
+
 void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   const auto before = std::exchange(view_, std::move(view));
   self_ = self;
   relay_.set_view(view_, self);
+  std::erase_if(too_slow_, [this](NodeId node) { return view_->present(node); });
+  note_readers();
   for (NodeId node = 0; node < before->members.size(); ++node)
     if (before->present(node) && !view_->present(node)) server_.forget_asker(peer_of(node));
   const auto is_lost = [&](const Request& request) {
@@ -78,6 +88,17 @@ void Fetcher::find_sharers() {
       if (const JobId first = first_users.try_emplace(session, id).first->second; first != id)
         job.shares_wind = jobs_.at(first).shares_wind = true;
   }
+  note_readers();
+}
+
+// Jobs that run together share their reading only if they agree on the readers.
+const Spans& Fetcher::spans_of(const Job& job) {
+  static const Spans equal;
+  return job.shares_wind ? equal : job.spans;
+}
+
+void Fetcher::note_readers() {
+  for (auto& [id, job] : jobs_) job.formers.note(*view_, spans_of(job), platform_.clock.now());
 }
 
 void Fetcher::close(JobId job) {
@@ -101,8 +122,11 @@ void Fetcher::close(JobId job) {
 void Fetcher::set_spans(JobId id, Spans spans, std::span<const NodeId> passed_over) {
   Job& job = jobs_.at(id);
   job.spans = std::move(spans);
+  job.passed_over.assign(passed_over.begin(), passed_over.end());
+  note_readers();
   const auto has_moved = [&](const Request& request) {
-    return request.job == id && std::ranges::binary_search(passed_over, request.reader) &&
+    return request.job == id && !request.is_to_former &&
+           std::ranges::binary_search(passed_over, request.reader) &&
            std::ranges::any_of(request.needs, [&](const Need& need) {
              return need.fetch && reader_of(job, need) != request.reader;
            });
@@ -172,21 +196,39 @@ Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
 
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
-  // Jobs that run together share their reading only if they agree on the readers.
-  static const Spans equal;
-  const Spans& spans = job.shares_wind ? equal : job.spans;
+  const Spans& spans = spans_of(job);
   NodeId reader = job.readers.of(need.part.slab, *view_, spans);
   if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, spans, reader);
   return reader == self_ ? here : reader;
 }
 
+bool Fetcher::is_punctual(const Job& job, NodeId node) const {
+  return view_->present(node) && !std::ranges::binary_search(job.passed_over, node);
+}
+
+// no_node if there is none left to ask. A node that is slow is worth waiting for only if the store is slow
+// too.
+NodeId Fetcher::former_reader_of(Job& job, const Need& need, NodeId reader) {
+  if (need.attempt > 0) return no_node;
+  const auto counts = [&](NodeId node) {
+    return node != (reader == here ? self_ : reader) &&
+           (is_punctual(job, node) ||
+            (view_->alive(node) && !too_slow_.contains(node) && job.shelf->line.gauge().is_far()));
+  };
+  return job.formers.of(need.part.slab, need.formers_asked, std::ref(counts), platform_.clock.now());
+}
+
 void Fetcher::queue(Need need) {
   const Fetch& fetch = *need.fetch;
-  const Job& job = *job_of(fetch);
+  Job& job = *job_of(fetch);
   if (job.held_at && platform_.clock.now() - *job.held_at < held_for)
     return resting_.push_back(std::move(need));
   const field::BrickKey key = fetch.run.first();
-  const Batch batch{fetch.urgency, job.shelf->id, key.member, key.snapshot, reader_of(job, need)};
+  Batch batch{fetch.urgency, job.shelf->id, key.member, key.snapshot, reader_of(job, need), false};
+  if (const NodeId former = former_reader_of(job, need, batch.reader); former != no_node) {
+    batch.reader = former == self_ ? here : former;
+    batch.is_to_former = true;
+  }
   const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
   if (!can_wait)
@@ -229,9 +271,11 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
           batch.snapshot,
           oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
           batch.urgency};
+  ask.reads_nothing = batch.is_to_former;
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
-  requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs), platform_.clock.now()});
+  requests_.emplace(
+      first, Request{batch.job, batch.reader, batch.is_to_former, std::move(needs), platform_.clock.now()});
   if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
   jobs_.at(batch.job).asked[batch.member].insert(peer_of(batch.reader));
   if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
@@ -353,7 +397,14 @@ void Fetcher::repeat(Ticket request) {
 }
 
 void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
+  const auto found = requests_.find(request);
+  const bool was_to_former = found != requests_.end() && found->second.is_to_former;
   for (Need& need : withdraw(request)) {
+    if (was_to_former) {
+      ++need.formers_asked;
+      queue(std::move(need));
+      continue;
+    }
     if (error) need.fetch->error = error;
     if (need.attempt >= attempt_here)
       resting_.push_back({std::move(need.fetch), need.part});
@@ -412,6 +463,14 @@ void Fetcher::on_tick() {
 }
 
 void Fetcher::probe_readers() {
+  const auto is_too_slow = [this](const Request& request) {
+    return request.is_to_former && request.reader != here &&
+           !is_punctual(jobs_.at(request.job), request.reader) && request.ticks >= ticks_for_the_slow;
+  };
+  for (const Ticket request : requests_where(is_too_slow)) {
+    too_slow_.insert(requests_.at(request).reader);
+    move_on(request);
+  }
   std::map<Peer, Probe> probes;
   for (auto& [first, request] : requests_) {
     if (request.reader == here) continue;

@@ -5,6 +5,7 @@
 
 #include "base/latencies.hpp"
 #include "supply/assembler.hpp"
+#include "supply/former_readers.hpp"
 #include "supply/range_relay.hpp"
 #include "supply/readers.hpp"
 #include "supply/slab_server.hpp"
@@ -19,7 +20,7 @@ class Fetcher final : private SlabServer::Asker,
   ~Fetcher() override;
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
+  void set_slab_bytes(std::size_t bytes);
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
   bool shares_wind(JobId job) const { return jobs_.at(job).shares_wind; }
@@ -50,13 +51,15 @@ class Fetcher final : private SlabServer::Asker,
   struct Need {
     std::shared_ptr<Fetch> fetch;  // null once it is met
     field::Part part;
-    std::uint8_t attempt = 0;      // at the first reader, the second, or here
-    std::uint8_t repeats = 0;      // within that attempt
-    NodeId lost_reader = no_node;  // the last that went while it was being asked for this
+    std::uint8_t attempt = 0;        // at the first reader, the second, or here
+    std::uint8_t repeats = 0;        // within that attempt
+    NodeId lost_reader = no_node;    // the last that went while it was being asked for this
+    std::uint8_t formers_asked = 0;  // before the first attempt
   };
   struct Request {
     JobId job;
     NodeId reader;
+    bool is_to_former;
     std::vector<Need> needs;
     platform::Instant sent_at;
     std::size_t unmet = needs.size();
@@ -65,6 +68,7 @@ class Fetcher final : private SlabServer::Asker,
   struct Job {
     std::shared_ptr<Shelf> shelf;
     Readers readers{*shelf->job};
+    FormerReaders formers{*shelf->job};
     std::vector<Wanted> wanted;                                  // in this turn
     std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;   // by their first bricks
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
@@ -74,7 +78,8 @@ class Fetcher final : private SlabServer::Asker,
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
     Spans spans;
-    bool shares_wind = false;  // with another job that is open
+    std::vector<NodeId> passed_over;  // by the latest cut, in order
+    bool shares_wind = false;         // with another job that is open
     std::optional<platform::Instant> held_at;
     Latencies answers;
   };
@@ -84,6 +89,7 @@ class Fetcher final : private SlabServer::Asker,
     JobId job;
     std::uint32_t member, snapshot;
     NodeId reader;
+    bool is_to_former;
     auto operator<=>(const Batch&) const = default;
   };
   using Batches = std::map<Batch, std::vector<Need>>;
@@ -100,6 +106,10 @@ class Fetcher final : private SlabServer::Asker,
   platform::Peer peer_of(NodeId node) const { return platform_.network.peer(view_->members[node].address); }
   void find_sharers();
   Job* job_of(const Fetch& fetch);
+  static const Spans& spans_of(const Job& job);
+  void note_readers();
+  bool is_punctual(const Job& job, NodeId node) const;
+  NodeId former_reader_of(Job& job, const Need& need, NodeId reader);
   NodeId reader_of(const Job& job, const Need& need) const;
   void on_watch(platform::Peer from, const Watch& watch);
   void begin_fetches(Job& job);
@@ -126,6 +136,8 @@ class Fetcher final : private SlabServer::Asker,
   RangeRelay relay_;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   NodeId self_ = no_node;
+  std::set<NodeId> too_slow_;   // to be asked even for what they have, until they are present again
+  std::size_t slab_bytes_ = 0;  // the relay's are among them
   std::map<JobId, Job> jobs_;
   Batches unsent_, gathered_;  // until the end of this turn, and for longer
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick

@@ -31,9 +31,12 @@ struct Ask {
   std::uint32_t oldest = 0;  // of the member's snapshots that the asker still needs
   std::uint8_t urgency = 0;  // a_step_waits, or else one more than the windows until it is needed
   std::vector<Want> wants;
+  bool reads_nothing = false;  // the parts of slabs that are neither there nor being read are then refused
 
   field::SlabKey slab_of(const Want& want) const { return {member, snapshot, want.variable, want.slab}; }
-  void serialize(auto& archive) { archive(job, first, member, snapshot, oldest, urgency, wants); }
+  void serialize(auto& archive) {
+    archive(job, first, member, snapshot, oldest, urgency, wants, reads_nothing);
+  }
 };
 
 // The floats follow it in the frame, part after part.
@@ -82,7 +85,8 @@ struct Progress {
   void serialize(auto& archive) { archive(job, member, oldest); }
 };
 
-// Asks for ranges of an object as the store has them, so that they can be joined with those of other nodes.
+// Asks for ranges of an object as the store has them: to be read along with those of other nodes, or only
+// if they are in the disk cache.
 struct RangeAsk {
   struct Range {
     Ticket ticket = 0;
@@ -94,9 +98,10 @@ struct RangeAsk {
   JobId job = 0;
   std::uint32_t file = 0;  // of the job's wind, to which the object belongs
   platform::Object object;
+  bool from_disk = false;
   std::vector<Range> ranges;
 
-  void serialize(auto& archive) { archive(job, file, object, ranges); }
+  void serialize(auto& archive) { archive(job, file, object, from_disk, ranges); }
 };
 
 // The bytes follow it in the frame. With none, the range is refused.
@@ -113,7 +118,8 @@ struct RangesHeld {
   void serialize(auto& archive) { archive(ranges); }
 };
 
-using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, RangeAsk, RangeAnswer, RangesHeld>;
+using Message =
+    std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, RangeAsk, RangeAnswer, RangesHeld>;
 
 constexpr std::size_t wants_per_ask_max = 4096;
 

@@ -1,22 +1,24 @@
 #include "supply/range_joiner.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace tidewright::supply {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr platform::Duration look_period = 10ms, tick = 500ms;
+constexpr platform::Duration tick = 500ms;
 // This node may be alone in being cut off from the store. Askers must know before their reads count as hung.
 constexpr int still_ticks_max = 8;
-constexpr std::size_t waiting_ranges_max = 4096;
+constexpr int idle_ticks_max = 60;
+constexpr std::size_t waiting_max = 2048, regions_max = 4096, kept_max = 4096;
 
 class Meter final : public platform::Broker {
  public:
   explicit Meter(StoreLine& line) : line_(line) {}
 
-  bool supply(std::uint64_t, std::span<std::byte>) override { return false; }
+  Result<bool> supply(std::uint64_t, std::span<std::byte>) override { return false; }
   void note(const platform::Toll& toll) override {
     line_.note(toll);
     platform::Pulse::beat();
@@ -26,135 +28,191 @@ class Meter final : public platform::Broker {
   StoreLine& line_;
 };
 
-bool makes_sense(const RangeAsk& ask, const RangeAsk::Range& range) {
-  return range.bytes > 0 && range.bytes <= relayed_bytes_max && range.offset <= ask.object.bytes &&
-         range.bytes <= ask.object.bytes - range.offset;
+// The first that ends beyond `offset`.
+auto extent_from(auto& extents, std::uint64_t offset) {
+  const auto next = extents.upper_bound(offset);
+  return next != extents.begin() && std::prev(next)->second.end > offset ? std::prev(next) : next;
 }
 
 }  // namespace
 
-RangeJoiner::RangeJoiner(platform::Platform platform, std::size_t bytes_max, Askers& askers)
-    : platform_(platform),
-      bytes_max_(bytes_max),
-      askers_(askers),
-      alarm_(platform.clock.alarm([this] { work(); })),
-      ticker_(platform.clock.alarm([this] { on_tick(); })) {}
+RangeJoiner::RangeJoiner(platform::Platform platform, RangeAskers& askers)
+    : platform_(platform), askers_(askers), ticker_(platform.clock.alarm([this] { on_tick(); })) {}
 
-void RangeJoiner::on_ask(platform::Peer from, RangeAsk ask, const std::shared_ptr<Shelf>& shelf) {
-  Job* job = nullptr;
-  if (shelf && belongs_to(ask.object, shelf->field().files, ask.file))
-    job = &jobs_.try_emplace(ask.job, Job{shelf}).first->second;
+void RangeJoiner::on_ask(platform::Peer from, const RangeAsk& ask, const std::shared_ptr<Shelf>& shelf) {
+  Job& job = jobs_.try_emplace(ask.job, Job{shelf}).first->second;
+  const auto region_of = [&](const RangeAsk::Range& range) -> std::shared_ptr<Region> {
+    if (job.still_ticks >= still_ticks_max || job.waiting.size() >= waiting_max ||
+        job.regions.size() >= regions_max)
+      return nullptr;
+    const std::uint64_t first = range.offset / region_bytes * region_bytes;
+    std::shared_ptr<Region>& region = job.regions[{ask.object.path, first}];
+    if (!region) region = std::make_shared<Region>(Region{ask.object, first});
+    region->idle_ticks = 0;
+    return region->object == ask.object ? region : nullptr;
+  };
   for (const RangeAsk::Range& range : ask.ranges) {
-    if (job == nullptr || job->still_ticks >= still_ticks_max || waiting_ranges_ >= waiting_ranges_max ||
-        !makes_sense(ask, range)) {
+    if (Waiting waiting{from, range, region_of(range)}; !waiting.region)
       askers_.answer(from, range.ticket, {});
-      continue;
-    }
-    const std::uint64_t number = range.offset / joined_region_bytes;
-    auto region = std::ranges::find_if(
-        job->regions, [&](const Region& its) { return its.number == number && its.object == ask.object; });
-    if (region == job->regions.end()) region = job->regions.insert(region, {ask.object, number});
-    region->ranges.push_back({from, range, platform_.clock.now()});
-    ++waiting_ranges_;
+    else if (!serve(waiting))
+      job.waiting.push_back(std::move(waiting));
   }
-  if (!alarm_->is_set()) alarm_->set(look_period);
+  begin_requests(job);
   if (!ticker_->is_set()) ticker_->set(tick);
 }
 
 void RangeJoiner::close(JobId id) {
-  if (auto job = jobs_.extract(id)) refuse_all(job.mapped());
+  if (auto job = jobs_.extract(id)) refuse_where(job.mapped(), [](const Waiting&) { return true; });
+  drop_where([&](const Kept& kept, const Extent&) { return kept.job == id; });
 }
 
-void RangeJoiner::work() {
-  for (auto& [id, job] : jobs_)
-    while (begin_request(job)) continue;
-  if (waiting_ranges_ > 0 && !alarm_->is_set()) alarm_->set(look_period);
-}
-
-// For the range that has waited longest, and all that can be reached from it over gaps that are worth reading.
-bool RangeJoiner::begin_request(Job& job) {
-  const StoreGauge gauge = job.shelf->line.gauge();
-  if (job.regions.empty() || job.requests.size() >= gauge.window() ||
-      (!job.requests.empty() && reading_bytes_ >= bytes_max_))
-    return false;
-  const auto region =
-      std::ranges::min_element(job.regions, {}, [](const Region& its) { return its.ranges.front().since; });
-  const Waiting oldest = region->ranges.front();
-  if (platform_.clock.now() - oldest.since < gauge.gathering()) return false;
-
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> spans;
-  for (const Waiting& each : region->ranges)
-    spans.emplace_back(each.range.offset, each.range.offset + each.range.bytes);
-  std::ranges::sort(spans);
-  auto [first, end] = spans.front();
-  for (const auto& [its_first, its_end] : spans) {
-    if (its_first > end + gauge.request_bytes()) {
-      if (its_first > oldest.range.offset) break;
-      first = its_first;
-    }
-    end = std::max(end, its_end);
+// False if some of its bytes are not here.
+bool RangeJoiner::serve(const Waiting& waiting) {
+  const auto [ticket, first, bytes] = waiting.range;
+  auto& extents = waiting.region->extents;
+  std::vector<SharedView> pieces;
+  auto next = extent_from(extents, first);
+  for (std::uint64_t at = first; at < first + bytes; at = next++->second.end) {
+    if (next == extents.end() || next->first > at || next->second.bytes.size() == 0) return false;
+    const SharedView& all = next->second.bytes;
+    pieces.push_back(
+        all.keep(all.view().subspan(at - next->first, std::min(next->second.end, first + bytes) - at)));
   }
-  const auto request = std::make_shared<Request>(Request{.first = first, .end = end});
-  const auto is_inside = [&](const Waiting& each) {
-    return each.range.offset >= request->first && each.range.offset < request->end;
-  };
-  std::ranges::copy_if(region->ranges, std::back_inserter(request->ranges), is_inside);
-  waiting_ranges_ -= std::erase_if(region->ranges, is_inside);
-  reading_bytes_ += end - first;
-  job.requests.push_back(request);
-
-  auto read = [request, shelf = job.shelf, pulse = job.pulse, object = region->object] {
-    const std::size_t size = request->end - request->first;
-    const auto bytes = std::make_shared_for_overwrite<std::byte[]>(size);
-    const platform::Pulse beating(*pulse);
-    Meter meter(shelf->line);
-    if (!shelf->objects.read(object, request->first, {bytes.get(), size})) return;
-    shelf->source_bytes_read += size;
-    request->bytes = SharedView(bytes, {bytes.get(), size});
-  };
-  platform_.background.run(std::move(read), [this, request, shelf = job.shelf, alive = std::weak_ptr(alive_)] {
-    if (!alive.expired()) finish_request(*shelf, request);
-  });
-  if (region->ranges.empty()) job.regions.erase(region);
+  next = extent_from(extents, first);
+  for (const SharedView& piece : pieces) next++->second.bytes_served += first > 0 ? piece.size() : 0;
+  askers_.answer(waiting.asker, ticket, std::move(pieces));
   return true;
 }
 
-// An error is not passed on: a node fails or pauses a job only for what it has seen itself.
-void RangeJoiner::finish_request(const Shelf& shelf, const std::shared_ptr<Request>& request) {
-  reading_bytes_ -= request->end - request->first;
-  if (const auto job = jobs_.find(shelf.id); job != jobs_.end()) job->second.requests.remove(request);
-  const SharedView all = std::move(request->bytes);
-  for (const auto& [asker, range, since] : std::exchange(request->ranges, {}))
-    askers_.answer(asker, range.ticket,
-                   all.size() == 0 ? all : all.keep(all.view().subspan(range.offset - request->first, range.bytes)));
-  work();
+void RangeJoiner::begin_requests(Job& job) {
+  const StoreGauge gauge = job.shelf->line.gauge();
+  const std::uint64_t block_bytes = std::bit_floor(std::clamp<std::uint64_t>(
+      gauge.request_bytes(), 1, std::clamp<std::uint64_t>(bytes_max_ / 8, 1, region_bytes)));
+  for (const Waiting& waiting : job.waiting) {
+    if (job.requests >= gauge.window() || (job.requests > 0 && reading_bytes_ >= bytes_max_ / 2)) break;
+    begin_request(job, waiting, block_bytes);
+  }
 }
 
-void RangeJoiner::refuse_all(Job& job) {
-  const auto refuse = [this](std::vector<Waiting>& ranges) {
-    for (const Waiting& each : std::exchange(ranges, {})) askers_.answer(each.asker, each.range.ticket, {});
+// For the first part of the range that is neither here nor on its way, if there is one. What was dropped is
+// read again only as it is asked for, so a node that is short of memory reads twice at worst.
+void RangeJoiner::begin_request(Job& job, const Waiting& waiting, std::uint64_t block_bytes) {
+  Region& region = *waiting.region;
+  auto& extents = region.extents;
+  const auto is_dropped = [](const Extent& extent) {
+    return !extent.is_being_read && extent.bytes.size() == 0;
   };
-  for (Region& region : std::exchange(job.regions, {})) {
-    waiting_ranges_ -= region.ranges.size();
-    refuse(region.ranges);
+  std::uint64_t first = waiting.range.offset, end = first + waiting.range.bytes;
+  auto next = extent_from(extents, first);
+  for (; first < end && next != extents.end() && next->first <= first && !is_dropped(next->second); ++next)
+    first = next->second.end;
+  if (first >= end) return;
+
+  if (next != extents.end() && next->first <= first) {
+    const std::uint64_t its_end = next->second.end;
+    end = std::min(end, its_end);
+    next->second.end = first;
+    if (end < its_end) extents[end] = {its_end, false};
+  } else {
+    first = std::max(first / block_bytes * block_bytes,
+                     next == extents.begin() ? 0 : std::prev(next)->second.end);
+    end = std::min({(end + block_bytes - 1) / block_bytes * block_bytes, region.object.bytes,
+                    next == extents.end() ? UINT64_MAX : next->first});
   }
-  for (const std::shared_ptr<Request>& request : job.requests) refuse(request->ranges);
+  extents[first] = {end};
+  reading_bytes_ += end - first;
+  ++job.requests;
+
+  const auto brought = std::make_shared<SharedView>();
+  auto read = [brought, first, size = end - first, shelf = job.shelf, pulse = job.pulse,
+               object = region.object] {
+    const auto bytes = std::make_shared_for_overwrite<std::byte[]>(size);
+    const platform::Pulse beating(*pulse);
+    Meter meter(shelf->line);
+    if (!shelf->objects.read(object, first, {bytes.get(), size})) return;
+    shelf->source_bytes_read += size;
+    *brought = SharedView(bytes, {bytes.get(), size});
+  };
+  platform_.background.run(std::move(read), [this, brought, shelf = job.shelf, alive = std::weak_ptr(alive_),
+                                             place = Kept{job.shelf->id, waiting.region, first}] {
+    if (!alive.expired()) finish_request(*shelf, place, std::move(*brought));
+  });
+}
+
+// An error is not passed on: a node fails or pauses a job only for what it has seen itself.
+void RangeJoiner::finish_request(const Shelf& shelf, const Kept& place, SharedView bytes) {
+  Extent& extent = place.region->extents.at(place.first);
+  extent.is_being_read = false;
+  reading_bytes_ -= extent.end - place.first;
+  const auto found = jobs_.find(shelf.id);
+  if (found == jobs_.end() || found->second.shelf.get() != &shelf) return;
+  Job& job = found->second;
+  --job.requests;
+  if (bytes.size() == 0) {
+    refuse_where(job, [&](const Waiting& waiting) { return waiting.region == place.region; });
+  } else {
+    kept_bytes_ += bytes.size();
+    extent.bytes = std::move(bytes);
+    kept_.push_back(place);
+    job.waiting.remove_if(
+        [&](const Waiting& waiting) { return waiting.region == place.region && serve(waiting); });
+  }
+  drop_where([&](const Kept& kept, const Extent& its) {
+    const bool is_short = this->bytes() > bytes_max_ || kept_.size() > kept_max;
+    if (!is_short && its.bytes_served < its.bytes.size()) return false;
+    const std::list<Waiting>& all = jobs_.at(kept.job).waiting;
+    const auto needy = std::ranges::find_if(all, [&](const Waiting& waiting) {
+      const auto [ticket, offset, size] = waiting.range;
+      return waiting.region == kept.region && offset < its.end && offset + size > kept.first;
+    });
+    // The oldest range always keeps what it has, or one that needs two requests might never have both.
+    return needy == all.end() || (is_short && needy != all.begin());
+  });
+  begin_requests(job);
+}
+
+void RangeJoiner::refuse_where(Job& job, const std::function<bool(const Waiting&)>& condition) {
+  job.waiting.remove_if([&](const Waiting& waiting) {
+    if (!condition(waiting)) return false;
+    askers_.answer(waiting.asker, waiting.range.ticket, {});
+    return true;
+  });
+}
+
+void RangeJoiner::drop_where(const std::function<bool(const Kept&, const Extent&)>& condition) {
+  for (auto kept = kept_.begin(); kept != kept_.end();) {
+    Extent& extent = kept->region->extents.at(kept->first);
+    if (!condition(*kept, extent)) {
+      ++kept;
+      continue;
+    }
+    kept_bytes_ -= std::exchange(extent.bytes, {}).size();
+    kept = kept_.erase(kept);
+  }
 }
 
 void RangeJoiner::on_tick() {
   std::map<platform::Peer, RangesHeld> held;
-  const auto list = [&](const std::vector<Waiting>& ranges) {
-    for (const Waiting& each : ranges) held[each.asker].ranges.push_back(each.range.ticket);
-  };
   for (auto& [id, job] : jobs_) {
-    const bool is_still = job.pulse->exchange(0) == 0 && !job.requests.empty();
+    const bool is_still = job.pulse->exchange(0) == 0 && job.requests > 0;
     job.still_ticks = is_still ? job.still_ticks + 1 : 0;
-    if (job.still_ticks == still_ticks_max) refuse_all(job);
-    for (const Region& region : job.regions) list(region.ranges);
-    for (const std::shared_ptr<Request>& request : job.requests) list(request->ranges);
+    if (job.still_ticks == still_ticks_max) refuse_where(job, [](const Waiting&) { return true; });
+    for (auto& [name, region] : job.regions) ++region->idle_ticks;
+    for (const Waiting& waiting : job.waiting) {
+      held[waiting.asker].ranges.push_back(waiting.range.ticket);
+      waiting.region->idle_ticks = 0;
+    }
   }
   for (auto& [asker, its] : held) askers_.reassure(asker, std::move(its));
-  std::erase_if(jobs_, [](const auto& entry) { return entry.second.regions.empty() && entry.second.requests.empty(); });
+  drop_where([](const Kept& kept, const Extent&) { return kept.region->idle_ticks > idle_ticks_max; });
+  for (auto& [id, job] : jobs_) {
+    // One that has no bytes, requests or ranges makes way sooner if there are many.
+    const int ticks_max = 2 * job.regions.size() > regions_max ? 1 : idle_ticks_max;
+    std::erase_if(job.regions, [&](const auto& entry) {
+      return entry.second->idle_ticks > ticks_max && entry.second.use_count() == 1;
+    });
+  }
+  std::erase_if(jobs_, [](const auto& entry) { return entry.second.regions.empty(); });
   if (!jobs_.empty()) ticker_->set(tick);
 }
 

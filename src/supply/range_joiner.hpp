@@ -1,5 +1,5 @@
-// Reads ranges of objects for the nodes of a pool, and joins neighbours into one request. It keeps nothing:
-// ranges are joined only if they wait here at the same time.
+// Reads ranges of objects for the nodes of a pool. A request takes as much around its range as the store's
+// prices make worth while, and the rest is kept for the nodes that will come for it.
 #pragma once
 
 #include <list>
@@ -9,62 +9,74 @@
 
 namespace tidewright::supply {
 
-// The ranges that begin in one such part of an object go to one node.
-constexpr std::uint64_t joined_region_bytes = 4 * MiB;
+class RangeAskers {
+ public:
+  virtual ~RangeAskers() = default;
+  // With no pieces, it is refused.
+  virtual void answer(platform::Peer asker, Ticket range, std::vector<SharedView> pieces) = 0;
+  virtual void reassure(platform::Peer asker, RangesHeld held) = 0;
+};
 
 class RangeJoiner {
  public:
-  class Askers {
-   public:
-    virtual ~Askers() = default;
-    // With no bytes, it is refused.
-    virtual void answer(platform::Peer asker, Ticket range, SharedView bytes) = 0;
-    virtual void reassure(platform::Peer asker, RangesHeld held) = 0;
-  };
+  RangeJoiner(platform::Platform platform, RangeAskers& askers);
 
-  RangeJoiner(platform::Platform platform, std::size_t bytes_max, Askers& askers);
+  // It exceeds that only for the oldest range of each job.
+  void set_bytes_max(std::size_t bytes) { bytes_max_ = bytes; }
+  std::size_t bytes() const { return reading_bytes_ + kept_bytes_; }
 
-  // `shelf` is null if the job is not open here.
-  void on_ask(platform::Peer from, RangeAsk ask, const std::shared_ptr<Shelf>& shelf);
+  // The object belongs to the shelf's wind, and each range lies in one of its regions.
+  void on_ask(platform::Peer from, const RangeAsk& ask, const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
 
  private:
-  struct Waiting {
-    platform::Peer asker;
-    RangeAsk::Range range;
-    platform::Instant since;
+  // What one request brings.
+  struct Extent {
+    std::uint64_t end;
+    bool is_being_read = true;
+    SharedView bytes;  // empty again once they are dropped
+    std::uint64_t bytes_served = 0;
   };
   struct Region {
     platform::Object object;
-    std::uint64_t number;
-    std::vector<Waiting> ranges;  // as they came
+    std::uint64_t first;
+    std::map<std::uint64_t, Extent> extents;  // by their starts. They do not overlap
+    int idle_ticks = 0;
   };
-  struct Request {
-    std::vector<Waiting> ranges;
-    std::uint64_t first, end;
-    SharedView bytes;
+  struct Waiting {
+    platform::Peer asker;
+    RangeAsk::Range range;
+    std::shared_ptr<Region> region;
   };
   struct Job {
     std::shared_ptr<Shelf> shelf;
-    std::list<Region> regions;
-    std::list<std::shared_ptr<Request>> requests;
+    std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<Region>> regions;  // by path and start
+    std::list<Waiting> waiting;                                                        // as they came
+    std::size_t requests = 0;
     // It grows with each sign of life from the store.
     std::shared_ptr<platform::Pulse::Count> pulse = std::make_shared<platform::Pulse::Count>();
     int still_ticks = 0;
   };
+  struct Kept {
+    JobId job;
+    std::shared_ptr<Region> region;
+    std::uint64_t first;
+  };
 
-  void work();
-  bool begin_request(Job& job);
-  void finish_request(const Shelf& shelf, const std::shared_ptr<Request>& request);
-  void refuse_all(Job& job);
+  bool serve(const Waiting& waiting);
+  void begin_requests(Job& job);
+  void begin_request(Job& job, const Waiting& waiting, std::uint64_t block_bytes);
+  void finish_request(const Shelf& shelf, const Kept& place, SharedView bytes);
+  void refuse_where(Job& job, const std::function<bool(const Waiting&)>& condition);
+  void drop_where(const std::function<bool(const Kept&, const Extent&)>& condition);
   void on_tick();
 
   platform::Platform platform_;
-  const std::size_t bytes_max_;  // of all requests, unless there is just one for each job
-  Askers& askers_;
+  RangeAskers& askers_;
   std::map<JobId, Job> jobs_;
-  std::size_t reading_bytes_ = 0, waiting_ranges_ = 0;
-  std::unique_ptr<platform::Alarm> alarm_, ticker_;
+  std::list<Kept> kept_;  // as they came
+  std::size_t bytes_max_ = 0, reading_bytes_ = 0, kept_bytes_ = 0;
+  std::unique_ptr<platform::Alarm> ticker_;
   std::shared_ptr<char> alive_ = std::make_shared<char>();
 };
 

@@ -102,15 +102,29 @@ NodeId Readers::drawn_for(std::uint32_t member, std::uint64_t hash, const member
 
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,
                    NodeId avoided) const {
+  return of(slab, view, spans, [&](NodeId node) { return node != avoided && view.present(node); });
+}
+
+NodeId Readers::of(field::SlabKey slab, const membership::View& view, const Spans& spans,
+                   const placement::NodeFilter& can_read) const {
   const field::Slabs slabs(field_, slab);
   const std::uint32_t together = slabs.layout().slab_members, first = slabs.leader().member;
-  const auto moved = together == 1 ? spans.find(first) : spans.end();
-  const job::Ownership& owners = moved == spans.end()
-                                     ? first_owners(first, std::min(together, field_.members - first), view)
-                                     : moved->second;
-  const auto can_read = [&](NodeId node) { return node != avoided && view.present(node); };
+  return among(slabs,
+               together == 1 ? owners_of(first, view, spans)
+                             : first_owners(first, std::min(together, field_.members - first), view),
+               can_read);
+}
+
+const job::Ownership& Readers::owners_of(std::uint32_t member, const membership::View& view,
+                                         const Spans& spans) const {
+  const auto moved = spans.find(member);
+  return moved == spans.end() ? first_owners(member, 1, view) : moved->second;
+}
+
+NodeId Readers::among(const field::Slabs& slabs, const job::Ownership& owners,
+                      const placement::NodeFilter& can_read) const {
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
-    return placement::owner_of(grid_, first, *cell, owners, can_read);
+    return placement::owner_of(grid_, slabs.leader().member, *cell, owners, can_read);
   const std::uint64_t turn = turn_of(slabs, owners.span.size());
   const double time = field_.times[slabs.leader().snapshot];
   return placement::node_in_turn(turn, mix(turn, std::bit_cast<std::uint64_t>(time)), owners, can_read);

@@ -23,6 +23,13 @@ class Readers {
   // have the same seats.
   NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
             NodeId avoided = no_node) const;
+  NodeId of(field::SlabKey slab, const membership::View& view, const Spans& spans,
+            const placement::NodeFilter& can_read) const;
+  // The two halves of that, for a slab that is not stored together with other members'.
+  const job::Ownership& owners_of(std::uint32_t member, const membership::View& view,
+                                  const Spans& spans) const;
+  NodeId among(const field::Slabs& slabs, const job::Ownership& owners,
+               const placement::NodeFilter& can_read) const;
   // One of the member's first nodes, by the hash alone. no_node if none can serve.
   NodeId drawn_for(std::uint32_t member, std::uint64_t hash, const membership::View& view,
                    const placement::NodeFilter& can_serve) const;

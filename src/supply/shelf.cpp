@@ -6,42 +6,13 @@
 
 #include "base/at_work.hpp"
 #include "supply/kept_parts.hpp"
+#include "supply/range_broker.hpp"
 #include "supply/read_window.hpp"
 
 namespace tidewright::supply {
 namespace {
 
 constexpr std::size_t bricks_noted_max = 256;
-
-// For one range of an object. `slab` is any that it is read for; with none, nothing is relayed.
-class RangeBroker final : public platform::Broker {
- public:
-  RangeBroker(Shelf& shelf, const platform::Object& object, std::optional<field::SlabKey> slab)
-      : shelf_(shelf), object_(object), slab_(slab) {}
-
-  bool supply(std::uint64_t offset, std::span<std::byte> to) override {
-    if (!slab_ || !shelf_.line.is_relaying() || to.empty() || to.size() > relayed_bytes_max ||
-        to.size() == object_.bytes)
-      return false;
-    const std::uint32_t file = field::Slabs(shelf_.field(), *slab_).stretch().file;
-    if (!belongs_to(object_, shelf_.field().files, file)) return false;
-    platform::Object unchecked = object_;
-    unchecked.checksums = {};
-    const SharedView bytes = shelf_.line.relay({slab_->member, file, std::move(unchecked), offset, to.size()});
-    if (bytes.size() != to.size()) return false;
-    std::memcpy(to.data(), bytes.view().data(), to.size());
-    relayed_bytes += to.size();
-    return true;
-  }
-  void note(const platform::Toll& toll) override { shelf_.line.note(toll); }
-
-  std::size_t relayed_bytes = 0;
-
- private:
-  Shelf& shelf_;
-  const platform::Object& object_;
-  const std::optional<field::SlabKey> slab_;
-};
 
 // For one read of a shelf, on any of its threads.
 class CountingObjects final : public platform::Objects {
@@ -73,15 +44,16 @@ class CountingObjects final : public platform::Objects {
     const Result<std::size_t> fetched =
         watched([&] { return objects_.read_through_cache(object, offset, to, shelf_.pass); });
     const std::lock_guard lock(mutex_);
-    is_second_hand_ |= broker.relayed_bytes > 0;
+    is_second_hand_ |= broker.relayed_bytes() > 0;
     TW_TRY(fetched);
-    shelf_.source_bytes_read += *fetched - std::min(*fetched, broker.relayed_bytes);
+    shelf_.source_bytes_read += *fetched - std::min(*fetched, broker.relayed_bytes());
     used_.try_emplace(object.path, object);
     if (*fetched > 0) {
       const double streams = ReadWindow::streams_for(*fetched, shelf_.clock.now() - began);
       headway_.streams = std::min(streams, headway_.streams.value_or(streams));
     }
     is_second_hand_ |= *fetched < to.size();
+    if (*fetched < to.size()) shelf_.line.note_cached();
     return {};
   }
 

@@ -23,6 +23,7 @@ class SlabLoader {
   void close(JobId job);
   // The slab is not in the cache. Within a job, those that are due first are read first.
   void want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due);
+  bool is_reading(const SlabId& id) const { return being_read_.contains(id); }
   // Of every part that is asked for, whether or not its slab is in the cache.
   void note_demand(JobId job, field::SlabKey key, const field::Box& part);
   // Starts reads. Call it after `want`, and on letting go of slabs: a read may be waiting for their room.

@@ -119,13 +119,16 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
 
 bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   const Ask& ask = request->ask;
-  if (pacer_.is_early(shelf, ask)) return false;
+  if (!ask.reads_nothing && pacer_.is_early(shelf, ask)) return false;
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = shelf.identity_of(key);
-    loader_.note_demand(ask.job, key, ask.wants[want].box);
+    if (!ask.reads_nothing) loader_.note_demand(ask.job, key, ask.wants[want].box);
     if (field::SharedSlab slab = cache_.use(id)) {
       make_ready(request, want, std::move(slab));
+    } else if (ask.reads_nothing && !waiting_.contains(id) && !loader_.is_reading(id)) {
+      request->is_partly_refused = true;
+      if (--request->unsent == 0) finish(request);
     } else {
       waiting_[id].emplace_back(request, want);
       loader_.want(ask.job, key, id, request->due);
@@ -193,6 +196,10 @@ void SlabServer::refuse(const SharedRequest& request, std::optional<Error> error
   wake();
 }
 
+void SlabServer::finish(const SharedRequest& request) {
+  request->is_partly_refused && !request->ended ? refuse(request, std::nullopt) : end(request);
+}
+
 void SlabServer::end(const SharedRequest& request) {
   if (std::exchange(request->ended, true)) return;
   request->ready.clear();
@@ -242,7 +249,7 @@ void SlabServer::answer_here(Outbox& outbox) {
     request->unsent -= request->ready.size();
     for (auto& [want, slab] : std::exchange(request->ready, {}))
       asker_.on_slab(request->ask.first + want, std::move(slab));
-    if (request->unsent == 0) end(request);
+    if (request->unsent == 0) finish(request);
   }
 }
 
@@ -278,7 +285,7 @@ std::size_t SlabServer::send_frame(Peer to, Outbox& outbox) {
     platform_.network.send(to, Channel::wind, std::move(*frame));
     outboxes_.at(to).cutting_bytes -= bytes;
     for (const SharedRequest& request : requests)
-      if (--request->unsent == 0) end(request);
+      if (--request->unsent == 0) finish(request);
     wake();
   });
   return bytes;

@@ -44,7 +44,7 @@ class SlabServer {
     platform::Instant due;
     std::size_t unsent = ask.wants.size();
     std::deque<std::pair<std::uint32_t, field::SharedSlab>> ready;  // by its place among the wants
-    bool begun = false, ended = false;
+    bool begun = false, ended = false, is_partly_refused = false;
     int ticks = 0;
   };
   using SharedRequest = std::shared_ptr<Request>;
@@ -61,6 +61,7 @@ class SlabServer {
   void on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab);
   void make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab);
   void refuse(const SharedRequest& request, std::optional<Error> error);
+  void finish(const SharedRequest& request);
   void end(const SharedRequest& request);
   void work();
   void answer_here(Outbox& outbox);

@@ -16,21 +16,22 @@ class StoreGauge {
   // It has lately refused many requests, or has made all of them queue.
   bool limits_requests(platform::Instant now) const { return limited_until_ && now < *limited_until_; }
 
-  // How long a range should wait for its neighbours. That grows with the store's own queue, so the ranges of
-  // a store that is short of requests wait where they can be joined.
-  platform::Duration gathering() const;
-  // How many bytes a stream brings in the time of one request. A smaller gap is cheaper to read than to skip.
+  // How much to ask for at once. It falls as streams slow each other down, so it settles where the store is
+  // as short of bytes as of requests.
   std::uint64_t request_bytes() const;
-  // How many joined requests to keep open. Refusals lower it.
+  // How many joined requests to keep open. Refusals and queues lower it.
   std::size_t window() const { return static_cast<std::size_t>(window_); }
+  // How many small ones to keep open. It begins low, or the first requests would fill a limited store's queue
+  // for many seconds before any node could see that.
+  std::size_t first_window() const { return static_cast<std::size_t>(first_window_); }
+  void widen_first_window(double by);
 
  private:
-  void note_wait(platform::Duration wait, platform::Instant now);
+  bool is_late(const platform::Toll& toll) const;
 
   std::optional<platform::Duration> quickest_;
-  platform::Duration wait_{};
-  double refused_ = 0, bytes_ = 0, transfer_s_ = 0;  // means of the latest requests
-  double window_ = 8;
+  double refused_ = 0, bytes_ = 0, wait_s_ = 0, transfer_s_ = 0;  // means of the latest requests
+  double window_ = 4, first_window_ = 8;
   int late_replies_ = 0;  // in a row
   platform::Instant late_since_;
   std::optional<platform::Instant> limited_until_;

@@ -47,8 +47,8 @@ class Pace {
 
   struct Server {
     std::size_t limit = open_min, open = 0, waiting = 0;
-    std::size_t open_most = 0;                // in this round
-    std::vector<Duration> round;              // it ends after `limit` replies
+    std::size_t open_most = 0;         // in this round
+    std::vector<Duration> round;       // it ends after `limit` replies
     std::optional<Duration> quickest;  // the least median of any round
     std::uint64_t halvings = 0, requests = 0;
     bool is_secure = false;

@@ -270,7 +270,7 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   std::optional<Pace::Turn> turn;
   if (pace_) turn.emplace(*pace_, path, !request.url.starts_with("http:"));
   request.late_after = repeats_.note_request(path);
-  request.may_repeat = [&] { return repeats_.may_repeat(path); };
+  if (request.method.empty()) request.may_repeat = [&] { return repeats_.may_repeat(path); };
   Result<HttpResponse> response = http_.perform(request, sink);
   TW_TRY(response);
   const long status = response->status;
@@ -288,8 +288,9 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
   }
   // A server that gives no reason is only busy if it serves others meanwhile.
   const bool is_throttled =
-      status == 429 || (status == 503 && (cloud || response->headers.contains("retry-after") ||
-                                          response->error_code() == "SlowDown" || repeats_.has_served_lately(path)));
+      status == 429 ||
+      (status == 503 && (cloud || response->headers.contains("retry-after") ||
+                         response->error_code() == "SlowDown" || repeats_.has_served_lately(path)));
   if (Broker* const broker = Broker::of_this_thread(); broker && (is_throttled || is_success(*response)))
     broker->note({is_throttled, response->wait, response->took - response->wait, response->body_bytes});
 
@@ -412,7 +413,11 @@ Result<std::optional<Object>> WebStore::stat_with_head(const std::string& path, 
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
-  if (Broker* const broker = Broker::of_this_thread(); broker && broker->supply(offset, to)) return {};
+  if (Broker* const broker = Broker::of_this_thread()) {
+    const Result<bool> is_supplied = broker->supply(offset, to);
+    TW_TRY(is_supplied);
+    if (*is_supplied) return {};
+  }
   std::set<std::uint32_t> strangers;
   TW_TRY(fetch(object, offset, to, object.sample ? &strangers : nullptr));
   const auto at_hand = [&](std::uint64_t at, std::span<std::byte> piece) -> Result<> {
