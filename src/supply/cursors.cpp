@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 // An asker that has been quiet for this long has probably gone on to another member.
 constexpr platform::Duration cursor_lifetime = 20s;
 constexpr platform::Duration active_for = 1s;
+constexpr platform::Duration ended_after = 200ms;  // for a moment, all particles may be between nodes
 
 }  // namespace
 
@@ -27,6 +28,7 @@ void Cursors::note_heard(Cursor& cursor, std::uint64_t member) {
   double& front = fronts_.try_emplace({member, cursor.direction}, -never).first->second;
   cursor.front_when_heard = front = std::max(front, cursor.oldest);
   cursor.heard_at = clock_.now();
+  left_at_.erase(member);
 }
 
 void Cursors::move(Cursor& cursor, const Place& place, std::uint32_t oldest) const {
@@ -54,7 +56,11 @@ void Cursors::note_oldest(const Place& place, std::optional<std::uint32_t> oldes
   if (cursors == members_.end()) return;
   const auto cursor = cursors->second.find({place.job, place.asker});
   if (cursor == cursors->second.end()) return;
-  if (!oldest) return void(cursors->second.erase(cursor));
+  if (!oldest) {
+    cursors->second.erase(cursor);
+    if (cursors->second.empty()) left_at_[cursors->first] = clock_.now();
+    return;
+  }
   move(cursor->second, place, *oldest);
   note_heard(cursor->second, cursors->first);
 }
@@ -63,6 +69,7 @@ void Cursors::forget(JobId job) {
   for (auto& [member, cursors] : members_)
     std::erase_if(cursors, [&](const auto& entry) { return entry.first.first == job; });
   std::erase_if(members_, [](const auto& entry) { return entry.second.empty(); });
+  left_at_.clear();
   std::erase_if(fronts_, [this](const auto& entry) { return !members_.contains(entry.first.first); });
 }
 
@@ -94,6 +101,13 @@ std::pair<double, double> Cursors::times_needed(std::uint64_t member, double new
       latest = std::max(latest, cursor.direction > 0 ? never : -cursor.oldest);
     }
   return earliest <= latest ? std::pair(earliest, latest) : std::pair(-never, never);
+}
+
+std::vector<std::uint64_t> Cursors::ended_members() const {
+  std::vector<std::uint64_t> ended;
+  for (const auto& [member, at] : left_at_)
+    if (clock_.now() - at >= ended_after) ended.push_back(member);
+  return ended;
 }
 
 bool Cursors::is_active(std::uint64_t member) const {

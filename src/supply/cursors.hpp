@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <map>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "field/description.hpp"
@@ -59,6 +60,8 @@ class Cursors {
   // No recent asker will come to a time outside these, unless it goes back. With none, all times lie within.
   // An asker is no longer recent once the foremost has gone `news_life` further, in the field's time.
   std::pair<double, double> times_needed(std::uint64_t member, double news_life = never) const;
+  // Those of which all askers have said that they need no more.
+  std::vector<std::uint64_t> ended_members() const;
   // Whether anybody has asked for that member just now.
   bool is_active(std::uint64_t member) const;
   OfMember& of(std::uint64_t member) { return members_[member]; }
@@ -70,6 +73,7 @@ class Cursors {
   const platform::Clock& clock_;
   std::map<std::uint64_t, OfMember> members_;                  // by Moment::member
   std::map<std::pair<std::uint64_t, double>, double> fronts_;  // by that, and the direction
+  std::map<std::uint64_t, platform::Instant> left_at_;         // by the last asker of each that has none
 };
 
 }  // namespace tidewright::supply

@@ -46,6 +46,7 @@ void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
 
 void SlabCache::drop_passed(std::uint64_t member, double lag_time, double far_time) {
   if (has_read_again_ || bytes_ <= bytes_unfelt) return;
+  drop_ended();
   const auto distance_behind = [](Moment moment, std::pair<double, double> needed) {
     return std::max(needed.first - moment.time, moment.time - needed.second);
   };
@@ -68,6 +69,25 @@ void SlabCache::drop_passed(std::uint64_t member, double lag_time, double far_ti
     const std::size_t before = bytes_;
     while (evict_from(moment)) (is_far ? dropped_ : spared_).insert(moment);
     passed_bytes -= before - bytes_;
+  }
+}
+
+void SlabCache::drop_ended() {
+  for (const std::uint64_t member : cursors_.ended_members()) {
+    std::vector<std::pair<std::uint64_t, Moment>> by_use;
+    std::size_t its_bytes = 0;
+    for (auto next = snapshots_.lower_bound({member, -Cursors::never});
+         next != snapshots_.end() && next->first.member == member; ++next) {
+      by_use.emplace_back(next->second.used_at, next->first);
+      its_bytes += next->second.bytes;
+    }
+    std::ranges::sort(by_use);
+    for (const auto& [used_at, moment] : by_use) {
+      if (its_bytes <= earned_bytes_[member] || bytes_ <= bytes_unfelt) break;
+      const std::size_t before = bytes_;
+      while (evict_from(moment)) spared_.insert(moment);
+      its_bytes -= before - bytes_;
+    }
   }
 }
 

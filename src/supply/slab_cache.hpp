@@ -40,7 +40,8 @@ class SlabCache {
   void add(const SlabId& id, Moment moment, field::SharedSlab slab);
 
   // Evicts the member's slabs that all askers have passed. Some particles lag by `lag_time`, and lost ones go
-  // back as far as `far_time`. Slabs are kept for the latter only within the room that the member has earned.
+  // back as far as `far_time`. Slabs are kept for the latter only within the room that the member has earned,
+  // and so are those of members that have ended.
   // Once one from beyond that is read again, this does nothing until the cache has been emptied.
   void drop_passed(std::uint64_t member, double lag_time, double far_time);
 
@@ -69,6 +70,7 @@ class SlabCache {
   };
 
   std::size_t bookkeeping_bytes() const;
+  void drop_ended();
   void rank_victims();
   bool evict_from(Moment moment);
 

@@ -106,6 +106,19 @@ TEST_P(PassedSlabs, AreKeptForLostParticlesOnlyWithinTheRoomThatReadingHasEarned
   for (std::uint32_t nth = 0; nth <= 14; ++nth) EXPECT_EQ(cache_.contains({nth}), nth >= 10) << nth;
 }
 
+TEST_P(PassedSlabs, OfAMemberThatHasEndedMakeWayForTheOthers) {
+  lag_time_ = far_time_ = last;
+  cache_.resize(8 * GiB);
+  for (std::uint32_t nth = 0; nth < 6; ++nth) read(nth);
+  cursors_.note_oldest({1, 0, job_->field, 0, GetParam()}, std::nullopt);
+  const std::uint64_t another_member = 1;
+  cache_.drop_passed(another_member, lag_time_, far_time_);
+  EXPECT_TRUE(cache_.contains({0}));
+  world_.run_for(1s);
+  cache_.drop_passed(another_member, lag_time_, far_time_);
+  for (std::uint32_t nth = 0; nth < 6; ++nth) EXPECT_EQ(cache_.contains({nth}), nth >= 4) << nth;
+}
+
 INSTANTIATE_TEST_SUITE_P(BothWays, PassedSlabs, testing::Bool());
 
 }  // namespace
